@@ -65,17 +65,17 @@ func (n *node) sweep(now time.Time) {
 			return true
 		}
 		if !sent {
-			return quiet >= k.patience() && k.betterOffElsewhere(n)
+			return quiet >= k.timeout() && k.betterOffElsewhere(n)
 		}
-		return !k.once && k.traits.repeatable && quiet >= k.patience()<<min((k.attempts-1)/attemptsPerRegion, 4)
+		return !k.once && k.traits.repeatable && quiet >= k.timeout()<<min((k.attempts-1)/attemptsPerRegion, 4)
 	}, func() *pb.Error {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s did not answer in time", n.address)
 	})
 }
 
-// patience is the ticks of silence that a call sits through. Any copy serves a tenant's read, whereas
+// timeout is the ticks of silence that a call sits through. Any copy serves a tenant's read, whereas
 // a write gains little by leaving before there is a new leader.
-func (k *call) patience() int {
+func (k *call) timeout() int {
 	if k.tenant != "" && !k.traits.writes {
 		return ticksToAvoid
 	}

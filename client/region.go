@@ -34,8 +34,8 @@ type routes struct {
 	shards [][]*node // the likely leader first; empty until a node has told
 }
 
-// copies returns the nodes that hold a tenant, if they are known.
-func (r *routes) copies(tenant string) []*node {
+// replicas returns the nodes that hold a tenant, if they are known.
+func (r *routes) replicas(tenant string) []*node {
 	if tenant == "" || len(r.shards) == 0 {
 		return nil
 	}
@@ -52,18 +52,18 @@ func newRegion(c *cluster, name pb.Region, seeds []string) *region {
 // choose returns a node for the call's next attempt, no worse than the given health, or nil.
 func (r *region) choose(k *call, worst health) *node {
 	routes := r.routes.Load()
-	copies := routes.copies(k.tenant)
+	replicas := routes.replicas(k.tenant)
 	if k.traits.writes {
-		for _, n := range copies {
+		for _, n := range replicas {
 			if n != k.node && n.health() <= worst {
 				return n
 			}
 		}
 	}
-	if n := reader(copies, k.node); n != nil {
+	if n := reader(replicas, k.node); n != nil {
 		return n
 	}
-	for _, nodes := range [...][]*node{copies, routes.nodes} {
+	for _, nodes := range [...][]*node{replicas, routes.nodes} {
 		if n := lessBusy(nodes, k.node, worst); n != nil {
 			return n
 		}
@@ -149,13 +149,13 @@ func (r *region) adopt(told *pb.RoutesResponse) {
 		keep(address)
 	}
 	for _, route := range told.GetShards() {
-		var copies []*node
+		var replicas []*node
 		for _, i := range route.Copies {
 			if int(i) < len(told.Nodes) && told.Nodes[i].Grpc != "" && !told.Nodes[i].Down {
-				copies = append(copies, keep(told.Nodes[i].Grpc))
+				replicas = append(replicas, keep(told.Nodes[i].Grpc))
 			}
 		}
-		next.shards = append(next.shards, copies)
+		next.shards = append(next.shards, replicas)
 	}
 	// A node that its region thinks down may only be cut off from it, and may owe this client answers.
 	for _, member := range told.GetNodes() {

@@ -42,14 +42,14 @@ func (n *node) schedule(k *call) {
 	if !first && (n.writing || !k.traits.writes) && len(n.queue) != batchRequests {
 		return
 	}
-	now, copies := clock(), n.region.routes.Load().copies(k.tenant)
+	now, replicas := clock(), n.region.routes.Load().replicas(k.tenant)
 	due := now
 	switch {
-	case n.alone(copies):
+	case n.alone(replicas):
 	case k.traits.writes:
 		due = n.writes.book(now, usualGap)
 	default:
-		due = n.firstOf(copies).reads.book(now, n.readGap())
+		due = n.firstOf(replicas).reads.book(now, n.readGap())
 	}
 	if first || due < n.due {
 		n.due = due
@@ -65,9 +65,9 @@ func (n *node) readGap() time.Duration {
 }
 
 // alone reports whether the call is the only one under way to its copies. Nothing would join it.
-func (n *node) alone(copies []*node) bool {
+func (n *node) alone(replicas []*node) bool {
 	owed := n.owed.Load()
-	for _, other := range copies {
+	for _, other := range replicas {
 		if other != n {
 			owed += other.owed.Load()
 		}
@@ -76,8 +76,8 @@ func (n *node) alone(copies []*node) bool {
 }
 
 // firstOf returns the copy that keeps the timetable of reads for them all: the one with the lowest address.
-func (n *node) firstOf(copies []*node) *node {
-	for _, other := range copies {
+func (n *node) firstOf(replicas []*node) *node {
+	for _, other := range replicas {
 		if other.address < n.address {
 			n = other
 		}

@@ -1,12 +1,12 @@
-// How the regions agree a doubt, when any message may be the last and a vouch may end a region's wait at any step.
+// How the regions agree an epoch bump, when any message may be the last and a vouch may end a region's wait at any step.
 // Either region may restart, and either may take over. West may lose its disks. Every word of an operator's is true,
 // but for a vouch after that loss.
 //
-// Promise: no region writes under fewer doubts than the other has, and the doubt that follows a forgotten takeover
+// Promise: no region writes under fewer epoch bumps than the other has, and the epoch bump that follows a forgotten takeover
 // is higher than any that it included. The exception is two rivals that had both been down, which nothing can order.
-// After a false vouch, that doubt comes as soon as the regions meet.
+// After a false vouch, that epoch bump comes as soon as the regions meet.
 //
-// doubts.pml turns doubts into epochs. The code is in internal/core/region/lease/doubt.go.
+// epoch_bumps.pml turns epoch bumps into epochs. The code is in internal/core/region/lease/epoch_bump.go.
 
 #include "rules.h"
 
@@ -14,32 +14,32 @@
 
 mtype:rule = {
 	fresh,         // a proposal is above every earlier one of either region's
-	only_shared,   // a takeover leaves out a doubt that the other region may not have recorded
-	absent_shared, // an absent region's takeover includes every doubt that is shared
-	only_agreed,   // any other takeover leaves out a doubt that the other region may not know to be shared
-	all_agreed,    // but it includes every doubt that is agreed
+	only_shared,   // a takeover leaves out an epoch bump that the other region may not have recorded
+	absent_shared, // an absent region's takeover includes every epoch bump that is shared
+	only_agreed,   // any other takeover leaves out an epoch bump that the other region may not know to be shared
+	all_agreed,    // but it includes every epoch bump that is agreed
 	both_agreed,   // a region uses its proposal only once the other has agreed it
-	owe,           // a vouch that ends a wait leaves a doubt owing
+	owe,           // a vouch that ends a wait leaves an epoch bump owing
 	owed_agreed    // which is agreed in the same steps
 }
 
 typedef Region {
-	byte proposed, shared, agreed; // the reservation in its charter
-	byte doubts;                   // the reign's
+	byte proposed, shared, agreed; // the reservation in its lease record
+	byte epochBumps;                   // the failover term's
 	byte wants;                    // the proposal that it waits for, or 0
-	bool waiting, owes, absent, ruling;
+	bool waiting, owes, absent, isSurvivor;
 	bool wasAbsent;                // when it took over
 	bool forgot                    // it has lost its disks since it was last confirmed
 }
 
 Region region[2];
 byte restarts;
-byte lost; // one more than the doubts of a takeover that West has forgotten, or 0
+byte lost; // one more than the epoch bumps of a takeover that West has forgotten, or 0
 
 #define me    region[_pid]
 #define other region[1 - _pid]
 #define Heard (me.proposed >= other.proposed && me.shared >= other.proposed && me.agreed >= other.shared)
-#define Tie   (other.ruling && other.wasAbsent)
+#define Tie   (other.isSurvivor && other.wasAbsent)
 
 #define Shared (Keeps(only_shared) -> me.shared : me.proposed)
 #define Agreed (Keeps(only_agreed) -> me.agreed * Keeps(all_agreed) : me.shared)
@@ -48,11 +48,11 @@ byte lost; // one more than the doubts of a takeover that West has forgotten, or
 
 active [2] proctype directory() {
 	do
-	:: d_step { restarts < RESTARTS && !me.ruling -> restart(); printf("%d restarts\n", _pid) }
+	:: d_step { restarts < RESTARTS && !me.isSurvivor -> restart(); printf("%d restarts\n", _pid) }
 	:: d_step {
-		restarts < RESTARTS && _pid == WEST && !other.ruling ->
-		restart(); lost = Max(lost, me.ruling * (me.doubts + 1));
-		me.proposed = 0; me.shared = 0; me.agreed = 0; me.doubts = 0; me.ruling = false; me.wasAbsent = false;
+		restarts < RESTARTS && _pid == WEST && !other.isSurvivor ->
+		restart(); lost = Max(lost, me.isSurvivor * (me.epochBumps + 1));
+		me.proposed = 0; me.shared = 0; me.agreed = 0; me.epochBumps = 0; me.isSurvivor = false; me.wasAbsent = false;
 		me.owes = false; me.forgot = true;
 		printf("%d restarts with empty disks\n", _pid)
 	}
@@ -65,29 +65,29 @@ active [2] proctype directory() {
 	:: d_step {
 		(me.waiting || me.owes) && me.wants == 0 && Heard ->
 		me.wants = (Keeps(fresh) -> me.proposed : me.agreed * !me.forgot) + 1; me.proposed = Max(me.proposed, me.wants);
-		printf("%d proposes doubt %d\n", _pid, me.wants)
+		printf("%d proposes epoch_bump %d\n", _pid, me.wants)
 	}
 
-	// A region needs no doubt if the other still has its lease, which rules out a takeover.
+	// A region needs no epoch bump if the other still has its lease, which rules out a takeover.
 	:: d_step {
-		me.waiting && Heard && !other.ruling &&
+		me.waiting && Heard && !other.isSurvivor &&
 			(me.wants == 0 -> lost == 0 : (Keeps(both_agreed) -> other.agreed : other.shared) >= me.wants) ->
-		me.doubts = Max(Max(me.doubts, other.doubts), me.wants);
-		printf("%d is confirmed, with %d doubts\n", _pid, me.doubts);
-		assert(_pid != WEST || me.doubts >= lost);
+		me.epochBumps = Max(Max(me.epochBumps, other.epochBumps), me.wants);
+		printf("%d is confirmed, with %d epochBumps\n", _pid, me.epochBumps);
+		assert(_pid != WEST || me.epochBumps >= lost);
 		lost = lost * (_pid != WEST);
 		me.waiting = false; me.wants = 0; me.absent = false; me.forgot = false
 	}
 	:: d_step {
-		me.waiting && !other.ruling ->
+		me.waiting && !other.isSurvivor ->
 		me.waiting = false; me.owes = Keeps(owe); me.absent = false;
 		printf("%d is vouched for\n", _pid)
 	}
 	:: d_step {
 		!me.waiting && me.owes && me.wants != 0 && (Keeps(owed_agreed) -> other.agreed : other.shared) >= me.wants ->
-		me.doubts = Max(Max(me.doubts, other.doubts), me.wants);
-		printf("%d agrees the doubt that it owed, and has %d\n", _pid, me.doubts);
-		assert(_pid != WEST || me.doubts >= lost);
+		me.epochBumps = Max(Max(me.epochBumps, other.epochBumps), me.wants);
+		printf("%d agrees the epoch_bump that it owed, and has %d\n", _pid, me.epochBumps);
+		assert(_pid != WEST || me.epochBumps >= lost);
 		lost = lost * (_pid != WEST);
 		me.owes = false; me.wants = 0; me.forgot = false
 	}
@@ -95,11 +95,11 @@ active [2] proctype directory() {
 
 	// The later of two rivals was down during the earlier's takeover, so it is absent.
 	:: d_step {
-		!me.waiting && !me.ruling && !me.forgot && lost == 0 ->
-		me.doubts = Max(me.doubts, (me.absent && Keeps(absent_shared) -> Shared : Agreed));
-		printf("%d takes over, with %d doubts\n", _pid, me.doubts);
-		assert(me.doubts >= other.doubts || Tie);
-		me.ruling = true; me.wasAbsent = me.absent; other.absent = true
+		!me.waiting && !me.isSurvivor && !me.forgot && lost == 0 ->
+		me.epochBumps = Max(me.epochBumps, (me.absent && Keeps(absent_shared) -> Shared : Agreed));
+		printf("%d takes over, with %d epochBumps\n", _pid, me.epochBumps);
+		assert(me.epochBumps >= other.epochBumps || Tie);
+		me.isSurvivor = true; me.wasAbsent = me.absent; other.absent = true
 	}
 	od
 }

@@ -5,7 +5,7 @@
 //
 // The mutant that lacks `formed` is the design in which two of East's replicas confirm West without the third.
 // With -DOLD_REGIONS=1 the old disks are all in one region, and that mutant keeps the promise.
-// The code is in internal/core/region/failover/decide.go and internal/core/shard/ownership/meet.go.
+// The code is in internal/core/region/failover/decide.go and internal/core/shard/ownership/reconcile.go.
 
 #include "rules.h"
 

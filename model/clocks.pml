@@ -28,7 +28,7 @@ mtype:rule = {
 	own_grants,      // the wait counts from the region's own last grant
 	witness_grants,  // and from the witness's, which the vote reports
 	wait_afresh,     // and from the start of the directory's leadership
-	life_afresh,     // and from the start of the witness's life
+	boot_afresh,     // and from the start of the witness's boot
 	unknown_longest, // either of which waits out the longest lease, whatever its own setting
 	askers_length,   // a grantor notes the length that was asked for, and not its own
 	region_longest,  // a short lease does not hide a longer one from the region
@@ -46,7 +46,7 @@ byte quiet;            // at the witness
 
 mtype:request asking = none, relaying = none;
 byte offered;          // what was left of the lease when the directory answered the node
-bool voted, decided, ripe;
+bool voted, decided, oldLeaseExpired;
 bool proposed, committed, late;
 
 #define Less(timer, by) (timer > by -> timer - by : 0)
@@ -101,7 +101,7 @@ active proctype eastNode() {
 		printf("the node receives its share\n")
 	}
 	:: d_step { !proposed && share > 0 -> proposed = true; printf("the node proposes a write\n") }
-	:: d_step { proposed && !committed -> committed = true; late = ripe; printf("the write commits\n") }
+	:: d_step { proposed && !committed -> committed = true; late = oldLeaseExpired; printf("the write commits\n") }
 	:: d_step {
 		committed && Needs(after_commit, share > 0) ->
 		printf("the node acknowledges it\n");
@@ -113,7 +113,7 @@ active proctype eastNode() {
 active proctype witness() {
 	do
 	:: d_step { asking == asked && !voted -> asking = granted; quiet = Noting(quiet, witness_longest); printf("the witness grants\n") }
-	:: d_step { !voted -> quiet = (Keeps(life_afresh) -> Afresh : 0); printf("the witness restarts\n") }
+	:: d_step { !voted -> quiet = (Keeps(boot_afresh) -> Afresh : 0); printf("the witness restarts\n") }
 	:: d_step { !voted -> voted = true; printf("the witness votes\n") }
 	od
 }
@@ -130,7 +130,7 @@ active proctype westDirectory() {
 		decided = true; wait = (Keeps(witness_grants) -> Max(wait, quiet) : wait); quiet = 0;
 		printf("West decides to take over\n")
 	}
-	:: d_step { !ripe -> wait = (Keeps(wait_afresh) -> Afresh : 0); printf("West's directory changes its leader\n") }
-	:: d_step { decided && !ripe && wait == 0 -> ripe = true; printf("West's wait ends\n") }
+	:: d_step { !oldLeaseExpired -> wait = (Keeps(wait_afresh) -> Afresh : 0); printf("West's directory changes its leader\n") }
+	:: d_step { decided && !oldLeaseExpired && wait == 0 -> oldLeaseExpired = true; printf("West's wait ends\n") }
 	od
 }

@@ -3,8 +3,8 @@
 //
 // Promise: what the heirs have acknowledged is never replaced, and nor is that write if the word is true.
 //
-// A log is a set of entries. The new era may use terms again, so once A is in it, A's log can win any election
-// unless it is a prefix of another. The code is in internal/core/raft/replica/era.go.
+// A log is a set of entries. The new recovery generation may use terms again, so once A is in it, A's log can win any election
+// unless it is a prefix of another. The code is in internal/core/raft/replica/recovery_generation.go.
 
 #include "rules.h"
 
@@ -13,12 +13,12 @@
 #define C 2
 
 #define OLD     0 // the write from before the word
-#define RESTART 1 // the era's first entry
-#define NEW     2 // a write of the era
+#define RESTART 1 // the recovery generation's first entry
+#define NEW     2 // a write of the recovery generation
 
 mtype:rule = {
-	keep,     // a replica that was left out keeps its log until the heirs have committed the era's Restart
-	stalled,  // it joins the era only if they cannot go on without it
+	keep,     // a replica that was left out keeps its log until the heirs have committed the recovery generation's Restart
+	stalled,  // it joins the recovery generation only if they cannot go on without it
 	give_way  // and not if all that remain of them hold that Restart, which may be committed
 }
 
@@ -39,7 +39,7 @@ active proctype group() {
 	:: printf("the word is false\n")
 	fi;
 	do
-	:: d_step { !dead && !Has(log[C], RESTART) -> log[C] = log[C] | Bit(RESTART); printf("C leads the era\n") }
+	:: d_step { !dead && !Has(log[C], RESTART) -> log[C] = log[C] | Bit(RESTART); printf("C leads the recoveryGeneration\n") }
 	:: d_step { !dead && Has(log[C], RESTART) && log[B] != log[C] -> log[B] = log[C]; printf("B catches up\n") }
 	:: d_step { !dead && !committed && Has(log[B], RESTART) -> committed = true; log[C] = log[C] | Bit(NEW); printf("C commits the Restart\n") }
 	:: d_step { !dead && Has(log[B], NEW) -> promised = promised | Bit(NEW); printf("C acknowledges a write\n") }
@@ -54,7 +54,7 @@ active proctype group() {
 	:: d_step {
 		leftOut && Needs(stalled, dead) && Needs(give_way, !Pending) ->
 		leftOut = false;
-		printf("A joins the era with its log\n")
+		printf("A joins the recoveryGeneration with its log\n")
 	}
 	:: d_step { dead && !leftOut && MayWin(A, Survivor) -> lead(A) }
 	:: d_step { dead && !leftOut && MayWin(Survivor, A) -> lead(Survivor) }

@@ -14,7 +14,7 @@
 
 mtype:rule = {
 	unborn_owner,    // tenants not yet created have an owner
-	take_unborn,     // which moves in a takeover
+	take_uncreated,     // which moves in a takeover
 	batch_term,      // a batch of another term is refused
 	fence,           // a deposed shard refuses writes until it has applied the takeover
 	inbox_waits,     // its inbox applies nothing during the undo
@@ -35,12 +35,12 @@ active [2] proctype region() {
 	byte i, j;
 	do
 	:: clients()
-	:: receive(twin)
+	:: receive(peerShard)
 	:: undoStep()
 	:: read()
 	:: d_step {
-		twin.term > me.term && me.phase == sound && CutOpen(twin, 1 - _pid) ->
-		rejoin(twin);
+		peerShard.term > me.term && me.phase == sound && ForkOpen(peerShard, 1 - _pid) ->
+		rejoin(peerShard);
 		printf("%d rejoins term %d\n", _pid, Number(me.term))
 	}
 	:: d_step { !calm -> calm = true }

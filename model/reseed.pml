@@ -1,5 +1,5 @@
 // A shard that comes back from old or empty disks, or that needs what the other has trimmed: its
-// wait, the meeting of the two accounts, the surrender, the salvage and the seed. All that log.pml
+// wait, the meeting of the two shard states, the surrender, the salvage and the seed. All that log.pml
 // has may happen meanwhile, within smaller bounds.
 //
 // Promise: as in log.pml, except that a write may be lost, and its token then says so. That may
@@ -18,13 +18,13 @@ mtype:rule = {
 	new_incarnation,   // and starts a new incarnation of its log
 	token_incarnation, // a token names the incarnation
 	compare_logs,      // it is confirmed only if it has all that the other has of its log
-	yields,            // a ruler gives way to a shard that has trimmed what it lacks
-	undo_floor,        // a deposed shard is re-seeded if it can no longer undo back to the cut
+	yields,            // a survivor gives way to a shard that has trimmed what it lacks
+	undo_floor,        // a deposed shard is re-seeded if it can no longer undo back to the fork offset
 	undo_first,        // it finishes an undo before it gives up, so that its records stay worth having
-	salvage_first,     // it hands over what it holds past the cut before it is replaced
-	log_salvage        // which leaves an entry in the ruler's log
+	salvage_first,     // it hands over what it holds past the fork offset before it is replaced
+	log_salvage        // which leaves an entry in the survivor's log
 }
-mtype:rule = { unborn_owner, take_unborn, batch_term, fence, inbox_waits, newest_first, undo_handovers, sound_takeover, raise }
+mtype:rule = { unborn_owner, take_uncreated, batch_term, fence, inbox_waits, newest_first, undo_handovers, sound_takeover, raise }
 
 bool copied, restored, trimmed, westReseeded;
 byte forgotten;      // the writes of its own that East's disks no longer have
@@ -38,41 +38,41 @@ byte incarnations;
 
 #define NextRound(term, r) ((term) - (term) % 2 + 2 + (r == EAST))
 #define Reseeding(s)       (s.phase == salvaging || s.phase == seeding)
-#define Lacks              (Keeps(compare_logs) && !Extends(me.outbox, twin.inbox) || me.inbox.end < twin.outbox.trimmed)
-#define Intact             ((me.phase == sound || me.phase == undoing) && !Lacks && me.inbox.end >= twin.salvagedAt)
+#define Lacks              (Keeps(compare_logs) && !Extends(me.outbox, peerShard.inbox) || me.inbox.end < peerShard.outbox.trimmed)
+#define Intact             ((me.phase == sound || me.phase == undoing) && !Lacks && me.inbox.end >= peerShard.salvagedAt)
 #define Behind(s, of)      (s.inbox.end < of.outbox.trimmed)
-#define Yields(s, r, to)   (Keeps(yields) && s.term >= to.term && s.phase == sound && CutOpen(s, r) && to.phase == sound && Behind(s, to) && !Behind(to, s))
-#define Outranks           (twin.hollow || me.outbox.end + me.inbox.end + (_pid == EAST) > twin.outbox.end + twin.inbox.end)
+#define Yields(s, r, to)   (Keeps(yields) && s.term >= to.term && s.phase == sound && ForkOpen(s, r) && to.phase == sound && Behind(s, to) && !Behind(to, s))
+#define Outranks           (peerShard.hollow || me.outbox.end + me.inbox.end + (_pid == EAST) > peerShard.outbox.end + peerShard.inbox.end)
 
-// Account.Meet, of internal/core/shard/ownership.
+// ShardState.Reconcile, of internal/core/shard/ownership.
 mtype:verdict = { carryOn, confirm, mustRejoin, reseed, surrender, mustTakeOver }
 
 #define Confirm     (me.waiting && !Reseeding(me) -> confirm : carryOn)
-#define SurrenderTo (me.phase == surrendered && me.surrenderedTo == twin.term -> carryOn : surrender)
+#define SurrenderTo (me.phase == surrendered && me.surrenderedTo == peerShard.term -> carryOn : surrender)
 #define MeetSurrender ( \
 	me.phase == undoing -> carryOn : ( \
 	me.hollow || (me.phase == surrendered || Reseeding(me)) && !Outranks -> SurrenderTo : ( \
-	twin.surrenderedTo == me.term -> mustTakeOver : carryOn)))
+	peerShard.surrenderedTo == me.term -> mustTakeOver : carryOn)))
 #define MeetRuler ( \
-	twin.term > me.term && Intact && !me.hollow && Extends(twin.outbox, me.inbox) && \
-	Needs(undo_floor, twin.cut >= me.undoFloor) && twin.cut >= me.salvagedAt -> mustRejoin : ( \
-	twin.term == me.term && (Reseeding(me) || Intact && me.cut == twin.cut) -> Confirm : reseed))
+	peerShard.term > me.term && Intact && !me.hollow && Extends(peerShard.outbox, me.inbox) && \
+	Needs(undo_floor, peerShard.forkOffset >= me.undoFloor) && peerShard.forkOffset >= me.salvagedAt -> mustRejoin : ( \
+	peerShard.term == me.term && (Reseeding(me) || Intact && me.forkOffset == peerShard.forkOffset) -> Confirm : reseed))
 #define Meet ( \
-	twin.phase == surrendered -> MeetSurrender : ( \
-	Yields(me, _pid, twin) -> surrender : ( \
-	Yields(twin, 1 - _pid, me) -> carryOn : ( \
-	twin.term >= me.term && CutOpen(twin, 1 - _pid) -> MeetRuler : ( \
+	peerShard.phase == surrendered -> MeetSurrender : ( \
+	Yields(me, _pid, peerShard) -> surrender : ( \
+	Yields(peerShard, 1 - _pid, me) -> carryOn : ( \
+	peerShard.term >= me.term && ForkOpen(peerShard, 1 - _pid) -> MeetRuler : ( \
 	me.phase == surrendered -> SurrenderTo : ( \
-	twin.term > me.term || twin.term == me.term && (Reseeding(me) || !Reseeding(twin) && Lacks) -> surrender : Confirm))))))
+	peerShard.term > me.term || peerShard.term == me.term && (Reseeding(me) || !Reseeding(peerShard) && Lacks) -> surrender : Confirm))))))
 
 #define giveUp(p) me.hollow = me.hollow || me.phase == undoing; me.phase = p
 
-#define Seeds(r, ruler, s) (s.term == ruler.term && CutOpen(ruler, r) && Readable(ruler))
-#define Salvaging          (Seeds(_pid, me, twin) && twin.phase == salvaging)
+#define Seeds(r, survivor, s) (s.term == survivor.term && ForkOpen(survivor, r) && Readable(survivor))
+#define Salvaging          (Seeds(_pid, me, peerShard) && peerShard.phase == salvaging)
 
-// The writes that the twin's outbox still holds, and that this shard has neither applied nor filed.
-#define Left(w) (w < written && token[w].origin != _pid && token[w].offset > twin.outbox.trimmed && \
-	HasEntry(twin.outbox, token[w].incarnation, token[w].offset) && twin.outbox.at[token[w].offset].id == w && \
+// The writes that the peer shard's outbox still holds, and that this shard has neither applied nor filed.
+#define Left(w) (w < written && token[w].origin != _pid && token[w].offset > peerShard.outbox.trimmed && \
+	HasEntry(peerShard.outbox, token[w].incarnation, token[w].offset) && peerShard.outbox.at[token[w].offset].id == w && \
 	!Has(me.marked, w) && !HasEntry(me.inbox, token[w].incarnation, token[w].offset) -> Bit(w) : 0)
 #define Unsalvaged (Left(0) | Left(1))
 
@@ -80,7 +80,7 @@ active [2] proctype region() {
 	byte i, j;
 	do
 	:: clients()
-	:: receive(twin)
+	:: receive(peerShard)
 	:: undoStep()
 	:: read()
 	:: d_step {
@@ -92,12 +92,12 @@ active [2] proctype region() {
 		i = Meet;
 		if
 		:: i == confirm      -> me.waiting = false; me.hollow = false; printf("%d is confirmed\n", _pid)
-		:: i == mustRejoin   -> rejoin(twin); printf("%d rejoins\n", _pid)
-		:: i == reseed       -> giveUp(salvaging); me.term = twin.term; me.cut = twin.cut; printf("%d must be re-seeded\n", _pid)
-		:: i == surrender    -> giveUp(surrendered); me.surrenderedTo = twin.term; printf("%d surrenders\n", _pid)
+		:: i == mustRejoin   -> rejoin(peerShard); printf("%d rejoins\n", _pid)
+		:: i == reseed       -> giveUp(salvaging); me.term = peerShard.term; me.forkOffset = peerShard.forkOffset; printf("%d must be re-seeded\n", _pid)
+		:: i == surrender    -> giveUp(surrendered); me.surrenderedTo = peerShard.term; printf("%d surrenders\n", _pid)
 		:: i == mustTakeOver ->
-			j = Max(me.term, twin.term); takeOver(NextRound(j, _pid));
-			printf("%d takes the shard over, with the cut at %d\n", _pid, me.cut)
+			j = Max(me.term, peerShard.term); takeOver(NextRound(j, _pid));
+			printf("%d takes the shard over, with the fork offset at %d\n", _pid, me.forkOffset)
 		fi;
 		i = 0; j = 0
 	}
@@ -109,34 +109,34 @@ active [2] proctype region() {
 		:: Keeps(log_salvage) -> append(MARK); me.salvagedAt = me.outbox.end
 		:: else
 		fi;
-		printf("%d files what the other still holds past the cut\n", _pid)
+		printf("%d files what the other still holds past the fork offset\n", _pid)
 	}
 	:: d_step {
 		Salvaging && Needs(salvage_first, Unsalvaged == 0) ->
-		twin.phase = seeding;
+		peerShard.phase = seeding;
 		printf("%d sends its snapshot, which the other stages\n", _pid)
 	}
 	:: d_step {
-		Seeds(1 - _pid, twin, me) && me.phase == seeding ->
-		copyLog(me.outbox, twin.inbox); copyLog(me.inbox, twin.outbox); copyRecords(me, twin);
+		Seeds(1 - _pid, peerShard, me) && me.phase == seeding ->
+		copyLog(me.outbox, peerShard.inbox); copyLog(me.inbox, peerShard.outbox); copyRecords(me, peerShard);
 		me.phase = sound; me.waiting = false; me.hollow = false; me.undoFloor = me.outbox.end; me.salvagedAt = 0;
 		westReseeded = westReseeded || _pid == WEST;
 		incarnations++; me.incarnation = incarnations; append(MARK);
-		printf("%d adopts the ruler's snapshot\n", _pid)
+		printf("%d adopts the survivor's snapshot\n", _pid)
 	}
 
 	// Trimming, behind what the other region has or, past the budget, all that a deposed region lacks.
 	:: d_step {
-		!calm && !trimmed && Readable(me) && (CutOpen(me, _pid) || twin.term == me.term && Extends(me.outbox, twin.inbox)) ->
-		trimmed = true; me.undoFloor = (CutOpen(me, _pid) -> me.outbox.end : twin.inbox.end);
+		!calm && !trimmed && Readable(me) && (ForkOpen(me, _pid) || peerShard.term == me.term && Extends(me.outbox, peerShard.inbox)) ->
+		trimmed = true; me.undoFloor = (ForkOpen(me, _pid) -> me.outbox.end : peerShard.inbox.end);
 		if
-		:: CutOpen(me, _pid) -> me.outbox.trimmed = me.undoFloor; gone = gone | me.writes & ~twin.writes
+		:: ForkOpen(me, _pid) -> me.outbox.trimmed = me.undoFloor; gone = gone | me.writes & ~peerShard.writes
 		:: else
 		fi;
 		printf("%d drops what it kept through entry %d\n", _pid, me.undoFloor)
 	}
 	:: d_step {
-		!calm && me.outbox.trimmed < me.undoFloor && trimmed && Readable(me) && twin.term == me.term && twin.inbox.end >= me.undoFloor && Extends(me.outbox, twin.inbox) ->
+		!calm && me.outbox.trimmed < me.undoFloor && trimmed && Readable(me) && peerShard.term == me.term && peerShard.inbox.end >= me.undoFloor && Extends(me.outbox, peerShard.inbox) ->
 		me.outbox.trimmed = me.undoFloor; printf("%d trims those entries too\n", _pid)
 	}
 
@@ -144,11 +144,11 @@ active [2] proctype region() {
 	:: d_step { _pid == EAST && !calm && !copied && !restored -> copied = true; copyShard(shard[OLD], me); printf("East's disks are copied\n") }
 	:: d_step {
 		_pid == EAST && !calm && !restored ->
-		twin.phase = (twin.phase == seeding -> salvaging : twin.phase); // the transfer breaks off
+		peerShard.phase = (peerShard.phase == seeding -> salvaging : peerShard.phase); // the transfer breaks off
 		restored = true; shard[OLD].hollow = shard[OLD].hollow || !copied;
 		copyShard(me, shard[OLD]);
 		for (i : 0 .. written - 1) { forgotten = forgotten | (token[i].origin == EAST && !Has(me.writes | me.ledger, i) -> Bit(i) : 0) }; i = 0;
-		gone = gone | (Bit(written) - 1) & ~(me.writes | me.ledger | twin.writes | twin.ledger);
+		gone = gone | (Bit(written) - 1) & ~(me.writes | me.ledger | peerShard.writes | peerShard.ledger);
 		me.waiting = Keeps(restart_waits) || me.hollow;
 		incarnations++; me.incarnation = (Keeps(new_incarnation) -> incarnations : me.incarnation);
 		printf("East restarts from old or empty disks\n")

@@ -37,7 +37,7 @@ inline commit(with, kind) {
 	kind = kind | Bit(events); log[_pid] = log[_pid] | Bit(events); log[with] = log[_pid]; events++
 }
 
-inline meet(n) {
+inline reconcile(n) {
 	if
 	:: d_step { Pair(n) && !forked[_pid] && !forked[n] -> commit(n, writes); printf("%d and %d acknowledge a write\n", _pid, n) }
 	:: d_step {
@@ -68,8 +68,8 @@ inline meet(n) {
 
 active [3] proctype replica() {
 	do
-	:: meet(Next(1))
-	:: meet(Next(2))
+	:: reconcile(Next(1))
+	:: reconcile(Next(2))
 	:: d_step {
 		_pid == B && suspect && (log[B] == log[0] && (log[2] & ~log[B]) == 0 || log[B] == log[2] && (log[0] & ~log[B]) == 0 ||
 			log[B] == log[0] && Lacks(2, B) || log[B] == log[2] && Lacks(0, B)) ->

@@ -24,7 +24,7 @@ typedef Entry {
 	unsigned id : 2;         // of a write
 	unsigned epoch : 4;
 	unsigned was : 4;        // the epoch before a handover, or the set of writes before a write
-	unsigned unborn : 1;     // it also takes the tenants that do not exist yet
+	unsigned uncreated : 1;     // it also takes the tenants that do not exist yet
 	unsigned stranded : 1; unsigned undone : 1
 }
 
@@ -34,12 +34,12 @@ mtype:phase = { sound, undoing, surrendered, salvaging, seeding }
 
 typedef Shard {
 	Log outbox; Log inbox;
-	byte term = FIRST_TERM, cut, incarnation;
+	byte term = FIRST_TERM, forkOffset, incarnation;
 	mtype:phase phase = sound;
 	bool waiting, hollow;
 	byte surrenderedTo, undoFloor, salvagedAt;
 	byte epoch, writes;  // the tenant: zero if it does not exist, and the set of writes in its order
-	byte unbornOwner;
+	byte uncreatedOwner;
 	byte marked, ledger; // the writes that it knows to be stranded, and those that it has filed
 }
 
@@ -53,25 +53,25 @@ bool calm;      // clients, operators and faults have stopped
 
 #define OLD  2
 #define me   shard[_pid]
-#define twin shard[1 - _pid]
+#define peerShard shard[1 - _pid]
 #define next me.outbox.at[me.outbox.end + 1]
 
 #define Head(log)        log.at[log.end]
 #define HasEntry(log, i, offset) (offset <= log.end && log.at[offset].incarnation == i)
 #define Extends(log, c)  HasEntry(log, Head(c).incarnation, c.end)
 #define Heard(s)         (Head(s.inbox).term >= s.term || s.term == FIRST_TERM)
-#define CutOpen(s, r)    (Rules(r, s.term) && !Heard(s))
+#define ForkOpen(s, r)    (Rules(r, s.term) && !Heard(s))
 #define CatchingUp       (!Rules(_pid, me.term) && !Heard(me))
 #define Readable(s)      (s.phase == sound && !s.waiting)
 #define Writable         (Readable(me) && Needs(fence, !CatchingUp))
 
 #define copyEntry(a, b) a.kind = b.kind; a.incarnation = b.incarnation; a.term = b.term; a.id = b.id; \
-	a.epoch = b.epoch; a.was = b.was; a.unborn = b.unborn; a.stranded = b.stranded; a.undone = b.undone
+	a.epoch = b.epoch; a.was = b.was; a.uncreated = b.uncreated; a.stranded = b.stranded; a.undone = b.undone
 #define wipe(log) for (i : 1 .. ENTRIES) { copyEntry(log.at[i], log.at[0]) }; i = 0; log.end = 0; log.trimmed = 0
 #define copyLog(a, b) for (i : 0 .. ENTRIES) { copyEntry(a.at[i], b.at[i]) }; i = 0; a.end = b.end; a.trimmed = b.trimmed
-#define copyRecords(a, b) a.epoch = b.epoch; a.writes = b.writes; a.unbornOwner = b.unbornOwner; a.marked = b.marked; a.ledger = b.ledger
+#define copyRecords(a, b) a.epoch = b.epoch; a.writes = b.writes; a.uncreatedOwner = b.uncreatedOwner; a.marked = b.marked; a.ledger = b.ledger
 #define copyShard(a, b) copyLog(a.outbox, b.outbox); copyLog(a.inbox, b.inbox); copyRecords(a, b); \
-	a.term = b.term; a.cut = b.cut; a.incarnation = b.incarnation; a.phase = b.phase; \
+	a.term = b.term; a.forkOffset = b.forkOffset; a.incarnation = b.incarnation; a.phase = b.phase; \
 	a.waiting = b.waiting; a.hollow = b.hollow; a.surrenderedTo = b.surrenderedTo; a.undoFloor = b.undoFloor; a.salvagedAt = b.salvagedAt
 
 // An entry that does not follow from the records would halt the shard. None may.
@@ -81,7 +81,7 @@ bool calm;      // clients, operators and faults have stopped
 	:: e.kind == HANDOVER -> assert(e.was == me.epoch || e.was == e.epoch); me.epoch = (e.was == e.epoch -> me.epoch : e.epoch) \
 	:: else \
 	fi; \
-	me.unbornOwner = (e.unborn -> origin : me.unbornOwner)
+	me.uncreatedOwner = (e.uncreated -> origin : me.uncreatedOwner)
 
 #define append(k) \
 	next.kind = k; next.incarnation = me.incarnation; next.term = me.term; \
@@ -106,14 +106,14 @@ bool calm;      // clients, operators and faults have stopped
 
 #define takeOver(t) \
 	i = CatchingUp || me.phase != sound || Number(t) > Number(me.term) + 1; \
-	me.cut = (CutOpen(me, _pid) -> me.cut : me.inbox.end); \
+	me.forkOffset = (ForkOpen(me, _pid) -> me.forkOffset : me.inbox.end); \
 	me.term = t; me.phase = sound; me.waiting = false; me.hollow = false; me.surrenderedTo = 0; \
-	next.unborn = me.unbornOwner != _pid && Keeps(take_unborn); \
+	next.uncreated = me.uncreatedOwner != _pid && Keeps(take_uncreated); \
 	handOver((me.epoch != 0 && (i || !Owns(_pid, me.epoch)) -> NextEpoch(me.epoch, _pid) : me.epoch)); i = 0
 
-#define rejoin(ruler) \
-	me.term = ruler.term; me.cut = ruler.cut; me.phase = undoing; \
-	for (i : me.cut + 1 .. me.outbox.end) { \
+#define rejoin(survivor) \
+	me.term = survivor.term; me.forkOffset = survivor.forkOffset; me.phase = undoing; \
+	for (i : me.forkOffset + 1 .. me.outbox.end) { \
 		me.outbox.at[i].stranded = true; \
 		me.marked = me.marked | (me.outbox.at[i].kind == WRITE -> Bit(me.outbox.at[i].id) : 0) \
 	}; i = 0
@@ -129,19 +129,19 @@ inline clients() {
 		printf("%d makes write %d under epoch %d\n", _pid, written, me.epoch); written++
 	}
 	:: d_step {
-		!calm && Writable && me.epoch == 0 && Needs(unborn_owner, me.unbornOwner == _pid) ->
+		!calm && Writable && me.epoch == 0 && Needs(unborn_owner, me.uncreatedOwner == _pid) ->
 		handOver(NextEpoch(0, _pid));
 		printf("%d creates the tenant\n", _pid)
 	}
 	:: d_step {
-		!calm && moves < MOVES && Writable && me.epoch != 0 && Owns(_pid, me.epoch) && !CutOpen(me, _pid) ->
+		!calm && moves < MOVES && Writable && me.epoch != 0 && Owns(_pid, me.epoch) && !ForkOpen(me, _pid) ->
 		moves++; handOver(NextEpoch(me.epoch, 1 - _pid));
 		printf("%d moves the tenant away, to epoch %d\n", _pid, me.epoch)
 	}
 	:: d_step {
 		!calm && takeovers < TAKEOVERS && !me.hollow && me.phase != salvaging && Needs(sound_takeover, me.phase != undoing) ->
 		takeovers++; takeOver(TermOf(Number(me.term) + 1, _pid));
-		printf("%d takes over in term %d, with the cut at %d\n", _pid, Number(me.term), me.cut)
+		printf("%d takes over in term %d, with the fork offset at %d\n", _pid, Number(me.term), me.forkOffset)
 	}
 	fi
 }
@@ -173,7 +173,7 @@ inline undoStep() {
 			me.writes = (me.outbox.at[i].kind == WRITE -> me.outbox.at[i].was : me.writes);
 			me.epoch = (me.outbox.at[i].kind == HANDOVER && Keeps(undo_handovers) -> me.outbox.at[i].was : me.epoch);
 			creationUndone = creationUndone || me.outbox.at[i].epoch != 0 && me.epoch == 0;
-			me.unbornOwner = (me.outbox.at[i].unborn -> 1 - _pid : me.unbornOwner)
+			me.uncreatedOwner = (me.outbox.at[i].uncreated -> 1 - _pid : me.uncreatedOwner)
 		fi;
 		i = 0; j = 0
 	}
@@ -187,7 +187,7 @@ mtype:fate = { served, notYet, cutOff, lost }
 	(Keeps(token_incarnation) -> HasEntry(log, token[w].incarnation, token[w].offset) : token[w].offset <= log.end) -> served : ( \
 	token[w].offset <= log.end || token[w].term < Head(log).term || \
 	token[w].incarnation < Head(log).incarnation -> lost : ( \
-	token[w].origin != _pid && CutOpen(me, _pid) && token[w].term < me.term -> cutOff : notYet))))
+	token[w].origin != _pid && ForkOpen(me, _pid) && token[w].term < me.term -> cutOff : notYet))))
 #define Fate(w) (token[w].origin == _pid -> Judge(me.outbox, w) : Judge(me.inbox, w))
 
 // At any time, a token is served exactly if the records hold its write.
@@ -205,10 +205,10 @@ inline atRest() {
 	d_step {
 		timeout ->
 		printf("at rest\n");
-		assert(Readable(me) && me.term == twin.term && Heard(me) && me.inbox.end == twin.outbox.end);
-		assert(me.epoch == twin.epoch && me.writes == twin.writes && me.unbornOwner == twin.unbornOwner);
-		assert(!Rules(_pid, me.term) || me.unbornOwner == _pid);
-		assert(me.ledger == twin.ledger && (me.ledger & me.writes) == 0);
+		assert(Readable(me) && me.term == peerShard.term && Heard(me) && me.inbox.end == peerShard.outbox.end);
+		assert(me.epoch == peerShard.epoch && me.writes == peerShard.writes && me.uncreatedOwner == peerShard.uncreatedOwner);
+		assert(!Rules(_pid, me.term) || me.uncreatedOwner == _pid);
+		assert(me.ledger == peerShard.ledger && (me.ledger & me.writes) == 0);
 		for (i : 0 .. written - 1) {
 			assert(Fate(i) == (Has(me.writes, i) -> served : (Has(me.ledger, i) -> cutOff : lost)));
 			assert(Fate(i) != lost || MayBeLost(i));

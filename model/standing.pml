@@ -60,7 +60,7 @@ inline goOn(other, lossy) {
 	join(me); join(other); best = 0; lossy = false
 }
 
-inline meet(n, third) {
+inline reconcile(n, third) {
 	if
 	:: d_step {
 		InRaft(me) && InRaft(replica[n]) && me.log == replica[n].log && events < EVENTS ->
@@ -97,8 +97,8 @@ inline meet(n, third) {
 active [3] proctype node() provided (!over) {
 	byte best; bool lossy;
 	do
-	:: meet(Next(1), Next(2))
-	:: meet(Next(2), Next(1))
+	:: reconcile(Next(1), Next(2))
+	:: reconcile(Next(2), Next(1))
 	:: d_step {
 		me.down ->
 		printf("%d starts\n", _pid);

@@ -6,8 +6,8 @@
 // Promise: no stranded write is acknowledged. A new writer's epoch is above the last one's.
 // And when one region stays down, the other comes to own the tenant.
 //
-// words.pml shows that a region has no lease while the other rules on a word or has a later reign, which is taken for granted here.
-// Shards forget nothing, since one that does is re-seeded; doubts.pml has the takeover that no shard remembers. The code is in internal/core/region/lease/amend.go,
+// words.pml shows that a region has no lease while the other rules on a word or has a later failover term, which is taken for granted here.
+// Shards forget nothing, since one that does is re-seeded; epoch_bumps.pml has the takeover that no shard remembers. The code is in internal/core/region/lease/amend.go,
 // internal/core/region/lease/skip.go, internal/core/region/failover/takeover.go and internal/core/frontdoor/router/fence.go.
 
 #include "rules.h"
@@ -15,21 +15,21 @@
 #define TAKEOVERS 3
 
 mtype:rule = {
-	retake,      // a ruler whose shard is at or past its term takes over again
+	retake,      // a survivor whose shard is at or past its term takes over again
 	skip_again,  // and it leaves out as many terms as it did the first time
 	recount,     // a takeover that left out terms is not for a shard that is past the term that they were counted from
 	carried_out, // and no shard writes under it until it has carried out that very takeover, whatever its term
 	same_lease   // a write is acknowledged only under the lease that it was proposed under
 }
 
-// A reign is a number, greater if it outranks: the term, then East over West, then the reinstatement.
-#define Reign(term, ruler) ((term) * 4 + (1 - (ruler)) * 2)
-#define Term(reign)        ((reign) / 4)
-#define Rules(reign, r)    ((reign) % 4 == (1 - (r)) * 2)
-#define FIRST              (Reign(1, WEST) + 1)
+// A failover term is a number, greater if it outranks: the term, then East over West, then the reinstatement.
+#define FailoverTerm(term, survivor) ((term) * 4 + (1 - (survivor)) * 2)
+#define Term(failoverTerm)        ((failoverTerm) / 4)
+#define Rules(failoverTerm, r)    ((failoverTerm) % 4 == (1 - (r)) * 2)
+#define FIRST              (FailoverTerm(1, WEST) + 1)
 
 typedef Region {
-	byte reign = FIRST;
+	byte failoverTerm = FIRST;
 	byte known;         // the highest term that its directory knows any shard to have
 	byte skipped;       // how many terms its takeover left out
 	bool done;          // the shard has carried it out, and not just a forgotten one of the same term
@@ -38,7 +38,7 @@ typedef Region {
 	bool alone;         // its takeover rests on a word
 	bool absent;        // it was down when the other was told so, and has had no lease since
 	bool down, holds = true;
-	byte shard = FIRST; // the reign that the shard last took over or rejoined under
+	byte shard = FIRST; // the failover term that the shard last took over or rejoined under
 	bool owner;         // of the tenant, as this shard has it
 	byte epoch = 1;
 }
@@ -51,24 +51,24 @@ byte asleep; bool lapsed, stranded; byte floor; // East's node: the term of its 
 #define other    region[1 - _pid]
 #define Up       (!me.down && !me.waiting)
 #define BothUp   (!me.down && !other.down)
-#define Ruling   Rules(me.reign, _pid)
-#define Ripe     (Up && Ruling && !me.waitingOut)
-#define Passed   (Keeps(recount) && me.skipped && Term(me.shard) > Term(me.reign) - 1 - me.skipped)
+#define IsSurvivor   Rules(me.failoverTerm, _pid)
+#define OldLeaseExpired     (Up && IsSurvivor && !me.waitingOut)
+#define Passed   (Keeps(recount) && me.skipped && Term(me.shard) > Term(me.failoverTerm) - 1 - me.skipped)
 #define Fenced   (Keeps(carried_out) && me.skipped && !me.done)
-#define Ignored  (me.shard > me.reign || me.shard == me.reign && (me.owner != _pid || Fenced) || me.shard < me.reign && Passed)
-#define MayLease (Up && !Rules(me.reign, 1 - _pid) && me.reign >= other.reign && (Ruling || !other.waiting) && \
-	!(other.alone && Rules(other.reign, 1 - _pid)))
-#define Missed   (Max(Term(me.reign), Term(me.shard) + 1) - Term(me.shard) - 1)
-#define Floor    (Ruling -> (me.skipped -> Term(me.reign) - 1 : 0) : Term(me.reign))
+#define Ignored  (me.shard > me.failoverTerm || me.shard == me.failoverTerm && (me.owner != _pid || Fenced) || me.shard < me.failoverTerm && Passed)
+#define MayLease (Up && !Rules(me.failoverTerm, 1 - _pid) && me.failoverTerm >= other.failoverTerm && (IsSurvivor || !other.waiting) && \
+	!(other.alone && Rules(other.failoverTerm, 1 - _pid)))
+#define Missed   (Max(Term(me.failoverTerm), Term(me.shard) + 1) - Term(me.shard) - 1)
+#define Floor    (IsSurvivor -> (me.skipped -> Term(me.failoverTerm) - 1 : 0) : Term(me.failoverTerm))
 #define Settled  (me.shard == other.shard && me.owner == other.owner)
 
 #define lapse(r) region[r].holds = false; lapsed = lapsed || r == EAST && asleep != 0
 
 inline decide() {
 	me.done = false;
-	me.reign = Reign(Max(Term(me.reign), me.known) + 1 + me.skipped, _pid);
-	me.waitingOut = true; floor = (_pid == EAST && asleep != 0 && me.skipped -> Term(me.reign) - 1 : floor);
-	printf("%d begins term %d\n", _pid, Term(me.reign))
+	me.failoverTerm = FailoverTerm(Max(Term(me.failoverTerm), me.known) + 1 + me.skipped, _pid);
+	me.waitingOut = true; floor = (_pid == EAST && asleep != 0 && me.skipped -> Term(me.failoverTerm) - 1 : floor);
+	printf("%d begins term %d\n", _pid, Term(me.failoverTerm))
 }
 
 active [2] proctype directory() {
@@ -82,11 +82,11 @@ active [2] proctype directory() {
 	:: d_step {
 		!calm && BothUp ->
 		if
-		:: other.reign > me.reign -> me.reign = other.reign; me.waitingOut = false; me.onWord = false; me.skipped = 0; me.done = false
+		:: other.failoverTerm > me.failoverTerm -> me.failoverTerm = other.failoverTerm; me.waitingOut = false; me.onWord = false; me.skipped = 0; me.done = false
 		:: else
 		fi;
 		if
-		:: Rules(me.reign, 1 - _pid) -> lapse(_pid); floor = (_pid == EAST && asleep != 0 -> Term(me.reign) : floor)
+		:: Rules(me.failoverTerm, 1 - _pid) -> lapse(_pid); floor = (_pid == EAST && asleep != 0 -> Term(me.failoverTerm) : floor)
 		:: else
 		fi;
 		me.known = Max(me.known, other.known); me.waiting = false;
@@ -97,18 +97,18 @@ active [2] proctype directory() {
 	:: d_step { !me.holds && MayLease -> me.holds = true; me.absent = false; printf("%d has a lease\n", _pid) }
 	:: d_step { !calm && me.holds -> lapse(_pid); printf("%d's lease lapses\n", _pid) }
 	:: d_step {
-		MayLease && !Ruling && takeovers < TAKEOVERS && (!calm || other.down) ->
+		MayLease && !IsSurvivor && takeovers < TAKEOVERS && (!calm || other.down) ->
 		printf("%d has the witness's vote\n", _pid);
 		takeovers++; me.alone = false; me.skipped = 0; decide()
 	}
 	:: d_step {
-		!calm && Up && other.down && !Ruling && !wordGiven && takeovers < TAKEOVERS ->
+		!calm && Up && other.down && !IsSurvivor && !wordGiven && takeovers < TAKEOVERS ->
 		printf("%d is told that the other is down\n", _pid);
 		takeovers++; wordGiven = true; me.onWord = true; me.alone = true; other.absent = true;
-		me.skipped = (me.absent -> 3 : !me.holds || other.reign > me.reign); decide()
+		me.skipped = (me.absent -> 3 : !me.holds || other.failoverTerm > me.failoverTerm); decide()
 	}
 	:: d_step {
-		Keeps(retake) && Ripe && Ignored && me.known >= Term(me.shard) && me.holds && Term(me.reign) < 24 ->
+		Keeps(retake) && OldLeaseExpired && Ignored && me.known >= Term(me.shard) && me.holds && Term(me.failoverTerm) < 24 ->
 		printf("%d finds that its shard has ignored the takeover\n", _pid);
 		me.skipped = (Keeps(skip_again) -> me.skipped : 0); decide()
 	}
@@ -116,22 +116,22 @@ active [2] proctype directory() {
 		!me.down && me.waitingOut ->
 		printf("%d's wait ends\n", _pid);
 		if
-		:: me.onWord || !Rules(other.reign, 1 - _pid) -> lapse(1 - _pid) // a ruler grants its own lease unless it is down
+		:: me.onWord || !Rules(other.failoverTerm, 1 - _pid) -> lapse(1 - _pid) // a survivor grants its own lease unless it is down
 		:: else
 		fi;
 		me.waitingOut = false; me.onWord = false
 	}
 	:: d_step {
-		!calm && Ripe && BothUp && Settled && me.shard == me.reign && other.reign == me.reign ->
-		me.reign++; me.skipped = 0;
+		!calm && OldLeaseExpired && BothUp && Settled && me.shard == me.failoverTerm && other.failoverTerm == me.failoverTerm ->
+		me.failoverTerm++; me.skipped = 0;
 		printf("%d reinstates the other\n", _pid)
 	}
 
 	// Shards.
 	:: d_step {
-		Ripe && me.holds && me.reign > me.shard && !Passed ->
+		OldLeaseExpired && me.holds && me.failoverTerm > me.shard && !Passed ->
 		me.epoch = me.epoch + (me.owner == _pid && Missed == 0 -> 0 : 1 + Missed); me.done = true;
-		me.shard = me.reign; me.owner = _pid; stranded = stranded || _pid == WEST && asleep != 0;
+		me.shard = me.failoverTerm; me.owner = _pid; stranded = stranded || _pid == WEST && asleep != 0;
 		printf("%d's shard takes over\n", _pid)
 	}
 	:: d_step {
@@ -162,13 +162,13 @@ active [2] proctype directory() {
 	:: d_step { !calm && !me.down && !me.onWord -> me.down = true; printf("%d freezes\n", _pid) }
 	:: d_step { !calm && me.down && !other.onWord -> me.down = false; printf("%d resumes\n", _pid) }
 	:: d_step {
-		!calm && !forgotten && Ruling && me.shard == me.reign && Settled ->
+		!calm && !forgotten && IsSurvivor && me.shard == me.failoverTerm && Settled ->
 		printf("%d's directory loses its disks\n", _pid);
-		wordGiven = false; me.skipped = 0; forgotten = true; me.reign = FIRST; me.known = 0; me.waiting = true; me.waitingOut = false; lapse(_pid)
+		wordGiven = false; me.skipped = 0; forgotten = true; me.failoverTerm = FIRST; me.known = 0; me.waiting = true; me.waitingOut = false; lapse(_pid)
 	}
 
 	// Progress.
-	:: d_step { !calm && MayLease && Ruling && other.down -> calm = true; printf("faults stop, with %d alone\n", _pid) }
+	:: d_step { !calm && MayLease && IsSurvivor && other.down -> calm = true; printf("faults stop, with %d alone\n", _pid) }
 	:: d_step { timeout && !me.down && me.owner != _pid -> printf("the tenant has no writer\n"); assert(false) }
 	od
 }

@@ -9,7 +9,7 @@
 
 mtype:rule = {
 	only_unlapsed,   // a region extends only a lease that has not lapsed
-	ruler_too,       // the ruler as well: its decision starts one lease, and no more
+	survivor_too,       // the survivor as well: its decision starts one lease, and no more
 	skip_term,       // a region whose lease has lapsed leaves a term out when it takes over
 	wait_out,        // the survivor waits out one lease
 	grant_term,      // a region grants nothing under a term below its own
@@ -19,7 +19,7 @@ mtype:rule = {
 
 typedef Region {
 	byte term = 1;
-	bool ruling, waiting; // waiting for the other's last lease to run out
+	bool isSurvivor, waiting; // waiting for the other's last lease to run out
 	byte over;            // the latest term under which its shards took over
 	bool down;
 	bool leased = true;
@@ -39,27 +39,27 @@ inline lease() {
 active [2] proctype directory() {
 	do
 	:: d_step {
-		!me.down && (me.leased && me.leaseTerm == me.term || !Keeps(only_unlapsed) || me.ruling && !Keeps(ruler_too)) ->
+		!me.down && (me.leased && me.leaseTerm == me.term || !Keeps(only_unlapsed) || me.isSurvivor && !Keeps(survivor_too)) ->
 		lease();
 		printf("%d extends its own lease\n", _pid)
 	}
 	:: d_step {
-		!me.down && !other.down && !other.ruling && Needs(grant_term, me.term >= other.term) ->
+		!me.down && !other.down && !other.isSurvivor && Needs(grant_term, me.term >= other.term) ->
 		lease();
 		printf("%d is granted a lease\n", _pid)
 	}
 	:: d_step { me.leased -> me.leased = false; me.leaseTerm = 0; me.early = false; printf("%d's lease lapses\n", _pid) }
 	:: d_step {
 		!me.down && !other.down && other.term > me.term ->
-		me.term = other.term; me.ruling = false; me.waiting = false;
+		me.term = other.term; me.isSurvivor = false; me.waiting = false;
 		me.leased = false; me.leaseTerm = 0; me.early = false;
 		printf("%d learns of term %d\n", _pid, me.term)
 	}
 
 	// By hand. If both regions' leases had lapsed when each took over, neither can outrank the other.
 	:: d_step {
-		!me.down && !me.ruling && other.down && me.term < TERMS && other.term <= me.term + 1 ->
-		me.term = me.term + (!me.leased && Keeps(skip_term) -> 2 : 1); me.ruling = true; me.waiting = true;
+		!me.down && !me.isSurvivor && other.down && me.term < TERMS && other.term <= me.term + 1 ->
+		me.term = me.term + (!me.leased && Keeps(skip_term) -> 2 : 1); me.isSurvivor = true; me.waiting = true;
 		other.early = other.leased;
 		lease();
 		printf("%d is told that the other is down, and begins term %d\n", _pid, me.term)
@@ -74,12 +74,12 @@ active [2] proctype directory() {
 		printf("%d takes over\n", _pid)
 	}
 	:: d_step {
-		!me.down && me.ruling && !me.waiting && !other.down && me.term > other.over ->
-		me.ruling = false;
+		!me.down && me.isSurvivor && !me.waiting && !other.down && me.term > other.over ->
+		me.isSurvivor = false;
 		printf("%d reinstates the other\n", _pid)
 	}
 	:: d_step {
-		!me.down && Needs(true_vouch, other.term <= me.term && !other.ruling) ->
+		!me.down && Needs(true_vouch, other.term <= me.term && !other.isSurvivor) ->
 		lease();
 		printf("an operator vouches for %d\n", _pid)
 	}
@@ -89,6 +89,6 @@ active [2] proctype directory() {
 	:: d_step { me.down && Needs(down_throughout, !other.waiting) -> me.down = false; printf("%d resumes\n", _pid) }
 
 	// Two takeovers in one term are as bad: neither has raised its epochs past the other's.
-	:: d_step { !me.down && me.leased && me.leaseTerm < other.over + me.ruling -> printf("%d writes\n", _pid); assert(false) }
+	:: d_step { !me.down && me.leased && me.leaseTerm < other.over + me.isSurvivor -> printf("%d writes\n", _pid); assert(false) }
 	od
 }

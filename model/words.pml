@@ -1,12 +1,12 @@
 // An operator's word, always true, which the witness records unless it was stopped. Regions freeze and thaw, take
 // over with the vote or on a word, and are vouched for. A restart on disks that are proved current is a freeze.
 //
-// Promise: no region holds a lease, or takes over with the vote, under a reign that the other has taken over
+// Promise: no region holds a lease, or takes over with the vote, under a failover term that the other has taken over
 // from, and two rivals never hold leases at once.
 // A word is true if the other region stays down until the survivor's wait has ended. The witness counts as stopped if
-// it has restarted since that region went down. One that is dead is the same as a new life that has yet to hear anything.
+// it has restarted since that region went down. One that is dead is the same as a new boot that has yet to hear anything.
 //
-// votes.pml has attempts, late asks and old disks, and lives.pml has overlapping lives. The code is in internal/core/region/lease
+// votes.pml has attempts, late asks and old disks, and boots.pml has overlapping boots. The code is in internal/core/region/lease
 // and internal/core/region/witness.
 
 #include "rules.h"
@@ -14,91 +14,91 @@
 #define TERMS 4
 
 mtype:rule = {
-	unbroken,        // a region extends only a presence that has not run out
+	unbroken,        // a region extends only a continuous uptime that has not run out
 	own_lease,       // an absent region does not grant its own lease, even with the vote
 	absent_vote,     // nor does it take over with a vote that it had before
 	recorded,        // a word needs the witness's vote, unless the witness was stopped
 	neither,         // the witness grants nothing against a vote, even to a region that has one too
-	new_life,        // nor until both regions have registered its life
+	new_boot,        // nor until both regions have registered its boot
 	granting_vote,   // a vote stands in for a word only if it came with a grant
-	ruler_concedes,  // a ruler does not concede
-	vouch_ruler,     // a vouch stands in for the witness only at a ruler
+	survivor_concedes,  // a survivor does not concede
+	vouch_survivor,     // a vouch stands in for the witness only at a survivor
 	deposed_skips,   // a region that knows that it is deposed leaves a term out too
 	absent_skips,    // an absent region leaves out more terms than one whose lease has only lapsed
 	linger,          // a deposed region concedes only once its leases have run out
 	witness_linger   // and until then the witness grants nothing to its rival
 }
 
-// A reign is a number, greater if it outranks: the term, then East over West, then the reinstatement.
-#define Reign(term, ruler) ((term) * 4 + (1 - (ruler)) * 2)
-#define Term(reign)        ((reign) / 4)
-#define Rules(reign, r)    ((reign) % 4 == (1 - (r)) * 2)
-#define FIRST              (Reign(1, WEST) + 1)
+// A failover term is a number, greater if it outranks: the term, then East over West, then the reinstatement.
+#define FailoverTerm(term, survivor) ((term) * 4 + (1 - (survivor)) * 2)
+#define Term(failoverTerm)        ((failoverTerm) / 4)
+#define Rules(failoverTerm, r)    ((failoverTerm) % 4 == (1 - (r)) * 2)
+#define FIRST              (FailoverTerm(1, WEST) + 1)
 
 mtype:vote = { bare, granting } // a vote that came with a grant, or without one
-mtype:life = { unread, read, registered }
+mtype:bootID = { unread, read, registered }
 
 typedef Region {
-	byte reign = FIRST;
+	byte failoverTerm = FIRST;
 	bool voted, alone;
 	bool down;
 	bool present = true;
 	bool waitingOut, onWord;
 	bool wasAbsent;      // when it last took over on a word
-	byte over;           // the latest reign under which its shards took over
-	byte leased = FIRST; // the reign under which some node holds a lease, or 0
+	byte over;           // the latest failover term under which its shards took over
+	byte leased = FIRST; // the failover term under which some node holds a lease, or 0
 	mtype:vote vote;     // what it has heard from the witness, and has neither used nor given up
 	bool outlived;       // the witness has restarted since it went down
 }
 
-typedef Side { mtype:life life = registered; bool held, lingers }
+typedef Side { mtype:bootID bootID = registered; bool held, lingers }
 
 Region region[2];
-byte heard = FIRST; Side side[2]; // the witness: the best reign, and what it knows of each region
+byte heard = FIRST; Side side[2]; // the witness: the best failover term, and what it knows of each region
 bool restarted;
 bool tied;                        // the earlier of two rivals had been down too, and the later does not outrank it
 
 #define me        region[_pid]
 #define other     region[1 - _pid]
-#define Ruling    Rules(me.reign, _pid)
-#define Lingers(c, r)  (Rules(c.reign, 1 - (r)) && c.leased != 0)
-#define Concedes(c, r) (!c.down && Needs(ruler_concedes, !Rules(c.reign, r)) && Needs(linger, !Lingers(c, r)))
-#define Missed    (!me.present && Keeps(absent_skips) -> 3 : (Rules(me.reign, 1 - _pid) -> Keeps(deposed_skips) : me.leased == 0))
-#define MayLease  (!me.down && !Rules(me.reign, 1 - _pid))
+#define IsSurvivor    Rules(me.failoverTerm, _pid)
+#define Lingers(c, r)  (Rules(c.failoverTerm, 1 - (r)) && c.leased != 0)
+#define Concedes(c, r) (!c.down && Needs(survivor_concedes, !Rules(c.failoverTerm, r)) && Needs(linger, !Lingers(c, r)))
+#define Missed    (!me.present && Keeps(absent_skips) -> 3 : (Rules(me.failoverTerm, 1 - _pid) -> Keeps(deposed_skips) : me.leased == 0))
+#define MayLease  (!me.down && !Rules(me.failoverTerm, 1 - _pid))
 
 #define mine      side[_pid]
 #define theirs    side[1 - _pid]
-#define Active    (mine.life == registered && theirs.life == registered)
-#define Grants    (MayLease && Needs(new_life, Active) && me.reign >= heard && \
+#define Active    (mine.bootID == registered && theirs.bootID == registered)
+#define Grants    (MayLease && Needs(new_boot, Active) && me.failoverTerm >= heard && \
 	(!theirs.held || mine.held && !Keeps(neither)) && Needs(witness_linger, !theirs.lingers))
 
-#define report() heard = Max(heard, me.reign); mine.held = Ruling || mine.held && me.vote != 0; mine.lingers = Lingers(me, _pid)
-#define grant()  me.leased = me.reign; me.present = true
+#define report() heard = Max(heard, me.failoverTerm); mine.held = IsSurvivor || mine.held && me.vote != 0; mine.lingers = Lingers(me, _pid)
+#define grant()  me.leased = me.failoverTerm; me.present = true
 #define lapse(r) region[r].leased = 0; side[r].lingers = false
 #define adopt(r) \
 	if \
-	:: r > me.reign -> me.reign = r; me.vote = 0; me.voted = false; me.alone = false; me.waitingOut = false; me.onWord = false \
+	:: r > me.failoverTerm -> me.failoverTerm = r; me.vote = 0; me.voted = false; me.alone = false; me.waitingOut = false; me.onWord = false \
 	:: else \
 	fi
 
 active [2] proctype directory() {
 	do
-	// Presence.
-	:: d_step { me.present -> me.present = false; printf("%d's presence runs out\n", _pid) }
-	:: d_step { !me.down && !Keeps(unbroken) -> me.present = true; printf("%d extends its presence\n", _pid) }
+	// Continuous uptime.
+	:: d_step { me.present -> me.present = false; printf("%d's continuousUptime runs out\n", _pid) }
+	:: d_step { !me.down && !Keeps(unbroken) -> me.present = true; printf("%d extends its continuousUptime\n", _pid) }
 	:: d_step {
 		!me.down && Concedes(other, 1 - _pid) ->
 		me.present = true;
 		if
-		:: Keeps(ruler_concedes) -> adopt(other.reign)
+		:: Keeps(survivor_concedes) -> adopt(other.failoverTerm)
 		:: else
 		fi;
 		printf("the other region concedes to %d\n", _pid)
 	}
 	:: d_step {
 		!me.down ->
-		mine.life = (mine.life == unread -> read : (theirs.life == unread -> mine.life : registered));
-		me.vote = (mine.life == registered && !mine.held -> 0 : me.vote);
+		mine.bootID = (mine.bootID == unread -> read : (theirs.bootID == unread -> mine.bootID : registered));
+		me.vote = (mine.bootID == registered && !mine.held -> 0 : me.vote);
 		report();
 		printf("the witness hears from %d\n", _pid)
 	}
@@ -109,36 +109,36 @@ active [2] proctype directory() {
 	:: d_step { Grants -> report(); grant(); printf("the witness grants to %d\n", _pid) }
 	:: d_step {
 		MayLease && Needs(own_lease, me.present) && (me.voted || me.alone) ->
-		me.leased = me.reign;
+		me.leased = me.failoverTerm;
 		printf("%d grants to itself\n", _pid)
 	}
 
 	// Votes.
 	:: d_step {
 		Grants && Active ->
-		report(); grant(); mine.held = true; me.vote = (Ruling -> 0 : granting); me.voted = Ruling; me.alone = false;
+		report(); grant(); mine.held = true; me.vote = (IsSurvivor -> 0 : granting); me.voted = IsSurvivor; me.alone = false;
 		printf("the witness grants to %d, and votes for it\n", _pid)
 	}
 	:: d_step {
-		!me.down && other.down && !Ruling && Active && me.reign >= heard && !Grants ->
+		!me.down && other.down && !IsSurvivor && Active && me.failoverTerm >= heard && !Grants ->
 		report(); mine.held = true; me.vote = bare;
 		printf("the witness records %d's word\n", _pid)
 	}
 	:: d_step { !me.down && me.vote != 0 -> me.vote = 0; printf("%d gives its vote up\n", _pid) }
 
-	// Reigns.
+	// Failover terms.
 	:: d_step {
-		!me.down && me.vote != 0 && Needs(granting_vote, me.vote == granting) && Needs(absent_vote, me.present) && Term(me.reign) < TERMS ->
-		printf("%d begins term %d with the vote\n", _pid, Term(me.reign) + 1);
-		assert(tied || me.reign >= other.over);
-		me.reign = Reign(Term(me.reign) + 1, _pid); me.voted = true; me.waitingOut = true; me.vote = 0
+		!me.down && me.vote != 0 && Needs(granting_vote, me.vote == granting) && Needs(absent_vote, me.present) && Term(me.failoverTerm) < TERMS ->
+		printf("%d begins term %d with the vote\n", _pid, Term(me.failoverTerm) + 1);
+		assert(tied || me.failoverTerm >= other.over);
+		me.failoverTerm = FailoverTerm(Term(me.failoverTerm) + 1, _pid); me.voted = true; me.waitingOut = true; me.vote = 0
 	}
 	:: d_step {
-		!me.down && other.down && !Ruling && Needs(recorded, me.vote != 0 || other.outlived) && Term(me.reign) < TERMS ->
-		me.reign = Reign(Term(me.reign) + 1 + Missed, _pid); me.wasAbsent = !me.present;
+		!me.down && other.down && !IsSurvivor && Needs(recorded, me.vote != 0 || other.outlived) && Term(me.failoverTerm) < TERMS ->
+		me.failoverTerm = FailoverTerm(Term(me.failoverTerm) + 1 + Missed, _pid); me.wasAbsent = !me.present;
 		me.alone = true; me.present = true; me.waitingOut = true; me.onWord = true; me.vote = 0;
-		tied = tied || other.reign > me.reign && other.wasAbsent;
-		printf("%d is told that the other is down, and begins term %d\n", _pid, Term(me.reign))
+		tied = tied || other.failoverTerm > me.failoverTerm && other.wasAbsent;
+		printf("%d is told that the other is down, and begins term %d\n", _pid, Term(me.failoverTerm))
 	}
 	:: d_step {
 		!me.down && me.waitingOut ->
@@ -152,16 +152,16 @@ active [2] proctype directory() {
 		me.onWord = false;
 		printf("%d's wait ends\n", _pid)
 	}
-	:: d_step { !me.down && Ruling && !me.waitingOut && me.leased == me.reign -> me.over = me.reign; printf("%d takes over\n", _pid) }
+	:: d_step { !me.down && IsSurvivor && !me.waitingOut && me.leased == me.failoverTerm -> me.over = me.failoverTerm; printf("%d takes over\n", _pid) }
 	:: d_step {
-		!me.down && Ruling && me.over == me.reign && !other.down && other.reign == me.reign ->
-		me.reign++; me.voted = false; me.alone = false;
+		!me.down && IsSurvivor && me.over == me.failoverTerm && !other.down && other.failoverTerm == me.failoverTerm ->
+		me.failoverTerm++; me.voted = false; me.alone = false;
 		printf("%d reinstates the other\n", _pid)
 	}
-	:: d_step { !me.down && !other.down -> adopt(other.reign); printf("%d hears the other region\n", _pid) }
+	:: d_step { !me.down && !other.down -> adopt(other.failoverTerm); printf("%d hears the other region\n", _pid) }
 	:: d_step {
-		!me.down && !Rules(other.reign, 1 - _pid) && other.reign <= me.reign && !Lingers(other, 1 - _pid) ->
-		me.present = true; me.alone = Needs(vouch_ruler, Ruling);
+		!me.down && !Rules(other.failoverTerm, 1 - _pid) && other.failoverTerm <= me.failoverTerm && !Lingers(other, 1 - _pid) ->
+		me.present = true; me.alone = Needs(vouch_survivor, IsSurvivor);
 		printf("an operator vouches for %d\n", _pid)
 	}
 
@@ -171,7 +171,7 @@ active [2] proctype directory() {
 	:: d_step {
 		!restarted && other.down ->
 		restarted = true; other.outlived = true; me.outlived = me.down; heard = FIRST;
-		mine.life = unread; mine.held = false; mine.lingers = false; theirs.life = unread; theirs.held = false; theirs.lingers = false;
+		mine.bootID = unread; mine.held = false; mine.lingers = false; theirs.bootID = unread; theirs.held = false; theirs.lingers = false;
 		printf("the witness restarts\n")
 	}
 

@@ -108,7 +108,7 @@ func withCluster(ctx context.Context, s system, at site, trial string, use func(
 	if err != nil {
 		return fmt.Errorf("there is no trial %q", trial)
 	}
-	c := bench.Config{Patience: 10 * time.Minute, Progress: os.Stderr}
+	c := bench.Config{Timeout: 10 * time.Minute, Progress: os.Stderr}
 	if c.Workload, err = workload.Parse(content); err != nil {
 		return err
 	}

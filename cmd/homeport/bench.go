@@ -21,7 +21,7 @@ type benchFlags struct {
 	cluster, workload, part, startAt, via string
 	scale                                 float64
 	externalFaults, loadOnly              bool
-	patience                              time.Duration
+	timeout                               time.Duration
 	output                                benchOutput
 }
 
@@ -54,7 +54,7 @@ regions ended up different. docs/benchmark.md describes the workloads and the fi
 	flags.BoolVar(&f.loadOnly, "load-only", false, "load the data and stop")
 	flags.StringVar(&f.part, "part", "0/1", "be generator i, from 0, of n")
 	flags.StringVar(&f.startAt, "start-at", "", "begin the first phase at this time, as Unix seconds or RFC 3339")
-	flags.DurationVar(&f.patience, "patience", 15*time.Minute, "how long the cluster may take to come to rest and be audited")
+	flags.DurationVar(&f.timeout, "patience", 15*time.Minute, "how long the cluster may take to come to rest and be audited")
 	f.output.addFlags(command)
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("cluster"), command.MarkFlagRequired("workload")))
 	command.AddCommand(benchMergeCommand(), benchPlotCommand())
@@ -93,7 +93,7 @@ func (f *benchFlags) run(command *cobra.Command) error {
 }
 
 func (f *benchFlags) config() (bench.Config, error) {
-	c := bench.Config{Patience: f.patience}
+	c := bench.Config{Timeout: f.timeout}
 	w, err := workload.Read(f.workload)
 	if err != nil {
 		return c, err

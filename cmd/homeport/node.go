@@ -40,7 +40,7 @@ empty folders. A later node takes the same settings, and joins on "homeport node
 	flags.IntVar(&c.Shards, "shards", limits.DefaultShards, "the cluster's shards, up to 4,096; the same on every node, for ever")
 	flags.StringSliceVar(&c.Founders, "founders", nil,
 		"the nodes that this region is created with, as NAME=PEER-ADDRESS; the same on all its nodes")
-	flags.StringSliceVar(&c.Far, "far", nil, "the peer addresses of a few nodes of the other region")
+	flags.StringSliceVar(&c.Remote, "far", nil, "the peer addresses of a few nodes of the other region")
 	flags.StringVar(&c.Witness, "witness", "", "the witness's peer address; without one, failover is by hand")
 	flags.StringVar(&c.AdminTokenFile, "admin-token-file", "", "a file with a bearer token that is always an admin's")
 	flags.BoolVar(&c.ManualFailover, "manual-failover", false, "take over the other region only on an operator's order")

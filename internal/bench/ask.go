@@ -24,10 +24,10 @@ func (r *run) ask(ctx context.Context, region pb.Region, timeout time.Duration, 
 	}
 }
 
-// insist repeats a call while it is refused for a reason that may pass, for as long as it has patience.
+// insist repeats a call while it is refused for a reason that may pass, until its timeout.
 func (r *run) insist(ctx context.Context, region pb.Region, request *pb.Request) (*pb.Response, error) {
-	for deadline := time.Now().Add(r.Patience); ; {
-		result := r.ask(ctx, region, min(r.Patience, 5*time.Minute), request)
+	for deadline := time.Now().Add(r.Timeout); ; {
+		result := r.ask(ctx, region, min(r.Timeout, 5*time.Minute), request)
 		if result.Err == nil {
 			return result.Response, nil
 		}

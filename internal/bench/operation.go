@@ -24,7 +24,7 @@ type operation struct {
 	batch bool
 }
 
-func (o *operation) far() bool { return o.region != o.tenant.owner() }
+func (o *operation) remote() bool { return o.region != o.tenant.owner() }
 
 // send hands a request to the target, with the buyer's region as the one to prefer. Going around a
 // region that fails is the client's business: the generator does not know of any fault.

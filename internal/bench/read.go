@@ -61,7 +61,7 @@ func (rd *read) series() results.Series {
 	case rd.after.text == "":
 		return results.Read
 	case rd.region != ownerOf(rd.after.at.Epoch):
-		return results.FarTokenRead
+		return results.RemoteTokenRead
 	}
 	return results.TokenRead
 }

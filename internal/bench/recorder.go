@@ -118,7 +118,7 @@ func (rec *recorder) timeApart(second int, s *sample) {
 }
 
 func countAnswer(in *results.Second, s *sample) {
-	if s.series == results.Write || s.series == results.FarWrite {
+	if s.series == results.Write || s.series == results.RemoteWrite {
 		in.Writes++
 	} else {
 		in.Reads++

@@ -58,8 +58,8 @@ type Config struct {
 	Part, Parts int
 	// StartAt is when the first phase begins. Zero means once the data is loaded.
 	StartAt time.Time
-	// Patience is how long the cluster may take to come to rest after the last phase.
-	Patience time.Duration
+	// Timeout is how long the cluster may take to come to rest after the last phase.
+	Timeout  time.Duration
 	Progress io.Writer
 }
 
@@ -132,7 +132,7 @@ func Run(ctx context.Context, c Config) (*results.Raw, error) {
 func (r *run) drive(ctx context.Context, plans []*plan) error {
 	traffic, stopTraffic := context.WithCancelCause(ctx)
 	defer stopTraffic(nil)
-	ending, giveUp := context.WithDeadline(traffic, r.zero.Add(r.Workload.Length()+r.Patience))
+	ending, giveUp := context.WithDeadline(traffic, r.zero.Add(r.Workload.Length()+r.Timeout))
 	var followers sync.WaitGroup
 	defer followers.Wait()
 	defer giveUp()

@@ -14,15 +14,15 @@ type sending struct {
 	operation
 	write *write
 	// timed is false for a repeat, and once the buyer has given up.
-	timed   bool
-	inDoubt bool // an attempt may have been applied
-	sentFar bool
+	timed      bool
+	inDoubt    bool // an attempt may have been applied
+	sentRemote bool
 	// quietAt is when no attempt that is in doubt can still be on its way, and repeatedAt when the write was last repeated.
 	quietAt, repeatedAt time.Duration
 }
 
 func (s *sending) dispatch() {
-	s.sentFar = s.far()
+	s.sentRemote = s.remote()
 	s.send(s.write.request, s.answered)
 }
 
@@ -34,8 +34,8 @@ func (s *sending) answered(result client.Result) {
 		return
 	}
 	series := results.Write
-	if s.far() {
-		series = results.FarWrite
+	if s.remote() {
+		series = results.RemoteWrite
 	}
 	if refusal.OutcomeUnknown {
 		s.inDoubt, s.quietAt = true, s.run.now()+answerTimeout
@@ -81,7 +81,7 @@ func (s *sending) failCondition(series results.Series) {
 // settleAfter repeats a write that the buyer gave up on, until an answer says where it stands.
 func (s *sending) settleAfter(pause time.Duration) {
 	r := s.run
-	if r.now() > r.Workload.Length()+r.Patience {
+	if r.now() > r.Workload.Length()+r.Timeout {
 		return
 	}
 	r.unanswered.Add(1)
@@ -98,8 +98,8 @@ func (s *sending) acknowledged(result client.Result) {
 	t.learnEpoch(written.at.Epoch)
 	switch {
 	case !s.timed:
-	case s.wentFar(result, ownerOf(written.at.Epoch)):
-		s.record(results.FarWrite, served, "")
+	case s.wentRemote(result, ownerOf(written.at.Epoch)):
+		s.record(results.RemoteWrite, served, "")
 	default:
 		s.record(results.Write, served, "")
 		s.run.offerToProbe(t, written)
@@ -113,12 +113,12 @@ func (s *sending) acknowledged(result client.Result) {
 	})
 }
 
-// wentFar reports whether the write had to reach, or wait for, a region other than its buyer's. A
+// wentRemote reports whether the write had to reach, or wait for, a region other than its buyer's. A
 // buyer in the owner's region who is sent around a dead machine has made an ordinary write, however
 // slow. So has one whose own region is down, if the client went straight to the new owner.
-func (s *sending) wentFar(result client.Result, owner pb.Region) bool {
+func (s *sending) wentRemote(result client.Result, owner pb.Region) bool {
 	if result.Attempts > 1 {
-		return s.sentFar || s.region != owner
+		return s.sentRemote || s.region != owner
 	}
 	return s.region != owner && s.answeredIn(result) != owner
 }

@@ -9,7 +9,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// agreementStep is one of the messages in which the regions agree a doubt that West has proposed.
+// agreementStep is one of the messages in which the regions agree an epoch bump that West has proposed.
 type agreementStep struct {
 	from    pb.Region
 	reaches func(*leasepb.Reservation) uint64
@@ -35,7 +35,7 @@ func vouchAmidAgreement(t *testing.T, step agreementStep) *cluster {
 	c.dropFrom(step.from, func(topic machine.Topic, body []byte) bool {
 		var e leasepb.Envelope
 		isStep := topic == machine.TopicGrant && e.UnmarshalVT(body) == nil &&
-			step.reaches(e.GetAsk().GetCharter().GetReservation())+step.reaches(e.GetRegionAnswer().GetReservation()) > 0
+			step.reaches(e.GetAsk().GetLeaseRecord().GetReservation())+step.reaches(e.GetRegionAnswer().GetReservation()) > 0
 		sent = sent || isStep
 		return isStep
 	})

@@ -82,16 +82,16 @@ func TestAPowerLossWithAMachineMissingWaitsForAWordAndAsksForIt(t *testing.T) {
 func TestWestWaitsForTheMachineThatMayHaveItsLastWrites(t *testing.T) {
 	c := newCluster(t)
 	c.create("zenith", west)
-	copies := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}
+	replicas := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}
 	write := put("zenith", "a", "1", "")
 	write.GetCommit().Both = true
 	read := get("zenith", "a", c.must(west, write).GetCommit().Token)
 	c.Run(time.Second)
 
 	c.kill(east)
-	c.restartWith(west, copies[west])
+	c.restartWith(west, replicas[west])
 	for i, n := range c.nodes[east][1:] {
-		c.startNode(east, n, copies[east][i+1])
+		c.startNode(east, n, replicas[east][i+1])
 	}
 	c.Run(10 * time.Minute)
 	c.expect(pb.Code_CODE_FENCED, west, get("zenith", "a", ""))
@@ -137,7 +137,7 @@ func TestAVouchForWestEndsTheWaitOfShardsWhosePeersHaveNoLeader(t *testing.T) {
 		return n
 	}
 	missing := c.nodes[east][slices.IndexFunc(c.nodes[east], func(n *node) bool {
-		return !slices.ContainsFunc(n.core.Vitals().Copies, func(r replica.CopyReport) bool { return r.ID == replica.DirectoryGroup })
+		return !slices.ContainsFunc(n.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == replica.DirectoryGroup })
 	})]
 	c.kill(east)
 	c.kill(west)

@@ -92,7 +92,7 @@ func TestAReturningRegionsReadsSpareTheSurvivorsLeader(t *testing.T) {
 	c.returnFromADeath()
 	leader, _ := c.leaderOf(west, "acme")
 	served := func() (requests uint64) {
-		for s := range leader.core.Copies {
+		for s := range leader.core.Replicas {
 			requests += s.Requests()
 		}
 		return requests

@@ -91,7 +91,7 @@ func (c *cluster) startNode(region pb.Region, n *node, disk *memfs.FS) {
 	config := c.config
 	for i, n := range c.nodes[region] {
 		config.Founders = append(config.Founders, n.name+"="+n.peer.Address)
-		config.Far = append(config.Far, c.nodes[region.Other()][i].peer.Address)
+		config.Remote = append(config.Remote, c.nodes[region.Other()][i].peer.Address)
 	}
 	config.Traffic = func() *pb.NodeTraffic { return &pb.NodeTraffic{Node: n.name} }
 	config.Watermark = n.watermark[:]

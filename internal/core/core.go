@@ -44,7 +44,7 @@ type Config struct {
 
 	TenantCacheBytes, HandoverBytes int
 
-	Founders, Far    []string
+	Founders, Remote []string
 	Zone, GRPC, HTTP string
 	ReplaceAfter     time.Duration
 
@@ -72,7 +72,7 @@ type Core struct {
 // Start opens the node's store and starts its parts. It runs on the loop.
 func Start(m machine.Machine, c Config) (*Core, error) {
 	d := directory.New(m, directory.Config{
-		Shards: c.Shards, Founders: c.Founders, Far: c.Far, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
+		Shards: c.Shards, Founders: c.Founders, Remote: c.Remote, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
 		ReplaceAfter: c.ReplaceAfter, FS: c.FS, Dir: c.Dir,
 	})
 	l := lease.New(m, d, lease.Config{Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover})
@@ -118,7 +118,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 
 func (c *Core) alone() bool {
 	standing := c.lease.Standing()
-	return !standing.Waiting && !standing.FarDirectoryUp
+	return !standing.Waiting && !standing.RemoteDirectoryUp
 }
 
 // Submit answers requests that are valid and authorized; see router.Router.Submit. Safe from any goroutine.
@@ -154,7 +154,7 @@ func (c *Core) Credential(secretHash [32]byte) (_ *pb.Credential, trusted bool) 
 }
 
 // RemoteURLs returns the HTTP addresses of a few nodes of the other region. Safe from any goroutine.
-func (c *Core) RemoteURLs() []string { return c.directory.Far().DirectoryURLs() }
+func (c *Core) RemoteURLs() []string { return c.directory.Remote().DirectoryURLs() }
 
 // Vitals is one node's own state, for its metrics.
 type Vitals struct {
@@ -162,7 +162,7 @@ type Vitals struct {
 	HoldsLease  bool
 	LeaseLapses uint64
 	Pressure    replica.Pressure
-	Copies      []replica.CopyReport
+	Replicas    []replica.ReplicaReport
 	// Repaired counts the damaged values that this process has fetched again.
 	Repaired uint64
 	// Led has the shards that this node leads.
@@ -171,9 +171,9 @@ type Vitals struct {
 
 // Vitals runs on the loop.
 func (c *Core) Vitals() Vitals {
-	v := Vitals{Standing: c.lease.Standing(), Pressure: c.host.Pressure(), Copies: c.host.Copies(), Repaired: c.host.Repaired()}
+	v := Vitals{Standing: c.lease.Standing(), Pressure: c.host.Pressure(), Replicas: c.host.Replicas(), Repaired: c.host.Repaired()}
 	v.HoldsLease, v.LeaseLapses = c.lease.Holds(v.Standing.Term), c.lease.Lapses()
-	for s := range c.router.Copies {
+	for s := range c.router.Replicas {
 		if s.Status().Leading {
 			v.Led = append(v.Led, c.router.Mirror.Report(s))
 		}
@@ -181,8 +181,8 @@ func (c *Core) Vitals() Vitals {
 	return v
 }
 
-// Copies visits this node's copies of shards, for a look inside. It runs on the loop.
-func (c *Core) Copies(visit func(*shard.Shard) bool) { c.router.Copies(visit) }
+// Replicas visits this node's replicas of shards, for a look inside. It runs on the loop.
+func (c *Core) Replicas(visit func(*shard.Shard) bool) { c.router.Replicas(visit) }
 
 // Close closes the store. It runs on the loop, and nothing may run there after it.
 func (c *Core) Close() error {

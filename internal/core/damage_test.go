@@ -108,7 +108,7 @@ func (c *cluster) readsEverywhere(region pb.Region, key, want string) {
 
 func (c *cluster) undamaged() bool {
 	return !slices.ContainsFunc(slices.Concat(c.nodes[east], c.nodes[west]), func(n *node) bool {
-		return slices.ContainsFunc(n.core.Vitals().Copies, func(c replica.CopyReport) bool { return c.Damaged > 0 || c.Held })
+		return slices.ContainsFunc(n.core.Vitals().Replicas, func(c replica.ReplicaReport) bool { return c.Damaged > 0 || c.Held })
 	})
 }
 

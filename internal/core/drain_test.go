@@ -18,8 +18,8 @@ func TestADrainIsCountedAcrossAChangeOfLeader(t *testing.T) {
 		}
 	}
 	for name, upset := range map[string]func(*cluster){
-		"when its leader dies":        killLeader(east),
-		"when the twin's leader dies": killLeader(west),
+		"when its leader dies":              killLeader(east),
+		"when the peer shard's leader dies": killLeader(west),
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, manualFailover)

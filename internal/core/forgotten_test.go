@@ -131,7 +131,7 @@ func carriesEntries(topic machine.Topic, body []byte) bool {
 	return topic == machine.TopicMirror && !greeting(topic, body)
 }
 
-// The benchmark's checker relies on this to tell a copy that is behind a raise from one that ignores a token.
+// The benchmark's checker relies on this to tell a replica that is behind a raise from one that ignores a token.
 func TestARaiseChangesNeitherTheTokenNorTheRecordThatAReadShows(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	written := c.must(west, put("bolt", "a", "1", "")).GetCommit()
@@ -160,18 +160,18 @@ func TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay(t *testing.T) 
 	equal(c, "the millions in acme's epoch", earlier["acme"]/1_000_000, 1)
 	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
 	c.thaw(west)
-	c.Run(2 * time.Second) // West learns of the reign, but not of its epochs
+	c.Run(2 * time.Second) // West learns of the failover term, but not of its epochs
 	c.takeOverUnseen()
 	c.demandHigherEpochs(west, earlier)
 }
 
-func TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover(t *testing.T) {
+func TestNoEpochFallsThoughAnEpochBumpIsForgottenWithItsTakeover(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	c.restartWestInDoubt()
-	hasDoubt := func(n *node) bool { return n.core.Vitals().Standing.Doubts > 0 }
-	equal(c, "that West counts a doubt", c.RunUntil(20*time.Second, func() bool { return slices.ContainsFunc(c.nodes[west], hasDoubt) }), true)
+	hasEpochBump := func(n *node) bool { return n.core.Vitals().Standing.EpochBumps > 0 }
+	equal(c, "that West counts a doubt", c.RunUntil(20*time.Second, func() bool { return slices.ContainsFunc(c.nodes[west], hasEpochBump) }), true)
 	for _, n := range c.nodes[east] {
-		n.crash() // before it has heard of the new reign
+		n.crash() // before it has heard of the new failover term
 	}
 	c.Run(time.Second)
 	c.must(west, confirmDown(east))
@@ -182,13 +182,13 @@ func TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover(t *testing.T) {
 	c.demandHigherEpochs(east, forgotten)
 }
 
-func TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved(t *testing.T) {
+func TestATakeoverIncludesAnEpochBumpThatItsRegionHadOnlyReserved(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	c.dropFrom(west, func(topic machine.Topic, body []byte) bool {
 		var e leasepb.Envelope
-		tellsOfDoubt := topic == machine.TopicGrant && e.UnmarshalVT(body) == nil &&
-			e.GetAsk().GetCharter().GetReign().GetDoubts()+e.GetRegionAnswer().GetReign().GetDoubts() > 0
-		return tellsOfDoubt || carriesEntries(topic, body)
+		tellsOfEpochBump := topic == machine.TopicGrant && e.UnmarshalVT(body) == nil &&
+			e.GetAsk().GetLeaseRecord().GetFailoverTerm().GetEpochBumps()+e.GetRegionAnswer().GetFailoverTerm().GetEpochBumps() > 0
+		return tellsOfEpochBump || carriesEntries(topic, body)
 	})
 	c.restartWestInDoubt()
 	raised := map[string]uint64{"bolt": c.epochOfAWrite(west, "bolt")}
@@ -210,7 +210,7 @@ func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch(t *testing.T) {
 	c.demandHigherEpochs(east, forgotten)
 }
 
-// East never waits, so it owes no doubt. West must not take East's lease to show that there was no takeover.
+// East never waits, so it owes no epoch bump. West must not take East's lease to show that there was no takeover.
 func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	c.sever()
@@ -225,7 +225,7 @@ func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze(t *testing
 	c.demandHigherEpochs(east, forgotten)
 }
 
-// Neither region is waiting when they meet, so only the vouches can call for the doubt.
+// Neither region is waiting when they meet, so only the vouches can call for the epoch bump.
 func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	old := c.disks(west)
@@ -242,8 +242,8 @@ func TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches(t *testing.T) {
 	c.demandHigherEpochs(east, forgotten)
 }
 
-// East has only slept, so it would take West's grant at once, and write below the takeover until the doubt was agreed.
-func TestARegionThatOwesADoubtGrantsNothing(t *testing.T) {
+// East has only slept, so it would take West's grant at once, and write below the takeover until the epoch bump was agreed.
+func TestARegionThatOwesAnEpochBumpGrantsNothing(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	old := c.disks(west)
 	c.sever()
@@ -256,7 +256,7 @@ func TestARegionThatOwesADoubtGrantsNothing(t *testing.T) {
 	c.dropFrom(east, func(topic machine.Topic, body []byte) bool {
 		var e leasepb.Envelope
 		return topic == machine.TopicGrant && e.UnmarshalVT(body) == nil &&
-			e.GetAsk().GetCharter().GetReservation().GetAgreed()+e.GetRegionAnswer().GetReservation().GetAgreed() > 0
+			e.GetAsk().GetLeaseRecord().GetReservation().GetAgreed()+e.GetRegionAnswer().GetReservation().GetAgreed() > 0
 	})
 	c.Run(3 * time.Second)
 	c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "1", ""))

@@ -16,7 +16,7 @@ import (
 // Peers are trusted to tell the truth, so all that is asked of a node that is sent nonsense is that it
 // does not stop. The consensus library does stop on a lie, by design, and so Raft's topic is fuzzed
 // only as far as its decoder, in package replica.
-const firstTopic, lastTopic = machine.TopicPulse, machine.TopicSeed
+const firstTopic, lastTopic = machine.TopicHeartbeat, machine.TopicSeed
 
 // FuzzMessage has every node send any bytes to every other, on every topic.
 func FuzzMessage(f *testing.F) {
@@ -37,7 +37,7 @@ func FuzzMessage(f *testing.F) {
 }
 
 // FuzzMangledMessages reaches what arbitrary bytes rarely do. During writes, a takeover, a rejoin and a
-// re-seed, some of one topic's real messages are preceded by a copy with one field changed.
+// re-seed, some of one topic's real messages are preceded by a replica with one field changed.
 func FuzzMangledMessages(f *testing.F) {
 	for topic := firstTopic; topic <= lastTopic; topic++ {
 		f.Add(uint8(topic), uint64(1), uint8(4))

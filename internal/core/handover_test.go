@@ -45,9 +45,9 @@ func TestAPlannedHandoverCostsOneRoundTrip(t *testing.T) {
 		disk  time.Duration
 		bytes int // of a document
 	}{
-		"the twin's data overtakes its greeting":        {100 * time.Microsecond, 1},
-		"the twin is still committing the old leader's": {15 * time.Millisecond, 1},
-		"the shard is busy":                             {time.Millisecond, 1500},
+		"the peer shard's data overtakes its greeting":        {100 * time.Microsecond, 1},
+		"the peer shard is still committing the old leader's": {15 * time.Millisecond, 1},
+		"the shard is busy": {time.Millisecond, 1500},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newSteadyCluster(t)
@@ -74,9 +74,9 @@ func (c *cluster) slowGreetings() {
 func (c *cluster) handOverAndBack(bytes int) {
 	const roundTrip, election = 74 * time.Millisecond, 20 * time.Millisecond
 	usual := c.trade(bytes, time.Second)
-	leader, twin := c.leader(east, 0), c.leader(west, 0)
+	leader, peerShard := c.leader(east, 0), c.leader(west, 0)
 	bystander := c.nodes[west][0]
-	if bystander == twin {
+	if bystander == peerShard {
 		bystander = c.nodes[west][1]
 	}
 	for i := range 2 {
@@ -110,7 +110,7 @@ func TestNodesThatSlowDownTogetherKeepTheirShards(t *testing.T) {
 	})
 }
 
-// Its pulses still arrive, so its followers have no reason of their own to give it up.
+// Its heartbeats still arrive, so its followers have no reason of their own to give it up.
 func TestALeaderWhoseEntriesDoNotArriveIsReplaced(t *testing.T) {
 	c := newSteadyCluster(t)
 	old, others := c.leaderOf(east, "east")

@@ -139,7 +139,7 @@ func TestARegionThatLosesPowerInACutServesNothing(t *testing.T) {
 }
 
 // The witness still holds West's vote, which says nothing of what West has written since its disks were copied.
-func TestARulerOnOldDisksServesNothingHoweverBrieflyItWasAway(t *testing.T) {
+func TestASurvivorOnOldDisksServesNothingHoweverBrieflyItWasAway(t *testing.T) {
 	for name, machines := range map[string]int{"the whole region": 0, "the machines outside the directory": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := newClusterOf(t, 6)

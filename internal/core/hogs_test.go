@@ -13,7 +13,7 @@ import (
 )
 
 // The hog sends two seconds of the link's bandwidth at once, in writes that each count as small.
-func TestATenantThatFillsTheLinkFailsNoOthersFarWrite(t *testing.T) {
+func TestATenantThatFillsTheLinkFailsNoOthersRemoteWrite(t *testing.T) {
 	c := newSteadyCluster(t)
 	c.create("hog", east)
 	c.narrowLink(5 << 20)

@@ -168,7 +168,7 @@ func TestShardsWithoutALeaderAreLagging(t *testing.T) {
 func TestALeaderThatIsCutOffAsItHandsOverBringsNoNews(t *testing.T) {
 	c := newSteadyCluster(t)
 	old, others := c.leaderOf(east, "east")
-	term := func(n *node) uint64 { return n.core.Vitals().Copies[0].Status.RaftTerm }
+	term := func(n *node) uint64 { return n.core.Vitals().Replicas[0].Status.RaftTerm }
 	old.machine.Slowness = time.Minute // a disk that hangs makes it hand over
 	c.must(east, put("east", "a", "1", ""))
 	c.RunUntil(time.Minute, func() bool { return max(term(others[0]), term(others[1])) > term(old) })

@@ -174,7 +174,7 @@ func TestAnItemWithHugeDocumentsBlocksNothing(t *testing.T) {
 	equal(c, "the replay's current", string(c.must(east, resolve(items[1].Id, false)).GetResolved().Ops[0].Current), "1")
 }
 
-// East is falsely vouched for on empty disks and wins, so the tenant's creation is stranded after a doubt has raised it.
+// East is falsely vouched for on empty disks and wins, so the tenant's creation is stranded after an epoch bump has raised it.
 func TestAReplayedCreationPassesEpochsThatWereRaised(t *testing.T) {
 	c := newCluster(t, twoSites)
 	c.create("acme", west)

@@ -10,7 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// leaveOutAReplica returns a node of East that alone has a last write, packed with a dictionary that all have saved. It is
+// leaveOutAReplica returns a node of East that alone has a last write, compressed with a dictionary that all have saved. It is
 // down. The others have gone on without it on an operator's word, and the shard has moved away from it.
 func leaveOutAReplica(t *testing.T) (c *cluster, away *node) {
 	c = newClusterOf(t, 4, manualFailover, func(c *core.Config) { c.Shards, c.LogRetention, c.ReplaceAfter = 1, time.Second, 10*time.Second })
@@ -38,7 +38,7 @@ func leaveOutAReplica(t *testing.T) (c *cluster, away *node) {
 }
 
 func hasShard(n *node) bool {
-	return slices.ContainsFunc(n.core.Vitals().Copies, func(r replica.CopyReport) bool { return r.ID == 0 })
+	return slices.ContainsFunc(n.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == 0 })
 }
 
 // wantFiledAndGone is the end of each story: the write is in the ledger, and nothing is left of the replica.

@@ -21,7 +21,7 @@ func (c *cluster) overspend(region pb.Region, tenant string) (tokens []string) {
 	return tokens
 }
 
-func TestARulerThatAbandonedItsLogKeepsItsWrites(t *testing.T) {
+func TestASurvivorThatAbandonedItsLogKeepsItsWrites(t *testing.T) {
 	c := newCluster(t, func(config *core.Config) { config.LogRetention, config.LogBudgetBytes = 2*time.Second, 1000 })
 	c.create("acme", east)
 	c.isolate(east)

@@ -9,13 +9,13 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// alike is one of many documents that a dictionary packs well.
+// alike is one of many documents that a dictionary compresses well.
 func alike(kind string, n int) string {
 	return fmt.Sprintf(`{"kind":%q,"n":%d,"status":"confirmed","lines":[{"item":"arabica beans","quantity":12},{"item":"olive oil"}]}`, kind, n)
 }
 
 // The dictionary is made during the cut, so the survivor can only have it from stranded entries.
-func TestPackedWritesAreStrandedAndReplayed(t *testing.T) {
+func TestCompressedWritesAreStrandedAndReplayed(t *testing.T) {
 	for name, budget := range map[string]uint64{"rejoin": 1 << 30, "re-seed": 1000} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, func(config *core.Config) { config.LogRetention, config.LogBudgetBytes = 2*time.Second, budget })

@@ -16,7 +16,7 @@ import (
 func (c *cluster) leader(region pb.Region, id replica.GroupID) *node {
 	c.Helper()
 	for _, n := range c.nodes[region] {
-		if slices.ContainsFunc(n.core.Vitals().Copies, func(r replica.CopyReport) bool { return r.ID == id && r.Status.Leading }) {
+		if slices.ContainsFunc(n.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == id && r.Status.Leading }) {
 			return n
 		}
 	}
@@ -24,11 +24,11 @@ func (c *cluster) leader(region pb.Region, id replica.GroupID) *node {
 	return nil
 }
 
-// raftTerms adds up the terms of all copies on live nodes. It rises with every change of leader.
+// raftTerms adds up the terms of all replicas on live nodes. It rises with every change of leader.
 func (c *cluster) raftTerms() (sum uint64) {
 	for _, n := range slices.Concat(c.nodes[east], c.nodes[west]) {
 		if !n.machine.Dead() {
-			for _, r := range n.core.Vitals().Copies {
+			for _, r := range n.core.Vitals().Replicas {
 				sum += r.Status.RaftTerm
 			}
 		}
@@ -55,18 +55,22 @@ func newSteadyCluster(t *testing.T) *cluster {
 
 func TestALeaderWithABadLinkHandsOverOnce(t *testing.T) {
 	t.Parallel()
-	for name, blocked := range map[string]func(leader, twin, from, to machine.Peer) bool{
-		"it cannot send":          func(leader, twin, from, to machine.Peer) bool { return from == leader && to.Site == twin.Site },
-		"it cannot hear":          func(leader, twin, from, to machine.Peer) bool { return to == leader && from.Site == twin.Site },
-		"its twin cannot hear it": func(leader, twin, from, to machine.Peer) bool { return from == leader && to == twin },
-		"neither hears the other": func(leader, twin, from, to machine.Peer) bool {
-			return from == leader && to == twin || from == twin && to == leader
+	for name, blocked := range map[string]func(leader, peerShard, from, to machine.Peer) bool{
+		"it cannot send": func(leader, peerShard, from, to machine.Peer) bool {
+			return from == leader && to.Site == peerShard.Site
+		},
+		"it cannot hear": func(leader, peerShard, from, to machine.Peer) bool {
+			return to == leader && from.Site == peerShard.Site
+		},
+		"its peer shard cannot hear it": func(leader, peerShard, from, to machine.Peer) bool { return from == leader && to == peerShard },
+		"neither hears the other": func(leader, peerShard, from, to machine.Peer) bool {
+			return from == leader && to == peerShard || from == peerShard && to == leader
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newSteadyCluster(t)
-			leader, twin := c.leader(east, 0), c.leader(west, 0)
-			c.Blocked = func(from, to machine.Peer) bool { return blocked(leader.peer, twin.peer, from, to) }
+			leader, peerShard := c.leader(east, 0), c.leader(west, 0)
+			c.Blocked = func(from, to machine.Peer) bool { return blocked(leader.peer, peerShard.peer, from, to) }
 			c.Run(5 * time.Second)
 			c.keepsItsLeaders(func() {
 				for _, region := range []pb.Region{east, west} {
@@ -77,7 +81,7 @@ func TestALeaderWithABadLinkHandsOverOnce(t *testing.T) {
 			c.heal()
 			c.Run(5 * time.Second)
 			equal(c, "east's leader", c.leader(east, 0).name, leader.name)
-			equal(c, "west's leader", c.leader(west, 0).name, twin.name)
+			equal(c, "west's leader", c.leader(west, 0).name, peerShard.name)
 		})
 	}
 }
@@ -92,7 +96,7 @@ func TestADirectorysLeaderWithABadLinkDoesNotCostItsRegionTheLease(t *testing.T)
 	}
 }
 
-func TestWhatHindersAllCopiesAlikeMovesNoLeader(t *testing.T) {
+func TestWhatHindersAllReplicasAlikeMovesNoLeader(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(*cluster){
 		"a cut": (*cluster).cut,
@@ -128,15 +132,15 @@ func (c *cluster) loseLarge(on func(from, to machine.Peer) bool) {
 // In each of these every replica's probes fare alike, so they cannot tell which should lead.
 func TestAShardThatStaysStalledTriesOtherLeaders(t *testing.T) {
 	t.Parallel()
-	for name, fault := range map[string]func(c *cluster, leader, twin machine.Peer){
+	for name, fault := range map[string]func(c *cluster, leader, peerShard machine.Peer){
 		"every node misses one far node": func(c *cluster, _, _ machine.Peer) {
 			c.Blocked = func(from, to machine.Peer) bool { return from.Site != to.Site && from.Address[4:] == to.Address[4:] }
 		},
 		"the leader cannot send what is large": func(c *cluster, leader, _ machine.Peer) {
 			c.loseLarge(func(from, _ machine.Peer) bool { return from == leader })
 		},
-		"its twin cannot receive what is large": func(c *cluster, _, twin machine.Peer) {
-			c.loseLarge(func(_, to machine.Peer) bool { return to == twin })
+		"its peer shard cannot receive what is large": func(c *cluster, _, peerShard machine.Peer) {
+			c.loseLarge(func(_, to machine.Peer) bool { return to == peerShard })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -75,7 +75,7 @@ func TestANodeThatWakesFromAPauseKnowsThatItIsBehind(t *testing.T) {
 func TestALeaderThatWakesFromAPauseDoesNotTakeItsOwnWord(t *testing.T) {
 	c := newCluster(t)
 	leader, _, other := c.withAFollower()
-	c.starve(leader, machine.TopicPulse, machine.TopicRaft, machine.TopicRollCall)
+	c.starve(leader, machine.TopicHeartbeat, machine.TopicRaft, machine.TopicRollCall)
 	c.Run(10 * time.Millisecond) // so that nothing is waiting for it
 	leader.machine.Pause()
 	c.Run(2 * time.Second)
@@ -102,9 +102,9 @@ func TestANodeThatIsCutOffFromItsPeersServesNoOldRecords(t *testing.T) {
 
 func TestANodeIsNotReadyWithoutAReplicaThatItShouldHold(t *testing.T) {
 	c := newClusterOf(t, 4)
-	holders := slices.DeleteFunc(slices.Clone(c.nodes[east]), func(n *node) bool { return len(n.core.Vitals().Copies) == 0 })
-	newcomer := c.nodes[east][slices.IndexFunc(c.nodes[east], func(n *node) bool { return len(n.core.Vitals().Copies) < 3 })]
-	leaver := holders[slices.IndexFunc(holders, func(n *node) bool { return len(n.core.Vitals().Copies) == 3 })]
+	holders := slices.DeleteFunc(slices.Clone(c.nodes[east]), func(n *node) bool { return len(n.core.Vitals().Replicas) == 0 })
+	newcomer := c.nodes[east][slices.IndexFunc(c.nodes[east], func(n *node) bool { return len(n.core.Vitals().Replicas) < 3 })]
+	leaver := holders[slices.IndexFunc(holders, func(n *node) bool { return len(n.core.Vitals().Replicas) == 3 })]
 	c.eventually("it is ready", newcomer.core.Ready)
 	c.starve(newcomer, machine.TopicSnapshot)
 	c.must(east, &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: leaver.name, Change: "drain"}}})
@@ -118,7 +118,7 @@ func TestANodeIsNotReadyUntilItKnowsWhatItShouldHold(t *testing.T) {
 	c := newCluster(t)
 	_, follower, _ := c.withAFollower()
 	follower.kill()
-	equal(c, "the error", follower.disk.RemoveAll("data/copies"), nil) // it keeps its old chart
+	equal(c, "the error", follower.disk.RemoveAll("data/copies"), nil) // it keeps its old cluster map
 	c.starve(follower, machine.TopicDirectory, machine.TopicRaft)
 	c.startNode(east, follower, follower.disk)
 	for range 50 {

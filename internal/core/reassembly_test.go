@@ -167,7 +167,7 @@ func TestThreeIndexesThatAreDamagedInDifferentPagesLoseNoWrite(t *testing.T) {
 func (c *cluster) spoilState(nodes []*node) {
 	for _, n := range nodes {
 		var tokenKey []byte
-		for s := range n.core.Copies {
+		for s := range n.core.Replicas {
 			tokenKey = s.State().TokenKey
 		}
 		n.kill()
@@ -425,7 +425,7 @@ func TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets(t *testing.T) 
 func TestAShardThatIsBeingReseededKeepsAllIfTheOtherRegionThenForgets(t *testing.T) {
 	c := stockedWithBadIndexes(t)
 	current := c.forgetsAfterTheSurrender(unloadable["without its state"], func() {
-		c.awaitEast(func(a *ownership.Account) bool { return a.Phase == ownership.Phase_PHASE_SALVAGING })
+		c.awaitEast(func(a *ownership.ShardState) bool { return a.Phase == ownership.Phase_PHASE_SALVAGING })
 	})
 	c.restartWith(west, current)
 	c.healsItself()
@@ -471,14 +471,14 @@ func TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach(t *te
 // awaitSurrender returns as soon as a replica of East has applied the marker of a reassembly.
 func (c *cluster) awaitSurrender() {
 	c.Helper()
-	c.awaitEast(func(a *ownership.Account) bool { return a.Damaged })
+	c.awaitEast(func(a *ownership.ShardState) bool { return a.Damaged })
 }
 
-func (c *cluster) awaitEast(reached func(*ownership.Account) bool) {
+func (c *cluster) awaitEast(reached func(*ownership.ShardState) bool) {
 	c.Helper()
 	gaveWay := func(n *node) bool {
-		for s := range n.core.Copies {
-			return reached(s.Account())
+		for s := range n.core.Replicas {
+			return reached(s.ShardState())
 		}
 		return false
 	}
@@ -704,7 +704,7 @@ func TestAReplicaWithoutAnIndexSuppliesAValue(t *testing.T) {
 	c.readsEverywhere(west, "a", scrambled("a"))
 }
 
-// The three copies are damaged in the same byte, so they do not make the record whole. Somebody else's may, one day.
+// The three replicas are damaged in the same byte, so they do not make the record whole. Somebody else's may, one day.
 func TestASnapshotLeavesAReplicaItsRemainsOfALostRecord(t *testing.T) {
 	c := stocked(t)
 	c.spoilEverywhere("a", east, west)

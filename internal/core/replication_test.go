@@ -25,7 +25,7 @@ func TestAWriteIsReadInTheOtherRegionWithItsToken(t *testing.T) {
 	c.converge()
 }
 
-func TestACutRefusesFarWritesAndReportsLag(t *testing.T) {
+func TestACutRefusesRemoteWritesAndReportsLag(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
 	first := c.must(east, put("acme", "a", "1", "k1")).GetCommit()
@@ -44,7 +44,7 @@ func TestACutRefusesFarWritesAndReportsLag(t *testing.T) {
 	c.expect(pb.Code_CODE_NOT_FOUND, east, get("acme", "b", token))
 }
 
-func TestAFarWriteThatIsDeliveredLateIsNotApplied(t *testing.T) {
+func TestARemoteWriteThatIsDeliveredLateIsNotApplied(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
 	usual := c.Delay

@@ -121,9 +121,9 @@ func TestATenantThatWasCreatedAfterALostEntryComesBackWithItsWrites(t *testing.T
 	equal(c, "the record", string(c.must(west, get("zeta", "a", "")).GetGet().Value), `1`)
 }
 
-// Enough has been written for the shard to pack with a dictionary, which it adopts after the entry that is lost, and for
+// Enough has been written for the shard to compress with a dictionary, which it adopts after the entry that is lost, and for
 // the writes to be filed in several pieces.
-func TestWritesAfterALostEntryAreUnpackedWithADictionaryThatWasGivenUpToo(t *testing.T) {
+func TestWritesAfterALostEntryAreDecompressedWithADictionaryThatWasGivenUpToo(t *testing.T) {
 	c := oneShard(t)
 	c.cut()
 	c.must(east, put("acme", "lost", scrambled("lost"), ""))
@@ -190,7 +190,7 @@ func TestWritesThatCrossedTheLinkAfterALostEntryAreNotFiledThoughTheLogIsTrimmed
 	c.wantLedger("a:open")
 }
 
-// adoptDictionary writes enough for East to train one, and returns another document that it would pack with that.
+// adoptDictionary writes enough for East to train one, and returns another document that it would compress with that.
 func (c *cluster) adoptDictionary() string {
 	document := func(i int) string {
 		return fmt.Sprintf(`{"number":%d,"status":"awaiting the buyer's confirmation","warehouse":"north","currency":"EUR"}`, i)
@@ -203,8 +203,8 @@ func (c *cluster) adoptDictionary() string {
 	return document(100)
 }
 
-// West has the lost entry, so East is re-seeded. But no write that was packed with East's dictionary has crossed the link.
-func TestWritesAfterALostEntryAreUnpackedWithADictionaryFromBeforeAReseed(t *testing.T) {
+// West has the lost entry, so East is re-seeded. But no write that was compressed with East's dictionary has crossed the link.
+func TestWritesAfterALostEntryAreDecompressedWithADictionaryFromBeforeAReseed(t *testing.T) {
 	c := oneShard(t)
 	document := c.adoptDictionary()
 	c.checkpoint()
@@ -218,7 +218,7 @@ func TestWritesAfterALostEntryAreUnpackedWithADictionaryFromBeforeAReseed(t *tes
 	for len(c.do(east, takeovers).GetListTakeovers().GetItems()) == 0 && c.Now() < time.Hour {
 		c.Run(10 * time.Millisecond)
 	}
-	c.restartWith(east, c.disks(east)) // which forgets the writes that it had unpacked
+	c.restartWith(east, c.disks(east)) // which forgets the writes that it had decompressed
 	equal(c, "the document", string(c.wantLedger("a:open")[0].Ops[0].Value), document)
 }
 
@@ -271,6 +271,6 @@ func TestTheWriteOfARuinedReplicaThatWasRebuiltElsewhereGoesToTheLedger(t *testi
 
 	equal(c, "the document", string(c.wantLedger("a:open")[0].Ops[0].Value), document)
 	c.eventually("the replica that moved away is gone", func() bool {
-		return !slices.ContainsFunc(away.core.Vitals().Copies, func(r replica.CopyReport) bool { return r.ID == 0 })
+		return !slices.ContainsFunc(away.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == 0 })
 	})
 }

@@ -13,7 +13,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// noise returns a document that packs to no less than size.
+// noise returns a document that compresses to no less than size.
 func noise(seed, size int) string {
 	document := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(document)
@@ -87,7 +87,7 @@ func TestAVouchLetsAnOrphanedReseedGoOnWithItsRecords(t *testing.T) {
 	}
 }
 
-func TestARulerThatWasGivenUpTooSoonKeepsItsWrites(t *testing.T) {
+func TestASurvivorThatWasGivenUpTooSoonKeepsItsWrites(t *testing.T) {
 	for _, after := range []time.Duration{beforeTheSnapshot, amidTheSnapshot} {
 		t.Run(after.String(), func(t *testing.T) {
 			c := newCluster(t, tinyBudget)

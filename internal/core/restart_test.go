@@ -58,20 +58,20 @@ func TestOldDisksNeverGiveOneTokenToTwoWrites(t *testing.T) {
 	}
 }
 
-func TestANodeWithNoCopyShowsNoLessAfterARestart(t *testing.T) {
+func TestANodeWithNoReplicaShowsNoLessAfterARestart(t *testing.T) {
 	c := newClusterOf(t, 4)
 	c.create("acme", east)
 	c.must(east, put("acme", "a", "1", ""))
 	routes := c.must(east, &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}).GetRoutes()
-	copies := routes.Shards[pb.ShardOf("acme", c.config.Shards)].Copies
-	stale, outsider := c.nodes[east][copies[0]], c.nodes[east][0+1+2+3-copies[0]-copies[1]-copies[2]]
+	replicas := routes.Shards[pb.ShardOf("acme", c.config.Shards)].Copies
+	stale, outsider := c.nodes[east][replicas[0]], c.nodes[east][0+1+2+3-replicas[0]-replicas[1]-replicas[2]]
 
-	// The copy that the outsider asks first falls behind, and is heard only by the outsider.
+	// The replica that the outsider asks first falls behind, and is heard only by the outsider.
 	c.Blocked = func(from, to machine.Peer) bool {
 		return from != to && (from == stale.peer && to != outsider.peer || to == stale.peer && from != outsider.peer)
 	}
 	c.Run(1200 * time.Millisecond)
-	written := c.doAt(c.nodes[east][copies[1]], put("acme", "a", "2", "")).GetCommit()
+	written := c.doAt(c.nodes[east][replicas[1]], put("acme", "a", "2", "")).GetCommit()
 	partition := c.Blocked
 	c.Blocked = func(from, to machine.Peer) bool { return (from == stale.peer) != (to == stale.peer) }
 	equal(c, "the record", string(c.doAt(outsider, get("acme", "a", written.Token)).GetGet().GetValue()), "2")
@@ -84,7 +84,7 @@ func TestANodeWithNoCopyShowsNoLessAfterARestart(t *testing.T) {
 }
 
 // Only East knows whether the shards' logs are whole.
-func TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion(t *testing.T) {
+func TestASurvivorOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", west)
 	c.must(west, failover(east))
@@ -104,7 +104,7 @@ func TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion(t *testing.T) 
 	}
 }
 
-func TestARulerThatRestartsBeforeItsTakeoverCanBeVouchedFor(t *testing.T) {
+func TestASurvivorThatRestartsBeforeItsTakeoverCanBeVouchedFor(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
 	c.must(west, failover(east))
@@ -117,7 +117,7 @@ func TestARulerThatRestartsBeforeItsTakeoverCanBeVouchedFor(t *testing.T) {
 	c.must(west, put("acme", "a", "1", ""))
 }
 
-func TestARulerThatRestartsAfterItsTakeoverGoesOnOnceItIsVouchedFor(t *testing.T) {
+func TestASurvivorThatRestartsAfterItsTakeoverGoesOnOnceItIsVouchedFor(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
 	c.kill(east)

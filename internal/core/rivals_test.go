@@ -102,8 +102,8 @@ func TestReplayingAStrandedReplayClosesTheItemThatItWasOf(t *testing.T) {
 
 // West is frozen, before or after its shards have taken over, and East is truly told that it is down.
 // So East's takeover wins, and West must not wake to say that East's write is stranded.
-func TestARulerWithoutALeaseStrandsNothing(t *testing.T) {
-	for when, ruled := range map[string]time.Duration{"before its shards take over": time.Second, "after it": 7 * time.Second} {
+func TestASurvivorWithoutALeaseStrandsNothing(t *testing.T) {
+	for when, survived := range map[string]time.Duration{"before its shards take over": time.Second, "after it": 7 * time.Second} {
 		t.Run(when, func(t *testing.T) {
 			c := newCluster(t, twoSites)
 			c.create("acme", east)
@@ -111,7 +111,7 @@ func TestARulerWithoutALeaseStrandsNothing(t *testing.T) {
 			token := c.must(east, put("acme", "a", "1", "")).GetCommit().Token
 			c.freeze(east)
 			c.must(west, confirmDown(east))
-			c.Run(ruled)
+			c.Run(survived)
 			owner := c.tenant(west, "acme").Owner
 			c.freeze(west)
 			c.thaw(east)
@@ -131,7 +131,7 @@ func TestARulerWithoutALeaseStrandsNothing(t *testing.T) {
 	}
 }
 
-func TestARulerThatLostItsLeaseSaysSoAndGoesOnWhenVouchedFor(t *testing.T) {
+func TestASurvivorThatLostItsLeaseSaysSoAndGoesOnWhenVouchedFor(t *testing.T) {
 	c := newCluster(t, twoSites)
 	c.create("acme", east)
 	c.kill(east)

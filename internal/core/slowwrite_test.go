@@ -128,7 +128,7 @@ func (c *cluster) servedOrShed(responses []*pb.Response) (served uint64) {
 func TestAForwardedWriteThatExpiresOnABusyLinkIsShed(t *testing.T) {
 	c := newSteadyCluster(t)
 	leader, _ := c.leaderOf(west, "east")
-	c.slowTopic(west, machine.TopicFarWrite, 800*time.Millisecond)
+	c.slowTopic(west, machine.TopicRemoteWrite, 800*time.Millisecond)
 	equal(c, "the writes served", c.servedOrShed([]*pb.Response{c.doAt(leader, put("east", "k", "1", ""))}), 0)
 }
 

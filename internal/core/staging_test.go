@@ -41,8 +41,8 @@ func returnPastTheBudget(t *testing.T) (c *cluster, tenants [manyShards]string) 
 }
 
 func (n *node) replicasIn(phase ownership.Phase) (count int) {
-	for s := range n.core.Copies {
-		if s.Account().Phase == phase {
+	for s := range n.core.Replicas {
+		if s.ShardState().Phase == phase {
 			count++
 		}
 	}

@@ -105,7 +105,7 @@ func TestADeadRegionsTenantsAreWritableWithinFourAndAHalfSeconds(t *testing.T) {
 	c.Run(6 * time.Second)
 	c.kill(east)
 	died := c.Now()
-	c.RunUntil(time.Minute, func() bool { return c.nodes[west][0].core.Vitals().Standing.Ripe })
+	c.RunUntil(time.Minute, func() bool { return c.nodes[west][0].core.Vitals().Standing.OldLeaseExpired })
 	c.epochOfAWrite(west, "acme")
 	took := c.Now() - died
 	if t.Log("the takeover took", took); took > 4500*time.Millisecond {

@@ -82,7 +82,7 @@ func (c *cluster) ledgerByState(region pb.Region) (counts [4]int) {
 	return counts
 }
 
-func TestARetryFindsItsItemOnCopiesThatDidNotFileIt(t *testing.T) {
+func TestARetryFindsItsItemOnReplicasThatDidNotFileIt(t *testing.T) {
 	for _, how := range []string{"restarted", "re-seeded"} {
 		t.Run(how, func(t *testing.T) {
 			c := newCluster(t)

@@ -175,8 +175,8 @@ func TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm(t *testing.
 	equal(c, "the epoch once West is back", c.epochOfAWrite(east, "acme"), later["acme"])
 }
 
-// West's directory goes on ruling in a term that its shards have left behind, and the winner dies before it can say so.
-func TestARulerTakesOverAgainFromADeadRivalThatItsShardsRejoined(t *testing.T) {
+// West's directory goes on as the survivor in a term that its shards have left behind, and the winner dies before it can say so.
+func TestASurvivorTakesOverAgainFromADeadRivalThatItsShardsRejoined(t *testing.T) {
 	c := newCluster(t, twoSites)
 	c.create("acme", east)
 	c.create("bolt", west)
@@ -201,8 +201,8 @@ func TestARulerTakesOverAgainFromADeadRivalThatItsShardsRejoined(t *testing.T) {
 	c.converge()
 }
 
-// East rules, and comes back from old disks. West takes its shards back in a later round of the same term, and then dies.
-func TestARulerTakesOverAgainTheShardsThatItHadSurrendered(t *testing.T) {
+// East is the survivor, and comes back from old disks. West takes its shards back in a later round of the same term, and then dies.
+func TestASurvivorTakesOverAgainTheShardsThatItHadSurrendered(t *testing.T) {
 	c := newCluster(t, twoSites)
 	c.create("acme", east)
 	c.create("bolt", west)
@@ -224,7 +224,7 @@ func TestARulerTakesOverAgainTheShardsThatItHadSurrendered(t *testing.T) {
 	c.converge()
 }
 
-// demandDecided demands that the region rules, in that term.
+// demandDecided demands that the region is the survivor, in that term.
 func (c *cluster) demandDecided(region pb.Region, term uint64) {
 	c.Helper()
 	vitals := c.nodes[region][0].core.Vitals
@@ -303,8 +303,8 @@ func TestRivalsThatHadBothBeenDownWarnOfLowerEpochsAndLoseNothing(t *testing.T) 
 	}
 }
 
-// East rules already, so an order changes nothing, and a vouch would be false. The alarm must name the way out.
-func TestARulerThatWasTakenOverByALostRegionGoesOnOnceThatIsStartedEmpty(t *testing.T) {
+// East is the survivor already, so an order changes nothing, and a vouch would be false. The alarm must name the way out.
+func TestASurvivorThatWasTakenOverByALostRegionGoesOnOnceThatIsStartedEmpty(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	c.sever()
 	first := c.takeOverFromFrozen(east, nil)
@@ -322,7 +322,7 @@ func TestARulerThatWasTakenOverByALostRegionGoesOnOnceThatIsStartedEmpty(t *test
 	c.converge()
 }
 
-// withholdHellos keeps West's copy of one shard from hearing of a takeover by East, and its directory too.
+// withholdHellos keeps West's replica of one shard from hearing of a takeover by East, and its directory too.
 func (c *cluster) withholdHellos(shard uint32) {
 	c.dropFrom(east, func(topic machine.Topic, body []byte) bool {
 		e := grantEnvelope(topic, body)
@@ -346,7 +346,9 @@ func (c *cluster) sendFromEast(from machine.Sender, to machine.Peer, topic machi
 
 // withoutTakeoverOf returns the rest of a message that tells of that shard's takeover, and nil for any other.
 func withoutTakeoverOf(shard uint32, topic machine.Topic, body []byte) *mirrorpb.Envelope {
-	tells := func(h *mirrorpb.Hello) bool { return h.Shard == shard && ownership.Term(h.Account.Term).Number() > 1 }
+	tells := func(h *mirrorpb.Hello) bool {
+		return h.Shard == shard && ownership.Term(h.ShardState.Term).Number() > 1
+	}
 	e := new(mirrorpb.Envelope)
 	if !greeting(topic, body) || e.UnmarshalVT(body) != nil || !slices.ContainsFunc(e.Hellos, tells) {
 		return nil

@@ -54,7 +54,7 @@ func (c *cluster) cutAsTenantsAreGivenUp(owner pb.Region, tenants ...string) *pb
 }
 
 func (n *node) hasMoved() (moved bool) {
-	n.core.Copies(func(s *shard.Shard) bool {
+	n.core.Replicas(func(s *shard.Shard) bool {
 		moved = len(s.State().Orders) > 0
 		return !moved
 	})

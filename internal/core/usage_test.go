@@ -17,5 +17,5 @@ func TestAWriterIsChargedTheTimeThatItsWritesTookToApply(t *testing.T) {
 	for range 100 {
 		c.doAt(leader, put("acme", "a", "1", ""))
 	}
-	equal(c, "that an idle tenant has used less", leader.core.Usage().Less(quota.PayerOf("test", "idle"), quota.PayerOf("test", "acme")), true)
+	equal(c, "that an idle tenant has used less", leader.core.Usage().Less(quota.AccountOf("test", "idle"), quota.AccountOf("test", "acme")), true)
 }

@@ -49,7 +49,7 @@ func TestAVouchDoesNotCoverAShardThatLosesPowerLater(t *testing.T) {
 // tenantApartFromTheDirectory returns a name whose shard is on machines that hold no replica of the directory.
 func (c *cluster) tenantApartFromTheDirectory(region pb.Region) (tenant string, machines []*node) {
 	holds := func(n *node, id replica.GroupID) bool {
-		return slices.ContainsFunc(n.core.Vitals().Copies, func(r replica.CopyReport) bool { return r.ID == id })
+		return slices.ContainsFunc(n.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == id })
 	}
 	for tenant = "a"; len(tenant) < 50; tenant += "a" {
 		machines = slices.DeleteFunc(slices.Clone(c.nodes[region]), func(n *node) bool {

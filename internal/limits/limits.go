@@ -56,10 +56,10 @@ const (
 	LongestWait      = 30 * time.Second // for a token or a log entry
 	WriteWait        = 3 * time.Second  // to be proposed
 	OutcomeWait      = 5 * time.Second  // beyond that, for the outcome of a write that may have been
-	FarWriteWait     = 900 * time.Millisecond
+	RemoteWriteWait  = 900 * time.Millisecond
 )
 
-// SmallWriteBytes is the largest write that even a new connection carries over the link within FarWriteWait.
+// SmallWriteBytes is the largest write that even a new connection carries over the link within RemoteWriteWait.
 const SmallWriteBytes = 32 << 10
 
 // TimeForSize is how much longer than a small one a write of so many bytes may take to reach the other region.

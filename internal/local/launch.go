@@ -61,19 +61,19 @@ func (c *Cluster) arguments(s *state, m member) []string {
 	}
 
 	other, _ := otherRegion(m.site)
-	var founders, far []string
+	var founders, remote []string
 	for _, founder := range s.region(m.site)[:s.Nodes] {
 		founders = append(founders, founder.name+"="+founder.peer)
 	}
 	for _, node := range s.region(other)[:min(s.Nodes, 5)] {
-		far = append(far, node.peer)
+		remote = append(remote, node.peer)
 	}
 	set("region", m.site)
 	set("grpc", m.grpc)
 	set("data", c.path("data", m.name))
 	set("shards", s.Shards)
 	set("founders", strings.Join(founders, ","))
-	set("far", strings.Join(far, ","))
+	set("far", strings.Join(remote, ","))
 	set("admin-token-file", c.path("certs", certs.TokenFile))
 	set("manual-failover", s.ManualFailover)
 	set("proxy-own-site", s.Partitionable)

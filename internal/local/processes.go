@@ -88,7 +88,7 @@ func (c *Cluster) lastPID(name string) int {
 func (c *Cluster) paused(name string) bool { return c.Running(name) && stopped(c.lastPID(name)) }
 
 // signal sends to all of them first, and then waits until each is done.
-func (c *Cluster) signal(names []string, signal unix.Signal, patience time.Duration, done func(name string) bool) error {
+func (c *Cluster) signal(names []string, signal unix.Signal, timeout time.Duration, done func(name string) bool) error {
 	for _, name := range names {
 		if pid := c.lastPID(name); pid > 0 && c.Running(name) {
 			if err := unix.Kill(pid, signal); err != nil && !errors.Is(err, unix.ESRCH) {
@@ -97,42 +97,42 @@ func (c *Cluster) signal(names []string, signal unix.Signal, patience time.Durat
 		}
 	}
 	waiting := slices.Clone(names)
-	for deadline := time.Now().Add(patience); ; time.Sleep(2 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); ; time.Sleep(2 * time.Millisecond) {
 		waiting = slices.DeleteFunc(waiting, done)
 		if len(waiting) == 0 {
 			return nil
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%v did not obey %s within %v", waiting, unix.SignalName(signal), patience)
+			return fmt.Errorf("%v did not obey %s within %v", waiting, unix.SignalName(signal), timeout)
 		}
 	}
 }
 
 const (
-	// kernelPatience is for signals that cannot be refused, but do wait for a busy disk.
-	kernelPatience = time.Minute
-	stopPatience   = 15 * time.Second
+	// kernelTimeout is for signals that cannot be refused, but do wait for a busy disk.
+	kernelTimeout = time.Minute
+	stopTimeout   = 15 * time.Second
 )
 
 func (c *Cluster) gone(name string) bool { return !c.Running(name) }
 
 func (c *Cluster) kill(names []string) error {
-	return c.signal(names, unix.SIGKILL, kernelPatience, c.gone)
+	return c.signal(names, unix.SIGKILL, kernelTimeout, c.gone)
 }
 
 func (c *Cluster) stop(names []string) error {
 	if err := c.resume(names); err != nil {
 		return err
 	}
-	return c.signal(names, unix.SIGTERM, stopPatience, c.gone)
+	return c.signal(names, unix.SIGTERM, stopTimeout, c.gone)
 }
 
 func (c *Cluster) pause(names []string) error {
-	return c.signal(names, unix.SIGSTOP, kernelPatience, func(name string) bool { return c.gone(name) || c.paused(name) })
+	return c.signal(names, unix.SIGSTOP, kernelTimeout, func(name string) bool { return c.gone(name) || c.paused(name) })
 }
 
 func (c *Cluster) resume(names []string) error {
-	return c.signal(names, unix.SIGCONT, kernelPatience, func(name string) bool { return !c.paused(name) })
+	return c.signal(names, unix.SIGCONT, kernelTimeout, func(name string) bool { return !c.paused(name) })
 }
 
 func (c *Cluster) each(target string, do func(names []string) error) error {

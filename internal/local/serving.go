@@ -15,8 +15,8 @@ import (
 	"tidewell.dev/homeport/internal/clusterfile"
 )
 
-// servingPatience is how long WaitServing gives any one process.
-const servingPatience = 2 * time.Minute
+// servingTimeout is how long WaitServing gives any one process.
+const servingTimeout = 2 * time.Minute
 
 // statusesAsked is how many nodes of a region are asked for its status. Each answer is a survey of
 // every node, so in a large cluster asking them all would be most of the work of starting.
@@ -42,7 +42,7 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 		asked = append(asked, nodes[:min(len(nodes), statusesAsked)]...)
 	}
 	for _, p := range processes {
-		for deadline := time.Now().Add(servingPatience); allMustRun || c.Running(p.Name); time.Sleep(50 * time.Millisecond) {
+		for deadline := time.Now().Add(servingTimeout); allMustRun || c.Running(p.Name); time.Sleep(50 * time.Millisecond) {
 			reason := probe(ctx, client, layout.Token, p, slices.Contains(asked, p))
 			if reason == nil {
 				break

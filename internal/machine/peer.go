@@ -36,8 +36,8 @@ type Peer struct {
 // Sender is a process. The transport has checked its cluster, shard count and site.
 type Sender struct {
 	Peer
-	Name string
-	Life uint64 // drawn at random each time the process starts
+	Name   string
+	BootID uint64 // drawn at random each time the process starts
 }
 
 // Topic names the part of a process that a message is for.
@@ -45,27 +45,27 @@ type Topic uint8
 
 // The topics. Their numbers are on the wire.
 const (
-	TopicRaft       Topic = 1  // appends, votes and their answers
-	TopicPulse      Topic = 2  // liveness between nodes that share Raft groups
-	TopicSnapshot   Topic = 3  // Raft snapshots, in chunks
-	TopicDirectory  Topic = 4  // reports to the directory, and its answers
-	TopicAtlas      Topic = 5  // members and placement, between the two directories
-	TopicLease      Topic = 6  // a region's lease, passed on to its nodes
-	TopicGrant      Topic = 7  // grants and votes, among the directories and the witness
-	TopicCall       Topic = 8  // requests passed to another node of the region
-	TopicMirror     Topic = 9  // log entries on the link
-	TopicMirrorBeat Topic = 10 // handshakes and heartbeats on the link
-	TopicFarWrite   Topic = 11 // writes forwarded over the link
-	TopicSeed       Topic = 12 // a shard's snapshot on the link
-	TopicFarView    Topic = 13 // an operator's questions to the other region
-	TopicMarks      Topic = 14 // what a shard's copies know of its lag
-	TopicRollCall   Topic = 15 // a leader's question whether it is still followed
-	TopicFarBody    Topic = 16 // the requests of large far writes, ahead of their orders
-	TopicFarRead    Topic = 20 // reads passed on over the link
-	TopicFarPage    Topic = 21 // the large answers to those
-	TopicRepair     Topic = 30 // values that a replica cannot read, from either region
-	TopicGap        Topic = 31 // entries that a replica's log has lost to damage
-	TopicLeaseRaft  Topic = 24 // as TopicRaft, for the directory, on which the lease depends
+	TopicRaft        Topic = 1  // appends, votes and their answers
+	TopicHeartbeat   Topic = 2  // liveness between nodes that share Raft groups
+	TopicSnapshot    Topic = 3  // Raft snapshots, in chunks
+	TopicDirectory   Topic = 4  // reports to the directory, and its answers
+	TopicTopology    Topic = 5  // members and placement, between the two directories
+	TopicLease       Topic = 6  // a region's lease, passed on to its nodes
+	TopicGrant       Topic = 7  // grants and votes, among the directories and the witness
+	TopicCall        Topic = 8  // requests passed to another node of the region
+	TopicMirror      Topic = 9  // log entries on the link
+	TopicMirrorBeat  Topic = 10 // handshakes and heartbeats on the link
+	TopicRemoteWrite Topic = 11 // writes forwarded over the link
+	TopicSeed        Topic = 12 // a shard's snapshot on the link
+	TopicRemoteView  Topic = 13 // an operator's questions to the other region
+	TopicLagProbes   Topic = 14 // what a shard's copies know of its lag
+	TopicRollCall    Topic = 15 // a leader's question whether it is still followed
+	TopicRemoteBody  Topic = 16 // the requests of large remote writes, ahead of their orders
+	TopicRemoteRead  Topic = 20 // reads passed on over the link
+	TopicRemotePage  Topic = 21 // the large answers to those
+	TopicRepair      Topic = 30 // values that a replica cannot read, from either region
+	TopicGap         Topic = 31 // entries that a replica's log has lost to damage
+	TopicLeaseRaft   Topic = 24 // as TopicRaft, for the directory, on which the lease depends
 )
 
 // Lane is a connection of its own, so that what is urgent never queues behind what is large.
@@ -89,13 +89,13 @@ func (t Topic) Lane() Lane {
 	switch t {
 	case TopicRaft, TopicRollCall, TopicMirror:
 		return LaneData
-	case TopicCall, TopicFarWrite, TopicFarView:
+	case TopicCall, TopicRemoteWrite, TopicRemoteView:
 		return LaneCalls
-	case TopicFarRead:
+	case TopicRemoteRead:
 		return LaneReads
-	case TopicFarPage:
+	case TopicRemotePage:
 		return LanePages
-	case TopicSnapshot, TopicSeed, TopicFarBody, TopicAtlas, TopicRepair, TopicGap:
+	case TopicSnapshot, TopicSeed, TopicRemoteBody, TopicTopology, TopicRepair, TopicGap:
 		return LaneBulk
 	default:
 		return LaneControl
@@ -109,7 +109,7 @@ func (t Topic) Allowed(from, to Site) bool {
 		return true
 	case TopicRepair:
 		return from != Witness && to != Witness
-	case TopicAtlas, TopicMirror, TopicMirrorBeat, TopicFarWrite, TopicFarBody, TopicFarView, TopicFarRead, TopicFarPage, TopicSeed:
+	case TopicTopology, TopicMirror, TopicMirrorBeat, TopicRemoteWrite, TopicRemoteBody, TopicRemoteView, TopicRemoteRead, TopicRemotePage, TopicSeed:
 		return from != to && from != Witness && to != Witness
 	default:
 		return from == to

@@ -7,16 +7,16 @@ const driftShare = 50
 // arrive late, so each gives a lower bound, and the best bound is kept. With it a message can expire on
 // its receiver's own clock, and no two clocks need agree.
 type PeerClock struct {
-	// Life is that of the process, or zero until it has been heard.
-	Life uint64
+	// BootID is that of the process, or zero until it has been heard.
+	BootID uint64
 	// Its clock read at least reading when this one read at.
 	reading, at Instant
 }
 
 // Observe notes a reading that has just arrived.
-func (c *PeerClock) Observe(life uint64, reading, now Instant) {
-	if life != c.Life || reading > c.AtLeast(now) {
-		*c = PeerClock{life, reading, now}
+func (c *PeerClock) Observe(bootID uint64, reading, now Instant) {
+	if bootID != c.BootID || reading > c.AtLeast(now) {
+		*c = PeerClock{bootID, reading, now}
 	}
 }
 

@@ -19,19 +19,19 @@ func drifting(t *rapid.T) func(time.Duration) machine.Instant {
 	return func(at time.Duration) machine.Instant { return origin.Add(at * time.Duration(perMille) / 1000) }
 }
 
-// A far write's expiry rests on this: the receiver's clock has passed it by the time the sender gives up.
+// A remote write's expiry rests on this: the receiver's clock has passed it by the time the sender gives up.
 func TestAPeersClockIsNeverOverestimated(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var c machine.PeerClock
 		near, now := drifting(t), time.Minute
-		for life := range uint64(2) {
-			far := drifting(t)
+		for bootID := range uint64(2) {
+			remote := drifting(t)
 			for range rapid.IntRange(1, 20).Draw(t, "readings") {
 				now += durations(time.Second).Draw(t, "gap")
 				delay, ahead := durations(10*time.Second).Draw(t, "delay"), durations(time.Second).Draw(t, "ahead")
-				c.Observe(life+1, far(now-delay), near(now))
+				c.Observe(bootID+1, remote(now-delay), near(now))
 				const rounding = 2 * time.Nanosecond
-				short := far(now + ahead).Sub(c.AtLeast(near(now + ahead)))
+				short := remote(now + ahead).Sub(c.AtLeast(near(now + ahead)))
 				if short < -rounding || short > delay+(delay+ahead)/20+rounding {
 					t.Fatalf("%v after a reading that was %v late, the bound is %v short", ahead, delay, short)
 				}

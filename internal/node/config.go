@@ -50,7 +50,7 @@ type Config struct {
 
 	Shards   int
 	Founders []string
-	Far      []string
+	Remote   []string
 	Witness  string
 
 	AdminTokenFile string
@@ -104,8 +104,8 @@ func (c Config) check() error {
 	p.unless(c.Memory >= memory.LeastBudget, "memory", "%v is less than %v", c.Memory, memory.LeastBudget)
 	p.unless(c.Shards >= 1 && c.Shards <= limits.Shards, "shards", "%d is not from 1 to %d", c.Shards, limits.Shards)
 	p.note("founders", c.checkFounders())
-	p.unless(len(c.Far) > 0, "far", "give the peer addresses of a few nodes of the other region")
-	for _, address := range c.Far {
+	p.unless(len(c.Remote) > 0, "far", "give the peer addresses of a few nodes of the other region")
+	for _, address := range c.Remote {
 		p.note("far", checkAddress(address))
 	}
 	if c.Witness != "" {

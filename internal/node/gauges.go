@@ -19,8 +19,8 @@ const (
 	readyHelp   = "1 if /readyz would answer 200."
 
 	// Anyone may scrape, and asking costs the region messages, so an answer is reused for this long.
-	answerLife = time.Second
-	answerWait = 2 * time.Second
+	answerBootID = time.Second
+	answerWait   = 2 * time.Second
 )
 
 // gauges reports what the core knows, as of the scrape.
@@ -52,7 +52,7 @@ func (g *gauges) Collect(metrics chan<- prometheus.Metric) {
 func (g *gauges) ask() (*core.Vitals, *pb.StatusResponse) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if time.Since(g.asked) < answerLife {
+	if time.Since(g.asked) < answerBootID {
 		return g.vitals, g.status
 	}
 	g.status = nil
@@ -61,7 +61,7 @@ func (g *gauges) ask() (*core.Vitals, *pb.StatusResponse) {
 	})
 	// A region's status asks every node. If every node's scrape asked for it, the cost would grow with
 	// the square of the region, so only the few that hold the directory do.
-	if g.vitals != nil && slices.ContainsFunc(g.vitals.Copies, func(c replica.CopyReport) bool { return c.ID == replica.DirectoryGroup }) {
+	if g.vitals != nil && slices.ContainsFunc(g.vitals.Replicas, func(c replica.ReplicaReport) bool { return c.ID == replica.DirectoryGroup }) {
 		g.status = await(func(answer func(*pb.Response)) {
 			request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
 			g.core.Submit("metrics", []*pb.Request{request}, func(response *pb.Response) { answer(response.CloneVT()) })
@@ -143,7 +143,7 @@ func (s sink) node(v *core.Vitals) {
 			halted++
 		}
 	}
-	for _, c := range v.Copies {
+	for _, c := range v.Replicas {
 		if c.Behind {
 			behind++
 		}
@@ -151,7 +151,7 @@ func (s sink) node(v *core.Vitals) {
 	s.damage(v)
 	s.gauge("homeport_lease_held", "1 while this node may acknowledge writes.", truth(v.HoldsLease))
 	s.gauge("homeport_lease_lapses", "Times since this node started that its lease ran out and was then renewed.", float64(v.LeaseLapses))
-	s.gauge("homeport_copies", "Copies on this node, the directory's included.", float64(len(v.Copies)))
+	s.gauge("homeport_copies", "Copies on this node, the directory's included.", float64(len(v.Replicas)))
 	s.gauge("homeport_copies_behind", "Those that are not current, or do not vote yet.", float64(behind))
 	s.gauge("homeport_shards_led", "Shards that this node leads.", float64(len(v.Led)))
 	s.gauge("homeport_shards_halted", "Those that stopped on a log entry that broke a tenant's order.", float64(halted))
@@ -165,7 +165,7 @@ func (s sink) node(v *core.Vitals) {
 
 func (s sink) damage(v *core.Vitals) {
 	var damaged, lost, held float64
-	for _, c := range v.Copies {
+	for _, c := range v.Replicas {
 		damaged, lost, held = damaged+float64(c.Damaged), lost+float64(len(c.Lost)), held+truth(c.Held)
 	}
 	s.gauge("homeport_values_damaged", "Values that this node cannot read from its disk, and one for each damaged index.", damaged)

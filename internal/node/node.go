@@ -120,7 +120,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		FS: direct.New(pagecache.New(osfs.FS{})), NewJob: pace.Debt(n.debt).NewJob, Dir: c.Data, Watermark: watermark,
 		MemoryBytes: int64(memory.Store(c.Memory)), PassedBytes: int(memory.Callers(c.Memory)),
 		TenantCacheBytes: int(memory.TenantCache(c.Memory)), HandoverBytes: int(memory.Handovers(c.Memory)),
-		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Far: c.Far, Witness: c.Witness,
+		Cluster: c.Cluster, Shards: c.Shards, Founders: c.Founders, Remote: c.Remote, Witness: c.Witness,
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, VouchAfter: c.VouchAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),
 		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget), DefaultMaxBytes: uint64(c.DefaultQuota),

@@ -39,7 +39,7 @@ That check was at first made once, before the copy. If the other region then ret
 | Stop if the other region lacks what the shard has trimmed | A shard that has lost its state does not know what it has trimmed, and entries that it has not trimmed may lie in a hole |
 | **Record the last entry of each log that the other region was counted on to have, and stop if it lacks either** | It is the same check at every later step, and both regions can make it |
 
-We built only the last (`LetDownBy` in `shard/ownership/account.go`). The other region does not take over, so it serves no record that was deleted, and if its right disks come back nothing is lost. The price is that the puts
+We built only the last (`LetDownBy` in `shard/ownership/shard_state.go`). The other region does not take over, so it serves no record that was deleted, and if its right disks come back nothing is lost. The price is that the puts
 no longer reach the ledger by themselves: the shard waits for an operator, exactly as it would have if the old disks had come a few seconds earlier.
 
 The check also overlooked a dictionary that was in the checkpoint but had yet to be used, so the first writes that needed it, which were only in the Raft log, could not be read. The summary now names such a dictionary,

@@ -30,7 +30,7 @@ West restarts, counts a doubt and takes over before East has heard of it. If Wes
 | Epochs from the wall clock | No promise may rest on one |
 | **Propose the doubt, and wait until the other region has reserved it** | Chosen. It costs a round trip and two commits, only in a restart that raises epochs anyway |
 
-A takeover then included every reserved doubt, since the other region may be using it; [that was too much](#a-vouch-in-the-middle-of-the-agreement). `model/doubts.pml` had allowed a takeover only before the first restart, which is why it had
+A takeover then included every reserved doubt, since the other region may be using it; [that was too much](#a-vouch-in-the-middle-of-the-agreement). `model/epoch_bumps.pml` had allowed a takeover only before the first restart, which is why it had
 not found this. It now allows one after, and fails without the wait.
 
 ## A raise that was made twice
@@ -49,7 +49,7 @@ makes up for the same terms. The seed had a doubt that East never heard of.
 ## A vouch in the middle of the agreement
 
 We found this one by reasoning. No seed has, and the simulator calls every such vouch false. West proposes a doubt, the link is cut before East hears of it, and West is truly vouched for.
-Its takeover included that doubt. If the takeover was then lost, the next doubt was the same one. With a vouch added, `model/doubts.pml` broke in 14 steps, and in a story East wrote under
+Its takeover included that doubt. If the takeover was then lost, the next doubt was the same one. With a vouch added, `model/epoch_bumps.pml` broke in 14 steps, and in a story East wrote under
 epoch 1,000,001 after West had under 1,000,006.
 
 We had that story cut the link at each message of the agreement, and a second one follow it with two true rivals. That showed a hole which we had not known of, and which needs no lost disks:
@@ -91,4 +91,4 @@ Seed 6126064, one of 30,132 on `0c46151`, has two sites. West takes over, writes
 When they meet, tenants are still written under epoch 1.
 
 From the seed's log and a reading of `needsDoubt`, the cause is that only a region that is still waiting proposes a doubt. One vouch is covered, since the other region then waits and proposes it. After two, nobody waits.
-A likely mend is for the charter to record that it was vouched for on disks that were not proved current, and to agree a doubt at the next meeting. That changes the protocol, so it belongs in `model/doubts.pml` first. It was [built the next day](../findings/a-late-ask-and-two-vouches.md).
+A likely mend is for the charter to record that it was vouched for on disks that were not proved current, and to agree a doubt at the next meeting. That changes the protocol, so it belongs in `model/epoch_bumps.pml` first. It was [built the next day](../findings/a-late-ask-and-two-vouches.md).

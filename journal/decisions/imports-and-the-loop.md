@@ -20,7 +20,7 @@ Three things were also taken out of the way of small work. They were not timed o
 
 | What | Options | Taken |
 |---|---|---|
-| Compressing documents, an eighth of a busy leader's loop | On arrival; on a worker after admission | Both, by size ([pack.go](../../internal/core/frontdoor/router/pack.go)). On arrival costs no wake-up, but a flood of large commits would be compressed and then shed |
+| Compressing documents, an eighth of a busy leader's loop | On arrival; on a worker after admission | Both, by size ([pack.go](../../internal/core/frontdoor/router/compress.go)). On arrival costs no wake-up, but a flood of large commits would be compressed and then shed |
 | A commit of over 24 records read them all, on three replicas, only to check the limit on what it overwrites | Read them ahead, off the loop; know that the limit is out of reach | The second. A tenant's row keeps the size of its largest document |
 | A page of 1,000 was read ahead of the gets in its batch, and then left its tenant overdrawn, which sent that tenant's gets to the heavy lane | | It goes to the heavy lane at once, and is not charged |
 

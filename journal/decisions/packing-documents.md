@@ -41,7 +41,7 @@ But its ratio is on every byte of the disk, and its packing time is on the loop.
 documents of 4 KiB and more.
 
 That benchmark misled us once. On small machines unpacking took 6 us, since a dictionary's tables are
-never in the processor's cache there. With smaller tables, fetched ahead, `BenchmarkUnpackCold` went from
+never in the processor's cache there. With smaller tables, fetched ahead, `BenchmarkDecompressCold` went from
 7.0 to 4.0 us (medians of five).
 
 A dictionary rides in the first log entry that needs it, so the other region has it in time even if that

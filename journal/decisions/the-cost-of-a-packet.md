@@ -43,7 +43,7 @@ the leader received 4,800 packets a second, for some 3,100 writes.
 
 It is a trade: 7% of the CPU for half a millisecond of the median and about one of the p99. It begins at 1,500 proposals a second, so a lone caller does not pay.
 
-**The node asks for a gap** between a client's batches of reads, by [the root of the number of its busy clients](../../internal/node/api/crowd.go): 2 ms for 4, and 7 ms for 48.
+**The node asks for a gap** between a client's batches of reads, by [the root of the number of its busy clients](../../internal/node/api/active_streams.go): 2 ms for 4, and 7 ms for 48.
 Fixed gaps were tried first, with 48 clients:
 
 | Gap between reads | Write p99, ms | Read p99, ms | Cores | The generator's own delay at p99, ms |

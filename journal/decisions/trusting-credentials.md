@@ -15,7 +15,7 @@ regions had revoked. A frozen or cut-off node had the same hole, for as long as 
 | Ask the directory at each request | It puts the directory on the path of 325,000 requests a second |
 | **The steward grants trust, 6 s at a time** | Chosen. It rides on the reports and updates that nodes exchange anyway, and costs the steward two barriers a second and a caller one reading of the clock for each batch |
 
-These were weighed by argument; only the last was built. `directory/trust.go` has its three rules.
+These were weighed by argument; only the last was built. `directory/credential_lease.go` has its three rules.
 
 Bounded trust alone would let a frozen node honour a secret for up to 6 s after the operator was told that it was revoked. So the answer
 waits until every node has reported the change or has run out of trust. Nodes report such a change at once, and the wait is long only in the

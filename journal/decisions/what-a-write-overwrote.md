@@ -52,4 +52,4 @@ Copies store an undo at different moments. At first each went by the floor of th
 and we argued that this never shows, since records and ledger come out the same. **That was wrong**, and a review found it. A step of a rejoin ends
 by the bytes it has read, those of followed references included. So copies could need different numbers of steps, and the leader would rejoin and take
 writes that a follower, still undoing, refused. The simulator never undoes a megabyte. An undo now goes by the floor at its write, and is the same on
-every copy (`TestCopiesUndoAlikeWheneverTheyMadeCheckpoints`).
+every copy (`TestReplicasUndoAlikeWheneverTheyMadeCheckpoints`).

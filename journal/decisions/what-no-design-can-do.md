@@ -50,7 +50,7 @@ regions would leave, so no design can know that there was a takeover. But it nee
 
 The first version of the raise [had three holes](epochs-that-still-fell.md). Disks that the watermark proves current need no raise, so restarting every process changes no epoch.
 
-We first let the lost takeover win if its disks were put back, and raised it past the other region. `model/doubts.pml` refuted that in 16 steps: raises and moves
+We first let the lost takeover win if its disks were put back, and raised it past the other region. `model/epoch_bumps.pml` refuted that in 16 steps: raises and moves
 stack, so no fixed margin will do. Now it gives way, and its writes go to the ledger, which is also what an operator would want.
 
 The simulator had excused its lease invariants for the rest of any run in which a region lost its disks, and the checker ignored the epochs of lost writes.

@@ -68,7 +68,7 @@ Large machines get more loops by running several nodes each. If that proves too 
 
 ## The pace of floods and imports stays
 
-`admission/comfort.go` slows what a tenant sends beyond its allowance when other tenants' writes become slower than usual. We tried twice to do without it.
+`admission/latency_target.go` slows what a tenant sends beyond its allowance when other tenants' writes become slower than usual. We tried twice to do without it.
 
 | In the package's simulated pipeline | Beside a flood or an import, the others' p99 (alone it is 4.5 ms) | Tests that fail |
 |---|---|---|

@@ -18,7 +18,7 @@ One that does not think itself a voter never campaigns, and if its log is the lo
 | **A replica takes only committed entries until it knows that it votes** | Chosen. Its log is then never the longest, and the earlier exception was deleted. It costs a few entries sent twice |
 
 Only the last was built. Removal needed two more rules: a replica learns from any peer's report that a roster in its log is committed, and one
-that was removed erases itself only when most voters know. `replica/roster_change.go` has all three, and its test has the stories.
+that was removed erases itself only when most voters know. `replica/membership_change.go` has all three, and its test has the stories.
 
 ## A leader that was long gone
 

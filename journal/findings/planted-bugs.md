@@ -20,14 +20,14 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | take a full disk for a damaged one | replica: `TestAFullDiskLosesNothing` | later |
 | P1 | carry on after a failed fsync | replica: `TestAFailedSyncStopsTheNode` |  |
 | P1 | cut the Raft log back without a checkpoint | replica: `TestAQuietGroupIsSavedBeforeItsLogIsCutBack` |  |
-| P1 | take over from old disks on the witness's word | core: `TestARulerOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion` | later |
+| P1 | take over from old disks on the witness's word | core: `TestASurvivorOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion` | later |
 | P1 | re-seed the only copy from empty disks | core: `TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy` | later |
 | P1 | acknowledge `both` early | the simulator, in its first 20 seeds |  |
 | P1 | trim ahead of the other region | core: `TestLogsAreTrimmedOnlyBehindTheOtherRegion` |  |
 | P1 | trim an entry that an undo refers to | shard: `TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo` |  |
 | P1 | save a checkpoint without the undos that wait | the simulator |  |
 | P1 | send a snapshot without the undos that wait | replica: `TestASnapshotHasWhatWasKeptInMemory` | later, when the simulator's luck ran out |
-| P1 | let an undo depend on when it is stored | shard: `TestCopiesUndoAlikeWheneverTheyMadeCheckpoints` | A real bug, which no test caught until a review found it |
+| P1 | let an undo depend on when it is stored | shard: `TestReplicasUndoAlikeWheneverTheyMadeCheckpoints` | A real bug, which no test caught until a review found it |
 | P1 | merge a stranded write | core: `TestStrandedWritesAreFiledUndoneAndResolved` |  |
 | P1 | judge a replay by its documents alone | core: `TestAnyLaterWriteIsAConflict` | A real bug, which [the checker shared](../decisions/a-replay-undoes-nothing.md) |
 | P1 | forget the deletes that follow a takeover | the simulator, in its first 20 seeds | The same |
@@ -47,10 +47,10 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P2 | count a lease from its arrival | core: `TestAGrantThatArrivesLateDoesNotLastLonger` | new |
 | P2 | let the witness grant to the accused | witness: `TestOnlyALaterAttemptReleasesAVote` |  |
 | P2 | revive a lapsed lease between two sites | lease: `TestBetweenTwoSitesAFrozenRegionComesBackFenced` |  |
-| P2 | take over without a lease | core: `TestARulerWithoutALeaseStrandsNothing` | A real bug, seed 14696 |
-| P2 | call a write stranded without a lease | core: `TestARulerWithoutALeaseStrandsNothing` | The same |
-| P2 | use a doubt that the other region has not agreed | core: `TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover` | A real bug |
-| P2 | take over below a doubt that the other region may be using | core: `TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved` | new |
+| P2 | take over without a lease | core: `TestASurvivorWithoutALeaseStrandsNothing` | A real bug, seed 14696 |
+| P2 | call a write stranded without a lease | core: `TestASurvivorWithoutALeaseStrandsNothing` | The same |
+| P2 | use a doubt that the other region has not agreed | core: `TestNoEpochFallsThoughAnEpochBumpIsForgottenWithItsTakeover` | A real bug |
+| P2 | take over below a doubt that the other region may be using | core: `TestATakeoverIncludesAnEpochBumpThatItsRegionHadOnlyReserved` | new |
 | P2 | trust a vouch to rule out a forgotten takeover | core: `TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAFalseVouch` | A real bug |
 | P2 | raise a tenant twice for one doubt | core: `TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay` | A real bug |
 | P2 | take a restored tenant's first epoch for a raise | core: `TestATenantThatBeganAtAHighEpochIsRaisedToo` | new |
@@ -64,7 +64,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P2 | concede to a rival while leases linger | lease: `TestARivalThatWinsWaitsForTheLosersLeaseToRunOut` |  |
 | P2 | leave no more terms out for having been down | lease: `TestOfTwoTrueRivalsTheLaterWins` |  |
 | P2 | forget at a restart that the shards are in a later term | core: `TestTheLaterRivalLeavesOutTheRightTermThoughItsShardsAreSilent` |  |
-| P2 | take over again without a lease | lease: `TestARulerThatWasDownDoesNotTakeOverAgain` |  |
+| P2 | take over again without a lease | lease: `TestASurvivorThatWasDownDoesNotTakeOverAgain` |  |
 | P2 | trust that no takeover was forgotten | core: `TestNoEpochFallsThoughATakeoverIsForgotten` |  |
 | P2 | take over with a doubt that the other region may not have recorded | core: `TestNoEpochFallsThoughAVouchCutsAnAgreementShort` |  |
 | P2 | leave a shared doubt out of the later rival's takeover | core: `TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort` |  |
@@ -73,7 +73,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P2 | let a forgotten takeover win when its disks come back | core: `TestAForgottenTakeoverThatComesBackGivesWay` |  |
 | P3 | apply a batch twice | shard: `TestTheInboxTakesOnlyTheNextBatch` | new |
 | P3 | take a batch of another term | shard: `TestATakeoverClosesTheInboxToWhatWasOnItsWay` | new |
-| P3 | forget idempotency keys across the link | core: `TestACutRefusesFarWritesAndReportsLag` |  |
+| P3 | forget idempotency keys across the link | core: `TestACutRefusesRemoteWritesAndReportsLag` |  |
 | P3 | expire keys while a region is deposed | shard: `TestIdempotencyKeysAreKeptWhileARegionIsDeposed` | new |
 | P3 | serve a token that has not arrived | core: `TestAWriteIsReadInTheOtherRegionWithItsToken` |  |
 | P3 | reuse an incarnation | core: `TestOldDisksNeverGiveOneTokenToTwoWrites` | new |
@@ -85,18 +85,18 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | keep the floor of a voter that was vouched to be gone | replica: `TestVouchingGoesOnWithoutAVoterThatReportedAndDied` |  |
 | P1 | trust credentials through a short freeze | core: `TestAFreezeShorterThanTrustHidesNoRevocation` |  |
 | P4 | give a tenant up without a round trip | core: `TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut` | new |
-| P4 | drop a far write's expiry | core: `TestAFarWriteThatIsDeliveredLateIsNotApplied` |  |
-| P4 | report no lag while the log is idle | core: `TestACutRefusesFarWritesAndReportsLag` |  |
+| P4 | drop a far write's expiry | core: `TestARemoteWriteThatIsDeliveredLateIsNotApplied` |  |
+| P4 | report no lag while the log is idle | core: `TestACutRefusesRemoteWritesAndReportsLag` |  |
 | P4 | report no lag when none is known | core: `TestARegionThatRestartsInACutDoesNotKnowItsLag` |  |
 | P4 | never learn the lag | the simulator, in its first 20 seeds | later; it had demanded only that lag is never too short |
 | P4 | take a replaced leader's heartbeat for news | core: `TestALeaderThatWakesFromAPauseBringsNoNews` |  |
-| P4 | order a large far write after a pause | core: `TestALargeFarWriteThatWaitedInAFrozenNodeIsNotApplied` | later; its first pause outlasted the stored body |
-| P4 | wait out a cut with a large far write | core: `TestALargeFarWriteInACutIsRefusedPromptlyAndNeverAppliedLate` | new |
+| P4 | order a large far write after a pause | core: `TestALargeRemoteWriteThatWaitedInAFrozenNodeIsNotApplied` | later; its first pause outlasted the stored body |
+| P4 | wait out a cut with a large far write | core: `TestALargeRemoteWriteInACutIsRefusedPromptlyAndNeverAppliedLate` | new |
 | P4 | go on leading a shard that is stalled | core: `TestAShardThatStaysStalledTriesOtherLeaders` | new |
 | P4 | take a slow link for a lost batch | core: `TestABacklogCrossesASlowLinkOnce` |  |
 | P6 | give a learner entries that are not committed | replica: `TestASmallGroupSurvivesAPowerLossWhileItGrows` | new |
 | P6 | follow a leader whose entries do not arrive | core: `TestALeaderWhoseEntriesDoNotArriveIsReplaced` | new |
-| P6 | let a stale replica vote | replica: `TestACopyVotesOnlyForALogThatReachesItsFloor` | later |
+| P6 | let a stale replica vote | replica: `TestAReplicaVotesOnlyForALogThatReachesItsFloor` | later |
 | P6 | compare logs with a mere majority | replica: `TestAnOldDiskWaitsForTheOnlyOtherHolder` |  |
 | P6 | answer the other region's read without owning the tenant | core: `TestOnlyTheOwnerAnswersAReadThatIsPassedOn` | later |
 | P6 | pass a first read on to any follower | core: `TestAReadThatIsPassedOnShowsNoLessThanBefore` | later |

@@ -25,7 +25,7 @@ func connect(t *testing.T, c *harness.Cluster, description string) bench.Config 
 	t.Helper()
 	w, err := workload.Parse([]byte(description))
 	c.Must(err)
-	config := bench.Config{Workload: w, Patience: 2 * time.Minute, Progress: io.Discard}
+	config := bench.Config{Workload: w, Timeout: 2 * time.Minute, Progress: io.Discard}
 	disconnect, err := config.Connect(c.LayoutPath(), false)
 	c.Must(err)
 	t.Cleanup(disconnect)

@@ -76,7 +76,7 @@ func attach(parent context.Context, t *testing.T, options ...chromedp.ContextOpt
 }
 
 func (b *tab) keepScreenshot() {
-	ctx, cancel := context.WithTimeout(b.ctx, harness.Patience)
+	ctx, cancel := context.WithTimeout(b.ctx, harness.Timeout)
 	defer cancel()
 	path := filepath.Join(b.t.ArtifactDir(), string(chromedp.FromContext(ctx).Target.TargetID)+".png")
 	if image, err := chromedp.Run(ctx, chromedp.CaptureScreenshot()); err == nil && os.WriteFile(path, image, 0o600) == nil {

@@ -28,7 +28,7 @@ func TestSlowClients(test *testing.T) {
 		conn, err := net.Dial("tcp", address)
 		t.cluster.Must(err)
 		t.Cleanup(func() { conn.Close() })
-		t.cluster.Must(conn.SetDeadline(time.Now().Add(harness.Patience)))
+		t.cluster.Must(conn.SetDeadline(time.Now().Add(harness.Timeout)))
 		_, err = io.WriteString(conn, sent)
 		t.cluster.Must(err)
 		return conn

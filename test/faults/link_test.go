@@ -23,9 +23,9 @@ func TestCut(t *testing.T) {
 			outlastLease()
 			for _, region := range regions {
 				r.writesAll(region, allTenants(region)...)
-				far := r.refusal(region, r.newWrite(allTenants(region.Other())[0]), pb.Code_CODE_OWNER_UNREACHABLE)
-				if !far.NotApplied() {
-					t.Errorf("a far write's outcome is unknown: %v", far)
+				remote := r.refusal(region, r.newWrite(allTenants(region.Other())[0]), pb.Code_CODE_OWNER_UNREACHABLE)
+				if !remote.NotApplied() {
+					t.Errorf("a remote write's outcome is unknown: %v", remote)
 				}
 				r.status(region, "reports the cut", func(s *pb.StatusResponse) bool {
 					return s.State == "serving" && !s.Link.Up && s.Link.LagSeconds > 5 && s.Link.BacklogEvents > 0
@@ -49,7 +49,7 @@ func TestCut(t *testing.T) {
 }
 
 // Each write needs more than a second of this link, which is longer than a small one may wait.
-func TestLargeFarWritesCrossANarrowLink(t *testing.T) {
+func TestLargeRemoteWritesCrossANarrowLink(t *testing.T) {
 	r := start(t, local.Options{LinkMbit: 8})
 	document := `"` + strings.Repeat("x", limits.RecordBytes-2) + `"`
 	r.write(west, eastShop, put("a", document), put("b", document))

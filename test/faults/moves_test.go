@@ -94,7 +94,7 @@ func (r *run) interruptedMove() {
 	}
 	r.eventually("a move is accepted and goes unheard", func() error {
 		operation := r.must(east, move(west, allTenants(east)...)).GetOperation()
-		for end := time.Now().Add(harness.Patience); owner(east) != west && time.Now().Before(end); {
+		for end := time.Now().Add(harness.Timeout); owner(east) != west && time.Now().Before(end); {
 			time.Sleep(time.Millisecond)
 		}
 		heal := r.cut()

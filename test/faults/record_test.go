@@ -37,7 +37,7 @@ func TestRecordAndCheck(t *testing.T) {
 		t.Fatalf("%v\n%s", err, output)
 	}
 
-	// Had the link been cut throughout, no far write could have been applied.
+	// Had the link been cut throughout, no remote write could have been applied.
 	recorded, err := os.ReadFile(path)
 	cluster.Must(err)
 	cluster.Must(os.WriteFile(path, append(recorded, `{"fault":{"start":0,"kind":"cut"}}`...), 0o600))

@@ -62,7 +62,7 @@ func startWith(t *testing.T, options local.Options, load recorder.Load) *run {
 	r.create(eastShop, east)
 	r.create(westShop, west)
 	load.Prefix, load.Tenants, load.Rate = "shop", loadTenants, loadRate
-	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	r.stopLoad, err = r.Run(ctx, load)
 	r.cluster.Must(err)
@@ -81,7 +81,7 @@ func (r *run) finish() *history.Report {
 	r.traffic(east, west)
 	r.stopLoad()
 	r.everyNodeReady()
-	ctx, cancel := context.WithTimeout(r.t.Context(), 2*harness.Patience)
+	ctx, cancel := context.WithTimeout(r.t.Context(), 2*harness.Timeout)
 	defer cancel()
 	var err error
 	r.history, err = r.Finish(ctx)

@@ -49,7 +49,7 @@ func built(t testing.TB, once func() (string, error)) string {
 // Run runs homeport to its end, and returns all that it printed.
 func Run(t testing.TB, arguments ...string) (string, error) {
 	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*Patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*Timeout)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, Binary(t), arguments...).CombinedOutput()
 	return string(output), err

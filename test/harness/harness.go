@@ -136,19 +136,19 @@ func (c *Cluster) Client() *client.Client {
 	return cl
 }
 
-// Patience is how long Eventually waits. It is long because it bounds a hang, and measures nothing.
-const Patience = 90 * time.Second
+// Timeout is how long Eventually waits. It is long because it bounds a hang, and measures nothing.
+const Timeout = 90 * time.Second
 
 // Eventually calls try until it returns nil, and ends the test with its last error if it never does.
 func Eventually(t testing.TB, what string, try func() error) {
 	t.Helper()
-	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(Timeout); ; time.Sleep(50 * time.Millisecond) {
 		err := try()
 		if err == nil {
 			return
 		}
 		if time.Now().After(deadline) {
-			t.Fatalf("%s: not within %v: %v", what, Patience, err)
+			t.Fatalf("%s: not within %v: %v", what, Timeout, err)
 		}
 	}
 }

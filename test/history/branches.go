@@ -66,7 +66,7 @@ func (t *tenant) layBranches() {
 				return (tip.epoch == w.epoch) == sameEpoch && writerOf(tip.epoch) == writerOf(w.epoch) && tip.seq+1 == w.seq &&
 					(w.fate == lost && sameEpoch || tip.item.GetTerm() == w.item.GetTerm())
 			}
-			// One salvage may file two branches that a region wrote under one epoch, in two of its reigns.
+			// One salvage may file two branches that a region wrote under one epoch, in two of its failover terms.
 			if i := slices.IndexFunc(t.lines[1:], func(l *line) bool { return fits(l) && l.leadsTo(w) }); i >= 0 {
 				return i
 			}

@@ -75,7 +75,7 @@ const (
 	// Tie, beside Rivals, says that each region had been down before it took over on a true word. The later
 	// may then write under a lower epoch than the earlier did. It excuses nothing else.
 	Tie = "tie"
-	// AbandonedLog, beside Rivals, says that the ruler Target, which was taken over in turn, may have abandoned its log. Its
+	// AbandonedLog, beside Rivals, says that the survivor Target, which was taken over in turn, may have abandoned its log. Its
 	// shards then win whatever the terms. It excuses only the later rival's repeats of answers from its own history.
 	AbandonedLog = "abandoned_log"
 )

@@ -160,8 +160,8 @@ func (t *tenant) checkUnmatched(unmatched []*write, byContent map[string][]*inte
 	}
 }
 
-// farWriteLife is how long after it was sent a write may still be applied in the other region.
-const farWriteLife = time.Second
+// remoteWriteLifetime is how long after it was sent a write may still be applied in the other region.
+const remoteWriteLifetime = time.Second
 
 // checkAsked requires some call to account for a write, and works out when it was sent.
 func (t *tenant) checkAsked(w *write, causes, attempts []*Call) {
@@ -189,10 +189,10 @@ func (t *tenant) checkAsked(w *write, causes, attempts []*Call) {
 	}
 }
 
-// sentIntoCut reports whether the link was cut for as long as a far write could have lived.
+// sentIntoCut reports whether the link was cut for as long as a remote write could have lived.
 func (t *tenant) sentIntoCut(call *Call) bool {
 	return slices.ContainsFunc(t.faults, func(f *Fault) bool {
-		return f.Kind == Cut && f.Start <= call.Start && (f.End == 0 || call.End+farWriteLife <= f.End)
+		return f.Kind == Cut && f.Start <= call.Start && (f.End == 0 || call.End+remoteWriteLifetime <= f.End)
 	})
 }
 

@@ -49,7 +49,7 @@ func TestHonestCallersAreNotTakenForAttackers(t *testing.T) {
 		"1,000 strangers beside clients": fleet.strangersBesideClients,
 	} {
 		t.Run(name, func(t *testing.T) {
-			ctx, stop := context.WithTimeout(t.Context(), harness.Patience)
+			ctx, stop := context.WithTimeout(t.Context(), harness.Timeout)
 			f := fleet{&assault{siege: s, ctx: ctx}, t}
 			defer f.attackers.Wait()
 			defer stop()

@@ -41,7 +41,7 @@ func TestANodeOfFourGiBHoldsTenThousandQuietConnections(t *testing.T) {
 		{"gRPC streams", openStream(token), pingOverGRPC},
 	} {
 		t.Run(kind.name, func(t *testing.T) {
-			ctx, stop := context.WithTimeout(t.Context(), 2*harness.Patience)
+			ctx, stop := context.WithTimeout(t.Context(), 2*harness.Timeout)
 			defer stop()
 			f, node := fleet{&assault{siege: s, ctx: ctx}, t}, cluster.Node(fmt.Sprint("east-", i))
 			harness.Eventually(t, "the token is known", func() error {

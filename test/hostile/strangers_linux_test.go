@@ -33,10 +33,10 @@ func consoleRanges(a *assault) {
 // peerHandshakes replays the opening of a handshake, which costs the attacker nothing. Every other one offers only the dearest curve.
 func peerHandshakes(a *assault) {
 	for _, curve := range []tls.CurveID{tls.CurveP521, tls.X25519MLKEM768} {
-		near, far := net.Pipe()
+		near, remote := net.Pipe()
 		go tls.Client(near, &tls.Config{ServerName: "h", CurvePreferences: []tls.CurveID{curve}}).HandshakeContext(a.ctx)
 		hello := make([]byte, 4096)
-		hello = hello[:must(far.Read(hello))]
+		hello = hello[:must(remote.Read(hello))]
 		a.from(500, func(target clusterfile.Node) {
 			for a.ctx.Err() == nil {
 				if conn, err := net.Dial("tcp", target.Peer); err == nil {

@@ -40,12 +40,12 @@ func TestTheNodeCommands(t *testing.T) {
 	r.holding(12, 12, 12)
 
 	var nodes []struct {
-		Name   string
-		Copies int
+		Name     string
+		Replicas int
 	}
 	lines := strings.Split(strings.TrimSpace(run("node list --region east --json", true, "")), "\n")
 	r.Must(json.Unmarshal([]byte("["+strings.Join(lines, ",")+"]"), &nodes))
-	if len(nodes) != 3 || nodes[2].Name != "east-3" || nodes[2].Copies != shards {
+	if len(nodes) != 3 || nodes[2].Name != "east-3" || nodes[2].Replicas != shards {
 		t.Errorf("%+v", nodes)
 	}
 	r.finish()

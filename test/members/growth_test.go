@@ -14,7 +14,7 @@ import (
 )
 
 // BenchmarkIdle reports what an idle node pays for the size of its cluster: the median over all
-// nodes, and the most, which is the directory's leader. Every node has the same number of copies.
+// nodes, and the most, which is the directory's leader. Every node has the same number of replicas.
 //
 //	go test ./test/members -run NONE -bench Idle -benchtime 1x -v -timeout 30m
 func BenchmarkIdle(b *testing.B) {

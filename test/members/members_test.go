@@ -56,7 +56,7 @@ func TestADeadMachineIsRemoved(t *testing.T) {
 	r.until("east-1 is down", func(nodes []*pb.Node) bool { return nodes[1].State == "down" })
 	r.Must(r.change("remove", "east-1", ""))
 	r.holding(12, 12, 12)
-	// Only if every group has three copies again can the region spare another machine.
+	// Only if every group has three replicas again can the region spare another machine.
 	r.Must(r.Kill("east-0"))
 	r.finish()
 }

@@ -130,18 +130,18 @@ func (r *region) until(what string, check func([]*pb.Node) bool) {
 	})
 }
 
-// holding waits until East's nodes, in order, hold so many copies, all caught up, and every shard has a
+// holding waits until East's nodes, in order, hold so many replicas, all caught up, and every shard has a
 // leader: one of a cell of three, or two of a cell of four.
-func (r *region) holding(copies ...uint32) {
+func (r *region) holding(replicas ...uint32) {
 	r.t.Helper()
-	r.until(fmt.Sprint("the nodes hold ", copies), func(nodes []*pb.Node) bool {
+	r.until(fmt.Sprint("the nodes hold ", replicas), func(nodes []*pb.Node) bool {
 		var holders, leaders int
 		var held, led uint32
 		for _, n := range nodes {
 			holders, leaders = holders+int(min(n.Copies, 1)), leaders+int(min(n.Leaders, 1))
 			held, led = held+n.Copies, led+n.Leaders
 		}
-		return led == held/3 && leaders == (holders+2)/3 && slices.EqualFunc(nodes, copies, func(n *pb.Node, want uint32) bool {
+		return led == held/3 && leaders == (holders+2)/3 && slices.EqualFunc(nodes, replicas, func(n *pb.Node, want uint32) bool {
 			return n.Copies == want && n.CopiesBehind == 0 && (want > 0 || !n.Directory)
 		})
 	})

@@ -39,7 +39,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: make void a write that may have been acknowledged",
-		[]edit{{"raft/replica/void.go", "g.sound && j.failedOn.index > max(g.shown, g.floor.index)", "g.sound"}},
+		[]edit{{"raft/replica/void.go", "g.sound && j.failedOn.index > max(g.shown, g.bestLog.index)", "g.sound"}},
 		catcher{"internal/core/raft/replica", "TestAWriteThatWasEverAppliedIsNeverMadeVoid"},
 	},
 	{
@@ -84,12 +84,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take over with records that are half undone",
-		[]edit{{"shard/ownership/account.go", "return stranding != nil", "return stranding != nil && false"}},
+		[]edit{{"shard/ownership/shard_state.go", "return stranding != nil", "return stranding != nil && false"}},
 		catcher{"internal/core/shard", "TestAShardThatGaveUpItsUndoNeverTakesOver"},
 	},
 	{
 		"repair: reassemble a shard for a region that has nothing",
-		[]edit{{"shard/ownership/account.go", "return !a.unfit() && !twin.trimmedPast(a)", "return true"}},
+		[]edit{{"shard/ownership/shard_state.go", "return !a.unfit() && !peerShard.trimmedPast(a)", "return true"}},
 		catcher{"internal/core", "TestAShardDoesNotGiveWayToOneThatHasNothingEvenIfItHasTrimmedNothing"},
 	},
 	{
@@ -159,12 +159,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: replay a log past a condition on a lost record",
-		[]edit{{"shard/commit.go", "c.stopReplay(c.account.Outbox.End)", ""}},
+		[]edit{{"shard/commit.go", "c.stopReplay(c.shardState.Outbox.End)", ""}},
 		catcher{"internal/core", "TestWritesBehindAConditionOnALostValueReachTheLedger"},
 	},
 	{
 		"repair: go on giving way to a region that has since forgotten entries",
-		[]edit{{"shard/ownership/account.go", "(!kept || a.trimmedPast(peer))", "(!kept && false)"}},
+		[]edit{{"shard/ownership/shard_state.go", "(!kept || a.trimmedPast(peer))", "(!kept && false)"}},
 		catcher{"internal/core", "TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets"},
 	},
 	{
@@ -179,7 +179,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: undo a write over a lost record",
-		[]edit{{"shard/ownership/meet.go", ", a.IrreversibleAt)", ")"}},
+		[]edit{{"shard/ownership/reconcile.go", ", a.IrreversibleAt)", ")"}},
 		catcher{"internal/core", "TestAStrandedWriteOverALostRecordIsUndoneByAReseed"},
 	},
 	{

@@ -172,7 +172,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a rejoin finish a salvage",
-		[]edit{{"shard/ownership/meet.go", " && a.Inbox.End >= b.SalvagedAt", ""}},
+		[]edit{{"shard/ownership/reconcile.go", " && a.Inbox.End >= b.SalvagedAt", ""}},
 		catcher{"internal/core/shard", "TestAnAbandonedSalvageIsNeverFinishedByARejoin"},
 	},
 	{
@@ -181,7 +181,7 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestALossStaysListedHoweverManyPowerLossesFollow"},
 	},
 	{
-		"let receipts expire before older items are matched",
+		"let idempotency records expire before older items are matched",
 		[]edit{{"shard/retention.go", " || state.MatchFrom != nil", ""}},
 		catcher{"internal/core/shard", "TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps"},
 	},
@@ -211,13 +211,13 @@ var mutants = []mutant{
 		simulator,
 	},
 	{
-		"serve from old disks because the region rules",
-		[]edit{{"region/failover/decide.go", "f.peerGone() && compared &&", "f.peerGone() && (compared || f.Standing.Ripe && f.Standing.Ruler == a.Region) &&"}},
-		catcher{"internal/core", "TestARulerOnOldDisksServesNothingHoweverBrieflyItWasAway"},
+		"serve from old disks because the region is the survivor",
+		[]edit{{"region/failover/decide.go", "f.peerGone() && compared &&", "f.peerGone() && (compared || f.Standing.OldLeaseExpired && f.Standing.Survivor == a.Region) &&"}},
+		catcher{"internal/core", "TestASurvivorOnOldDisksServesNothingHoweverBrieflyItWasAway"},
 	},
 	{
 		"re-seed the only copy of the writes that empty disks once made",
-		[]edit{{"shard/ownership/meet.go", " || a.Inbox.Common(b.Outbox) < a.Inbox.Trimmed", ""}},
+		[]edit{{"shard/ownership/reconcile.go", " || a.Inbox.Common(b.Outbox) < a.Inbox.Trimmed", ""}},
 		catcher{"internal/core", "TestEmptyDisksDoNotReplaceTheOnlyCopyOfTheirOwnWrites"},
 	},
 	{
@@ -232,7 +232,7 @@ var mutants = []mutant{
 	},
 	{
 		"re-seed the only copy from empty disks",
-		[]edit{{"shard/ownership/meet.go", "(b.trimmedPast(a) || putBack)", "putBack"}},
+		[]edit{{"shard/ownership/reconcile.go", "(b.trimmedPast(a) || putBack)", "putBack"}},
 		catcher{"internal/core", "TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy"},
 	},
 	{
@@ -302,8 +302,8 @@ var mutants = []mutant{
 	},
 	{
 		"let an undo depend on when it is stored",
-		[]edit{{"shard/before.go", "u := ul.waiting.pop()", "u := ul.waiting.pop(); u.floor = c.account.UndoFloor"}},
-		catcher{"internal/core/shard", "TestCopiesUndoAlikeWheneverTheyMadeCheckpoints"},
+		[]edit{{"shard/before.go", "u := ul.waiting.pop()", "u := ul.waiting.pop(); u.floor = c.shardState.UndoFloor"}},
+		catcher{"internal/core/shard", "TestReplicasUndoAlikeWheneverTheyMadeCheckpoints"},
 	},
 	{
 		"forget how large a tenant's records are",
@@ -335,17 +335,17 @@ var mutants = []mutant{
 	},
 	{
 		"let a forced replay take another write's key",
-		[]edit{{"shard/receipts.go", "if w.KeyTaken {", "if false {"}},
+		[]edit{{"shard/idempotency.go", "if w.KeyTaken {", "if false {"}},
 		catcher{"internal/core", "TestAForcedReplayLeavesTheKeyToTheWriteThatTookIt"},
 	},
 	{
 		"keep the key of an undone write",
-		[]edit{{"shard/commit.go", "c.dropReceipt(e.Tenant, receiptKey(e))", ""}},
+		[]edit{{"shard/commit.go", "c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))", ""}},
 		simulator,
 	},
 	{
 		"re-seed without salvage",
-		[]edit{{"shard/mirror/reseed.go", "if first > s.shard.Account().Log(origin).End {", "if true {"}},
+		[]edit{{"shard/mirror/reseed.go", "if first > s.shard.ShardState().Log(origin).End {", "if true {"}},
 		catcher{"internal/core", "TestARegionThatStayedAwayPastTheBudgetIsSalvagedAndReseeded"},
 	},
 	{
@@ -358,7 +358,7 @@ var mutants = []mutant{
 	},
 	{
 		"switch to a snapshot that lacks the salvage",
-		[]edit{{"shard/staging.go", "case a.SalvagedBy(s.State.Account):", "case true:"}},
+		[]edit{{"shard/staging.go", "case a.SalvagedBy(s.State.ShardState):", "case true:"}},
 		catcher{"internal/core/shard", "TestASnapshotThatLacksTheSalvageReplacesNothing"},
 	},
 
@@ -385,17 +385,17 @@ var mutants = []mutant{
 	},
 	{
 		"let a short lease hide a long one",
-		[]edit{{"region/lease/keeper.go", "max(k.outstanding, now.Add(k.farLength.WaitOut()))", "now.Add(k.farLength.WaitOut())"}},
+		[]edit{{"region/lease/keeper.go", "max(k.outstanding, now.Add(k.remoteLength.WaitOut()))", "now.Add(k.remoteLength.WaitOut())"}},
 		catcher{"internal/core/region/lease", "TestAShortLeaseDoesNotHideALongOne"},
 	},
 	{
 		"let a short lease hide a long one at the witness",
-		[]edit{{"region/witness/life.go", "max(s.outstanding, now.Add(s.length.WaitOut()))", "now.Add(s.length.WaitOut())"}},
+		[]edit{{"region/witness/boot.go", "max(s.outstanding, now.Add(s.length.WaitOut()))", "now.Add(s.length.WaitOut())"}},
 		catcher{"internal/core/region/witness", "TestItWaitsOutTheLongestLeaseThatMayBeHeld"},
 	},
 	{
 		"wait out a lease of the survivor's own length",
-		[]edit{{"region/lease/keeper.go", "now.Add(k.farLength.WaitOut())", "now.Add(k.config.Length.WaitOut())"}},
+		[]edit{{"region/lease/keeper.go", "now.Add(k.remoteLength.WaitOut())", "now.Add(k.config.Length.WaitOut())"}},
 		catcher{"internal/core/region/lease", "TestATakeoverWaitsOutTheOtherRegionsLength"},
 	},
 	{
@@ -404,8 +404,8 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAGrantThatArrivesLateDoesNotLastLonger"},
 	},
 	{
-		"let the witness grant to the accused",
-		[]edit{{"region/witness/life.go", "granted = !other.voted && ", "granted = "}},
+		"let the witness grant to the suspect region",
+		[]edit{{"region/witness/boot.go", "granted = !other.voted && ", "granted = "}},
 		catcher{"internal/core/region/witness", "TestOnlyALaterAttemptReleasesAVote"},
 	},
 	{
@@ -421,16 +421,16 @@ var mutants = []mutant{
 	{
 		"take a recorded word for an election",
 		[]edit{{"region/lease/amend.go", "case k.elected() && k.share.present(now) &&", "case k.hasVote() &&"}},
-		catcher{"internal/core/region/lease", "TestAWordIsRecordedAgainstTheRulersVote"},
+		catcher{"internal/core/region/lease", "TestAWordIsRecordedAgainstTheSurvivorsVote"},
 	},
 	{
 		"grant to a region that has a vote, against the other's",
-		[]edit{{"region/witness/life.go", "granted = !other.voted && ", "granted = (s.voted || !other.voted) && "}},
-		catcher{"internal/core/region/lease", "TestAWordIsRecordedAgainstTheRulersVote"},
+		[]edit{{"region/witness/boot.go", "granted = !other.voted && ", "granted = (s.voted || !other.voted) && "}},
+		catcher{"internal/core/region/lease", "TestAWordIsRecordedAgainstTheSurvivorsVote"},
 	},
 	{
 		"let the witness grant while a rival's leases linger",
-		[]edit{{"region/witness/life.go", " && now >= other.lingers", ""}},
+		[]edit{{"region/witness/boot.go", " && now >= other.lingers", ""}},
 		catcher{"internal/core/region/witness", "TestItGrantsNothingWhileTheLosingRivalsLeasesLinger"},
 	},
 	{
@@ -460,17 +460,17 @@ var mutants = []mutant{
 	},
 	{
 		"tell a waiting directory of a vote",
-		[]edit{{"region/witness/life.go", "s.backlog, a.OtherBacklog = ", "a.Voted = s.voted\ns.backlog, a.OtherBacklog = "}},
+		[]edit{{"region/witness/boot.go", "s.backlog, a.OtherBacklog = ", "a.Voted = s.voted\ns.backlog, a.OtherBacklog = "}},
 		catcher{"internal/core/region/witness", "TestItTellsOfNoVoteThatALateAskMayRelease"},
 	},
 	{
 		"let a vouch stand in for the witness",
-		[]edit{{"region/lease/amend.go", "true, c.GetReign().Rules(k.region)", "true, true"}},
+		[]edit{{"region/lease/amend.go", "true, c.GetFailoverTerm().IsSurvivor(k.region)", "true, true"}},
 		catcher{"internal/core/region/lease", "TestAVouchDoesNotStandInForAWitnessThatMayYetVote"},
 	},
 	{
 		"concede to a rival while leases linger",
-		[]edit{{"region/lease/presence.go", " && !k.charter.GetLingering()", ""}},
+		[]edit{{"region/lease/uptime.go", " && !k.leaseRecord.GetLingering()", ""}},
 		catcher{"internal/core/region/lease", "TestARivalThatWinsWaitsForTheLosersLeaseToRunOut"},
 	},
 	{
@@ -480,7 +480,7 @@ var mutants = []mutant{
 	},
 	{
 		"forget at a restart that the shards are in a later term",
-		[]edit{{"region/lease/keeper.go", "k.share.learnShardsTerm(c.GetShardsTerm())", ""}, {"region/lease/keeper.go", "k.share.learnShardsTerm(ask.GetCharter().GetShardsTerm())", ""}},
+		[]edit{{"region/lease/keeper.go", "k.share.learnShardsTerm(c.GetShardsTerm())", ""}, {"region/lease/keeper.go", "k.share.learnShardsTerm(ask.GetLeaseRecord().GetShardsTerm())", ""}},
 		catcher{"internal/core", "TestTheLaterRivalLeavesOutTheRightTermThoughItsShardsAreSilent"},
 	},
 	{
@@ -506,56 +506,56 @@ var mutants = []mutant{
 	{
 		"take over again without a lease",
 		[]edit{{"region/lease/amend.go", " && k.share.present(now) && now < k.share.expires &&", " &&"}},
-		catcher{"internal/core/region/lease", "TestARulerThatWasDownDoesNotTakeOverAgain"},
+		catcher{"internal/core/region/lease", "TestASurvivorThatWasDownDoesNotTakeOverAgain"},
 	},
 	{
 		"trust that no takeover was forgotten",
-		[]edit{{"region/lease/doubt.go", "return k.farUnsure &&", "return false &&"}},
+		[]edit{{"region/lease/epoch_bump.go", "return k.remoteUnsure &&", "return false &&"}},
 		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},
 	},
 	{
-		"use a doubt that the other region has not agreed",
-		[]edit{{"region/lease/doubt.go", " && k.farReservation.GetAgreed() >= k.proposedDoubts", ""}},
-		catcher{"internal/core", "TestNoEpochFallsThoughADoubtIsForgottenWithItsTakeover"},
+		"use an epoch bump that the other region has not agreed",
+		[]edit{{"region/lease/epoch_bump.go", " && k.remoteReservation.GetAgreed() >= k.proposedEpochBumps", ""}},
+		catcher{"internal/core", "TestNoEpochFallsThoughAnEpochBumpIsForgottenWithItsTakeover"},
 	},
 	{
-		"take over below a doubt that the other region may be using",
-		[]edit{{"region/lease/amend.go", "Doubts:     k.takeoverDoubts(now),", "Doubts:     c.GetReign().GetDoubts(),"}},
-		catcher{"internal/core", "TestATakeoverIncludesADoubtThatItsRegionHadOnlyReserved"},
+		"take over below an epoch bump that the other region may be using",
+		[]edit{{"region/lease/amend.go", "EpochBumps:          k.takeoverEpochBumps(now),", "EpochBumps:     c.GetFailoverTerm().GetEpochBumps(),"}},
+		catcher{"internal/core", "TestATakeoverIncludesAnEpochBumpThatItsRegionHadOnlyReserved"},
 	},
 	{
-		"take over with a doubt that the other region may not have recorded",
-		[]edit{{"region/lease/doubt.go", "GetReservation().GetShared()", "GetReservation().GetProposed()"}},
+		"take over with an epoch bump that the other region may not have recorded",
+		[]edit{{"region/lease/epoch_bump.go", "GetReservation().GetShared()", "GetReservation().GetProposed()"}},
 		catcher{"internal/core", "TestNoEpochFallsThoughAVouchCutsAnAgreementShort"},
 	},
 	{
-		"leave a shared doubt out of the later rival's takeover",
-		[]edit{{"region/lease/doubt.go", "GetReservation().GetShared()", "GetReservation().GetAgreed()"}},
+		"leave a shared epoch bump out of the later rival's takeover",
+		[]edit{{"region/lease/epoch_bump.go", "GetReservation().GetShared()", "GetReservation().GetAgreed()"}},
 		catcher{"internal/core", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
 	},
 	{
-		"put a doubt that is only shared in the earlier rival's takeover",
-		[]edit{{"region/lease/doubt.go", "GetReservation().GetAgreed()", "GetReservation().GetShared()"}},
+		"put an epoch bump that is only shared in the earlier rival's takeover",
+		[]edit{{"region/lease/epoch_bump.go", "GetReservation().GetAgreed()", "GetReservation().GetShared()"}},
 		catcher{"internal/core", "TestTheLaterRivalHasHigherEpochsThoughAVouchCutsAnAgreementShort"},
 	},
 	{
 		"trust a vouch to rule out a forgotten takeover",
-		[]edit{{"region/lease/keeper.go", " || k.charter.GetVouched(),", ","}},
+		[]edit{{"region/lease/keeper.go", " || k.leaseRecord.GetVouched(),", ","}},
 		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze"},
 	},
 	{
-		"let a vouch cancel a doubt",
-		[]edit{{"region/lease/amend.go", "c.GetDoubtOwed() || k.waiting()", "false"}},
+		"let a vouch cancel an epoch bump",
+		[]edit{{"region/lease/amend.go", "c.GetEpochBumpOwed() || k.waiting()", "false"}},
 		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsTwoVouches"},
 	},
 	{
-		"concede while a doubt is owed",
-		[]edit{{"region/lease/presence.go", " && !k.charter.GetDoubtOwed()", ""}},
-		catcher{"internal/core", "TestARegionThatOwesADoubtGrantsNothing"},
+		"concede while an epoch bump is owed",
+		[]edit{{"region/lease/uptime.go", " && !k.leaseRecord.GetEpochBumpOwed()", ""}},
+		catcher{"internal/core", "TestARegionThatOwesAnEpochBumpGrantsNothing"},
 	},
 	{
-		"raise a tenant twice for one doubt",
-		[]edit{{"shard/raise.go", "r.firstDoubts + (r.epoch-r.firstEpoch)/epochsPerDoubt", "r.firstDoubts"}},
+		"raise a tenant twice for one epoch bump",
+		[]edit{{"shard/raise.go", "r.firstEpochBumps + (r.epoch-r.firstEpoch)/epochsPerBump", "r.firstEpochBumps"}},
 		catcher{"internal/core", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},
 	},
 	{
@@ -570,18 +570,18 @@ var mutants = []mutant{
 	},
 	{
 		"let a forgotten takeover win when its disks come back",
-		[]edit{{"shard/ownership/meet.go", "putBack := a.Waiting && ", "putBack := false && "}},
+		[]edit{{"shard/ownership/reconcile.go", "putBack := a.Waiting && ", "putBack := false && "}},
 		catcher{"internal/core", "TestAForgottenTakeoverThatComesBackGivesWay"},
 	},
 	{
 		"take over without a lease",
 		[]edit{{"region/failover/decide.go", "case due && !f.HoldsLease:", "case false:"}},
-		catcher{"internal/core", "TestARulerWithoutALeaseStrandsNothing"},
+		catcher{"internal/core", "TestASurvivorWithoutALeaseStrandsNothing"},
 	},
 	{
 		"call a write stranded without a lease",
 		[]edit{{"frontdoor/router/read.go", "answer == shard.Provisional && r.fence.unconfirmed()", "false"}},
-		catcher{"internal/core", "TestARulerWithoutALeaseStrandsNothing"},
+		catcher{"internal/core", "TestASurvivorWithoutALeaseStrandsNothing"},
 	},
 	{
 		"ignore the epoch that a write asks for",
@@ -607,22 +607,22 @@ var mutants = []mutant{
 	},
 	{
 		"forget idempotency keys across the link",
-		[]edit{{"shard/commit.go", "if e.IdempotencyKey != \"\" {\n\t\tc.keepReceipt(", "if e.IdempotencyKey != \"\" && origin == c.here {\n\t\tc.keepReceipt("}},
-		catcher{"internal/core", "TestACutRefusesFarWritesAndReportsLag"},
+		[]edit{{"shard/commit.go", "if e.IdempotencyKey != \"\" {\n\t\tc.keepIdempotencyRecord(", "if e.IdempotencyKey != \"\" && origin == c.here {\n\t\tc.keepIdempotencyRecord("}},
+		catcher{"internal/core", "TestACutRefusesRemoteWritesAndReportsLag"},
 	},
 	{
 		"expire keys while a region is deposed",
-		[]edit{{"shard/retention.go", "unmatched := a.CutOpen() || a.CatchingUp() || ", "unmatched := "}},
+		[]edit{{"shard/retention.go", "unmatched := a.ForkOpen() || a.CatchingUp() || ", "unmatched := "}},
 		catcher{"internal/core/shard", "TestIdempotencyKeysAreKeptWhileARegionIsDeposed"},
 	},
 	{
 		"serve a token that has not arrived",
-		[]edit{{"shard/ownership/account.go", "return NotYet", "return Served"}},
+		[]edit{{"shard/ownership/shard_state.go", "return NotYet", "return Served"}},
 		catcher{"internal/core", "TestAWriteIsReadInTheOtherRegionWithItsToken"},
 	},
 	{
 		"reuse an incarnation",
-		[]edit{{"shard/takeover.go", "c.account.Incarnation = r.Nonce", "c.account.Incarnation = max(c.account.Incarnation, 1)"}},
+		[]edit{{"shard/takeover.go", "c.shardState.Incarnation = r.Nonce", "c.shardState.Incarnation = max(c.shardState.Incarnation, 1)"}},
 		catcher{"internal/core", "TestOldDisksNeverGiveOneTokenToTwoWrites"},
 	},
 	{
@@ -654,7 +654,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a busy owner for a silent one",
-		[]edit{{"shard/mirror/farwrite.go", "return max(a.Began, a.to.reachedAt)", "return a.Began"}},
+		[]edit{{"shard/mirror/remotewrite.go", "return max(a.Began, a.to.reachedAt)", "return a.Began"}},
 		catcher{"internal/core", "TestAForwardedWriteOutlastsABusyOwner"},
 	},
 	{
@@ -663,19 +663,19 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestACredentialThatFillsANarrowLinkFailsNobodyElse"},
 	},
 	{
-		"drop a far write's expiry",
-		[]edit{{"shard/mirror/farwrite.go", "expiry := machine.Instant(w.Expiry)", "expiry := mr.m.Now().Add(time.Second)"}},
-		catcher{"internal/core", "TestAFarWriteThatIsDeliveredLateIsNotApplied"},
+		"drop a remote write's expiry",
+		[]edit{{"shard/mirror/remotewrite.go", "expiry := machine.Instant(w.Expiry)", "expiry := mr.m.Now().Add(time.Second)"}},
+		catcher{"internal/core", "TestARemoteWriteThatIsDeliveredLateIsNotApplied"},
 	},
 	{
-		"order a large far write after a pause",
-		[]edit{{"shard/mirror/largewrite.go", "if receipt.GetStored() && mr.m.Now() < until() {", "if a.Began = mr.m.Now(); receipt.GetStored() {"}},
-		catcher{"internal/core", "TestALargeFarWriteThatWaitedInAFrozenNodeIsNotApplied"},
+		"order a large remote write after a pause",
+		[]edit{{"shard/mirror/largewrite.go", "if ack.GetStored() && mr.m.Now() < until() {", "if a.Began = mr.m.Now(); ack.GetStored() {"}},
+		catcher{"internal/core", "TestALargeRemoteWriteThatWaitedInAFrozenNodeIsNotApplied"},
 	},
 	{
-		"wait out a cut with a large far write",
-		[]edit{{"shard/mirror/farwrite.go", "return min(a.AnswerBy, a.silentSince().Add(limits.FarWriteWait))", "return a.AnswerBy"}},
-		catcher{"internal/core", "TestALargeFarWriteInACutIsRefusedPromptlyAndNeverAppliedLate"},
+		"wait out a cut with a large remote write",
+		[]edit{{"shard/mirror/remotewrite.go", "return min(a.AnswerBy, a.silentSince().Add(limits.RemoteWriteWait))", "return a.AnswerBy"}},
+		catcher{"internal/core", "TestALargeRemoteWriteInACutIsRefusedPromptlyAndNeverAppliedLate"},
 	},
 	{
 		"take a slow link for a lost batch",
@@ -725,7 +725,7 @@ var mutants = []mutant{
 	{
 		"report no lag while the log is idle",
 		[]edit{{"shard/mirror/lag.go", "age := now.Sub(t.reached.at)", "age := now.Sub(t.reached.at) * time.Duration(min(len(t.ahead), 1))"}},
-		catcher{"internal/core", "TestACutRefusesFarWritesAndReportsLag"},
+		catcher{"internal/core", "TestACutRefusesRemoteWritesAndReportsLag"},
 	},
 	{
 		"report no lag when none is known",
@@ -746,8 +746,8 @@ var mutants = []mutant{
 	// P6 Faults cost time
 	{
 		"let a stale replica vote",
-		[]edit{{"raft/replica/group.go", "if (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {", "if false {"}},
-		catcher{"internal/core/raft/replica", "TestACopyVotesOnlyForALogThatReachesItsFloor"},
+		[]edit{{"raft/replica/group.go", "if (position{m.GetLogTerm(), m.GetIndex()}).before(g.bestLog) {", "if false {"}},
+		catcher{"internal/core/raft/replica", "TestAReplicaVotesOnlyForALogThatReachesItsFloor"},
 	},
 	{
 		"compare logs with a mere majority",
@@ -795,7 +795,7 @@ var mutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestEmptyVotersWaitForTheReplicaThatRevivesTheGroup"},
 	},
 	{
-		"keep only the last eight marks of a lineage",
+		"keep only the last eight restart IDs of a lineage",
 		[]edit{{"raft/replica/lineage.go", "append(slices.Clip(lineage), ", "append(slices.Clip(lineage[max(0, len(lineage)-7):]), "}},
 		catcher{"internal/core/raft/replica", "TestAVoterThatMissedManyRestartsDoesNotReplaceThoseThatDidNot"},
 	},
@@ -821,7 +821,7 @@ var mutants = []mutant{
 	},
 	{
 		"let any Restart stand for the report of a rival history",
-		[]edit{{"raft/replica/rival.go", "g.doubt.lossy && mark != g.doubtedMark", "g.doubt.lossy"}},
+		[]edit{{"raft/replica/rival.go", "g.suspectedLoss.lossy && restartID != g.suspectedRestartID", "g.suspectedLoss.lossy"}},
 		catcher{"internal/core/raft/replica", "TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory"},
 	},
 	{
@@ -830,8 +830,8 @@ var mutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestARivalHistoryThatStayedUpIsReported"},
 	},
 	{
-		"erase a rival history of an earlier era and report no loss",
-		[]edit{{"raft/replica/era.go", "g.noteFork(r)", ""}},
+		"erase a rival history of an earlier recovery generation and report no loss",
+		[]edit{{"raft/replica/recovery_generation.go", "g.noteFork(r)", ""}},
 		catcher{"internal/core/raft/replica", "TestARivalHistoryThatAVouchLeftOutIsReported"},
 	},
 	{
@@ -841,7 +841,7 @@ var mutants = []mutant{
 	},
 	{
 		"prove a replica current by voters of another history",
-		[]edit{{"raft/replica/current.go", " && g.holdsMark(s.Mark)", ""}},
+		[]edit{{"raft/replica/current.go", " && g.holdsRestartID(s.RestartId)", ""}},
 		catcher{"internal/core/raft/replica", "TestARivalThatWakesIsNotCurrent"},
 	},
 	{
@@ -861,21 +861,21 @@ var mutants = []mutant{
 	},
 	{
 		"erase a replica as soon as it hears that a vouch left it out",
-		[]edit{{"raft/replica/era.go", "\tg.leftOutOf = era", `g.erase("left out")`}},
+		[]edit{{"raft/replica/recovery_generation.go", "\tg.leftOutOf = recoveryGeneration", `g.erase("left out")`}},
 		catcher{"internal/core/raft/replica", "TestALeftOutReplicaKeepsTheLastCopyOfAWrite"},
 	},
 	{
-		"let a left-out replica join an era whose Restart may be committed",
-		[]edit{{"raft/replica/era.go", "return !lacks(r.PendingLineage)", "return true"}},
+		"let a left-out replica join a recovery generation whose Restart may be committed",
+		[]edit{{"raft/replica/recovery_generation.go", "return !lacks(r.PendingLineage)", "return true"}},
 		catcher{"internal/core/raft/replica", "TestALeftOutReplicaGivesWayToTheLastHeirOfANewHistory"},
 	},
 	{
-		"let a left-out replica join an era that is going on without it",
-		[]edit{{"raft/replica/era.go", "case !heardAll || working:", "case !heardAll || working && false:"}},
+		"let a left-out replica join a recovery generation that is going on without it",
+		[]edit{{"raft/replica/recovery_generation.go", "case !heardAll || working:", "case !heardAll || working && false:"}},
 		catcher{"internal/core/raft/replica", "TestALeftOutReplicaStaysOutWhileTheHeirsAreAtWork"},
 	},
 	{
-		"let a shard on unproved disks go on because its twin's nodes are up and it has no leader",
+		"let a shard on unproved disks go on because its peer shard's nodes are up and it has no leader",
 		[]edit{{"shard/mirror/upkeep.go", "switch failover.Decide(", "if standing.LinkUp && s.m.Now().Sub(s.began) > time.Minute {\nstanding.Vouched, standing.VouchedAt = true, s.m.Now()\n}\nswitch failover.Decide("}},
 		catcher{"internal/core", "TestWestWaitsForTheMachineThatMayHaveItsLastWrites"},
 	},
@@ -955,17 +955,17 @@ var mutants = []mutant{
 	},
 	{
 		"trust credentials again without asking the other region",
-		[]edit{{"region/directory/trust.go", "case now < g.until:", "case true:"}},
+		[]edit{{"region/directory/credential_lease.go", "case now < g.until:", "case true:"}},
 		catcher{"internal/core", "TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile"},
 	},
 	{
 		"trust the credentials on old disks in a cut",
-		[]edit{{"region/directory/trust.go", " && st.alone()", ""}},
+		[]edit{{"region/directory/credential_lease.go", " && st.alone()", ""}},
 		catcher{"internal/core", "TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor"},
 	},
 	{
 		"acknowledge a revocation that a node lacks",
-		[]edit{{"region/directory/trust.go", "ends = max(ends, c.trustEnds)", ""}},
+		[]edit{{"region/directory/credential_lease.go", "ends = max(ends, c.credentialLeaseEnd)", ""}},
 		simulator,
 	},
 }

@@ -82,7 +82,7 @@ func (c *clients) answer(p *process, call *history.Call, response *pb.Response) 
 	done(call)
 }
 
-// abandon ends the calls of a life that is over.
+// abandon ends the calls of a boot that is over.
 func (c *clients) abandon(p *process) {
 	unanswered := p.unanswered
 	p.unanswered = nil

@@ -34,7 +34,7 @@ type cluster struct {
 	witness *process
 }
 
-// process is a node or the witness, through all its lives.
+// process is a node or the witness, through all its boots.
 type process struct {
 	name string
 	peer machine.Peer
@@ -47,18 +47,18 @@ type process struct {
 	watermark [replica.WatermarkBytes]byte
 	// unproved says that it has restarted without the watermark's proof, or on another disk.
 	unproved bool
-	lives    int
+	boots    int
 
-	// machine and core are nil between lives.
+	// machine and core are nil between boots.
 	machine *sim.Machine
 	core    *core.Core
 	// kills and pauses count the faults that keep it down, since they overlap.
 	kills, pauses int
-	// lastStanding is what its last life knew of takeovers as it ended.
+	// lastStanding is what its last boot knew of takeovers as it ended.
 	lastStanding lease.Standing
 	// relaying is set while it handles an answer that another node has passed on.
 	relaying bool
-	// unanswered is the calls that this life has been given.
+	// unanswered is the calls that this boot has been given.
 	unanswered []pending
 }
 
@@ -82,12 +82,12 @@ func newCluster(r *run) *cluster {
 
 func (p *process) region() pb.Region { return p.peer.Site.Region() }
 
-// rules reports whether a process knows of a ripe takeover by its region, or died during one that is not known to be over.
+// rules reports whether a process knows that its region's takeover is in effect, or died during one that is not known to be over.
 func (r *run) rules(p *process) bool {
 	if p.core == nil {
-		return p.lastStanding.Ripe && !r.reinstatedAfter(p.region().Other(), p.lastStanding.Term)
+		return p.lastStanding.OldLeaseExpired && !r.reinstatedAfter(p.region().Other(), p.lastStanding.Term)
 	}
-	return p.core.Vitals().Standing.Ripe
+	return p.core.Vitals().Standing.OldLeaseExpired
 }
 
 func (r *run) config(p *process) core.Config {
@@ -105,8 +105,8 @@ func (r *run) config(p *process) core.Config {
 	for _, near := range r.nodes[p.region()] {
 		c.Founders = append(c.Founders, near.name+"="+near.peer.Address)
 	}
-	for _, far := range r.nodes[p.region().Other()] {
-		c.Far = append(c.Far, far.peer.Address)
+	for _, remote := range r.nodes[p.region().Other()] {
+		c.Remote = append(c.Remote, remote.peer.Address)
 	}
 	if r.witness != nil {
 		c.Witness = r.witness.peer.Address
@@ -114,12 +114,12 @@ func (r *run) config(p *process) core.Config {
 	return c
 }
 
-// start begins a life. Clocks are mostly as far off as is allowed.
+// start begins a boot. Clocks are mostly as far off as is allowed.
 func (r *run) start(p *process) {
 	m := r.world.Start(p.name, p.peer, mostDrift*pick(r.world.Rand, -1, 1, r.world.Rand.Float64()-0.5))
 	p.machine = m
-	p.unproved = p.unproved || p.lives > 0 && [8]byte(p.watermark[:]) == [8]byte{}
-	p.lives++
+	p.unproved = p.unproved || p.boots > 0 && [8]byte(p.watermark[:]) == [8]byte{}
+	p.boots++
 	if r.charged && p != r.witness {
 		m.Processor = processorOf(p)
 	}
@@ -138,7 +138,7 @@ func (r *run) start(p *process) {
 	})
 }
 
-// kill ends the life, if there is one, and keeps the process down until revive. With powerLoss, what
+// kill ends the boot, if there is one, and keeps the process down until revive. With powerLoss, what
 // it had not synced is lost.
 func (r *run) kill(p *process, powerLoss bool) {
 	p.kills++
@@ -162,7 +162,7 @@ func (r *run) kill(p *process, powerLoss bool) {
 	}
 }
 
-// end stops the life and closes its store, which leaves all that it wrote on the disk.
+// end stops the boot and closes its store, which leaves all that it wrote on the disk.
 func (r *run) end(p *process) {
 	failure := p.machine.Failure
 	if failure != nil && !p.disk.failing.Load() && !p.ranOutOfRoom() {
@@ -227,7 +227,7 @@ func (r *run) ready(nodes []*process) error {
 // noneLeftBehind fails while a node keeps a replica of a shard that is placed elsewhere. Readiness does not count those.
 func (r *run) noneLeftBehind() error {
 	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
-		for s := range p.core.Copies {
+		for s := range p.core.Replicas {
 			if s.MovedAway() {
 				return fmt.Errorf("%s still has a replica of shard %d", p.name, s.ID)
 			}

@@ -19,7 +19,7 @@ import (
 
 // encores are those stories. Each leaves every machine running.
 var encores = []faultKind{
-	{"rewind_ruler", (*fault).rewindRuler},
+	{"rewind_ruler", (*fault).rewindSurvivor},
 	{"hiccups_alone", (*fault).hiccupsAlone},
 	{"hiccup_in_cut", (*fault).hiccupInCut},
 	{"recorded_word", (*fault).recordedWord},
@@ -43,7 +43,7 @@ func (r *run) reopen() {
 		call.Final = call.Final && call.Request.GetListLosses() == nil
 	}
 	r.history.Calls = slices.DeleteFunc(r.history.Calls, func(call *history.Call) bool { return call.Final })
-	for region, takeovers := range r.ruled {
+	for region, takeovers := range r.tookOver {
 		for i, t := range takeovers {
 			takeovers[i].traceless = t.traceless || r.excused(t.at) && r.truth.disksLost[region] >= t.at
 		}
@@ -79,8 +79,8 @@ func (f *fault) awaitTakeover() {
 		f.await("an ordered takeover", func() error { return refusal(f.clients.record(f.clients.ask(f.region, order))) })
 	}
 	f.await("a takeover", func() error {
-		if !f.anyNode(f.region, func(p *process) bool { return p.core.Vitals().Standing.Ripe }) {
-			return errors.New("no node is ripe")
+		if !f.anyNode(f.region, func(p *process) bool { return p.core.Vitals().Standing.OldLeaseExpired }) {
+			return errors.New("no node has outwaited the old lease")
 		}
 		tenants, err := f.clients.tenants(f.region)
 		return cmp.Or(err, f.clients.writeEach(tenants, func(*pb.Tenant) pb.Region { return f.region }))
@@ -149,7 +149,7 @@ func (f *fault) hiccupInCut() {
 	})
 }
 
-// recordedWord has a frozen ruler taken over in turn, on a true word that the witness records. The ruler then thaws in a cut,
+// recordedWord has a frozen survivor taken over in turn, on a true word that the witness records. The survivor then thaws in a cut,
 // and the witness may not have heard what became of the word.
 func (f *fault) recordedWord() {
 	f.note(f.kind, f.region.Name())
@@ -173,9 +173,9 @@ func (f *fault) impairWitnessOf(region pb.Region, i impairment, matches func(lea
 	f.impairUntilCalm(i)
 }
 
-// rewindRuler brings a ruler back on disks from before it reinstated the other region, in a cut. What it had told
+// rewindSurvivor brings a survivor back on disks from before it reinstated the other region, in a cut. What it had told
 // the witness meanwhile arrives late, and it may lose the witness at the very moment that it stops waiting, if it does.
-func (f *fault) rewindRuler() {
+func (f *fault) rewindSurvivor() {
 	if f.regionLost == f.region.Other() {
 		return
 	}

@@ -135,17 +135,17 @@ func (f *fault) flipRecords(h *harm) {
 		}
 	}
 	if f.regionLost == f.region {
-		f.spareLastCopies(h.flips[earlier:])
+		f.spareLastReplicas(h.flips[earlier:])
 	}
 }
 
-// spareLastCopies is for a region that has returned to old disks. Those may be of different moments, so that the node which
+// spareLastReplicas is for a region that has returned to old disks. Those may be of different moments, so that the node which
 // damageRecords spares is from before a record was written, and every log has dropped it. No system can read a record that is
 // intact on no disk of either region, so its bits are flipped back.
 //
 // It must be given only the flips that the present fault has made or brought back. If the last copy of a record goes at any
 // other time, the system destroyed it, and the run must fail.
-func (f *fault) spareLastCopies(flips []flip) {
+func (f *fault) spareLastReplicas(flips []flip) {
 	intact := map[string]bool{}
 	for _, p := range slices.Concat(f.nodes[pb.East], f.nodes[pb.West]) {
 		for _, path := range slices.Concat(p.files(storeDir), p.files(logDir)) {
@@ -295,7 +295,7 @@ func (r *run) checkRepaired() {
 
 func (r *run) allRepaired() error {
 	for _, p := range slices.Concat(r.running(pb.East), r.running(pb.West)) {
-		for _, c := range p.core.Vitals().Copies {
+		for _, c := range p.core.Vitals().Replicas {
 			if c.Damaged > 0 || c.Held {
 				return fmt.Errorf("group %d on %s has %d damaged values, of which these are lost: %v", c.ID, p.name, c.Damaged, c.Lost)
 			}

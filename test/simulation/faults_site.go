@@ -75,6 +75,6 @@ func (f *fault) swapRegionDisks(empty bool) {
 		p.swapDisk(empty)
 	}
 	if h := f.harm[f.region]; h != nil && !empty {
-		f.spareLastCopies(h.flips)
+		f.spareLastReplicas(h.flips)
 	}
 }

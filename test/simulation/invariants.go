@@ -25,14 +25,14 @@ const watchEvery = 100 * time.Millisecond
 
 // fences is what the watch has seen of takeovers.
 type fences struct {
-	// ripe is when each takeover was first seen to be ripe.
-	ripe map[takeover]time.Duration
+	// oldLeaseExpired is when each takeover was first seen to be in effect.
+	oldLeaseExpired map[takeover]time.Duration
 	// latest is each region's highest such term.
 	latest map[pb.Region]uint64
 	// absentIn is the term of each region's latest takeover on a word, if it had itself been down before that.
 	absentIn map[pb.Region]uint64
-	// ruled is every takeover of each region's, in the order in which they were seen to be ripe, even those since lost.
-	ruled map[pb.Region][]ripening
+	// tookOver is every takeover of each region's, in the order in which they were seen to be in effect, even those since lost.
+	tookOver map[pb.Region][]leaseExpiry
 	// firstHand is the writes that were acknowledged by the very node that checked the lease.
 	firstHand []acknowledgement
 	// entered is when some replica was first seen in each term of a shard.
@@ -54,8 +54,8 @@ type shardTerm struct {
 
 // terms yields the term of each of a node's replicas.
 func (p *process) terms(yield func(shardTerm) bool) {
-	p.core.Copies(func(s *shard.Shard) bool {
-		return yield(shardTerm{p.region(), s.ID, ownership.Term(s.Account().GetTerm())})
+	p.core.Replicas(func(s *shard.Shard) bool {
+		return yield(shardTerm{p.region(), s.ID, ownership.Term(s.ShardState().GetTerm())})
 	})
 }
 
@@ -74,10 +74,10 @@ type takeover struct {
 	term uint64
 }
 
-// ripening is a takeover as it was when it was first seen to be ripe.
-type ripening struct {
-	at           time.Duration
-	term, doubts uint64
+// leaseExpiry is a takeover as it was when it was first seen to be in effect.
+type leaseExpiry struct {
+	at               time.Duration
+	term, epochBumps uint64
 	// traceless says that an earlier ordeal made it on a false word and then lost its disks. The other region never
 	// stopped, so nothing can make up for it: docs/promises.md has that exception.
 	traceless bool
@@ -90,7 +90,7 @@ func (r *run) watch() {
 	if len(r.leaders(pb.East)) > 1 || len(r.leaders(pb.West)) > 1 {
 		r.mixed += watchEvery
 	}
-	ruling := map[pb.Region]bool{}
+	isSurvivor := map[pb.Region]bool{}
 	for _, p := range r.processes {
 		if p.core == nil || p.machine.Failure != nil {
 			continue
@@ -99,21 +99,21 @@ func (r *run) watch() {
 			r.entered[t] = cmp.Or(r.entered[t], r.world.Now())
 		}
 		v, other := p.core.Vitals(), p.region().Other()
-		if t := (takeover{other, v.Standing.Term}); v.Standing.Ripe && r.ripe[t] == 0 {
-			r.ripe[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)
-			r.ruled[p.region()] = append(r.ruled[p.region()], ripening{at: r.world.Now(), term: t.term, doubts: v.Standing.Doubts})
+		if t := (takeover{other, v.Standing.Term}); v.Standing.OldLeaseExpired && r.oldLeaseExpired[t] == 0 {
+			r.oldLeaseExpired[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)
+			r.tookOver[p.region()] = append(r.tookOver[p.region()], leaseExpiry{at: r.world.Now(), term: t.term, epochBumps: v.Standing.EpochBumps})
 		}
-		for _, t := range r.ruled[other] {
-			// A takeover that was lost with its disks is made up for by a doubt, which raises the epochs.
-			madeUpFor := r.regionLost == other && v.Standing.Doubts > t.doubts
+		for _, t := range r.tookOver[other] {
+			// A takeover that was lost with its disks is made up for by an epoch bump, which raises the epochs.
+			madeUpFor := r.regionLost == other && v.Standing.EpochBumps > t.epochBumps
 			if v.HoldsLease && v.Standing.Term < t.term && !madeUpFor && !t.traceless && !r.excused(r.world.Now()) && len(r.errs) == 0 {
 				r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.name, v.Standing.Term, other.Name(), t.term)
 			}
 		}
-		ruling[p.region()] = ruling[p.region()] || v.HoldsLease && v.Standing.Ripe
+		isSurvivor[p.region()] = isSurvivor[p.region()] || v.HoldsLease && v.Standing.OldLeaseExpired
 	}
-	if ruling[pb.East] && ruling[pb.West] && !r.excused(r.world.Now()) && len(r.errs) == 0 {
-		r.failf("each region holds a lease as the other's ruler")
+	if isSurvivor[pb.East] && isSurvivor[pb.West] && !r.excused(r.world.Now()) && len(r.errs) == 0 {
+		r.failf("each region holds a lease as the other's survivor")
 	}
 }
 
@@ -126,10 +126,10 @@ func (r *run) excused(at time.Duration) bool {
 
 // forgetTakeovers runs when a region loses its disks. It may use their terms again, later.
 func (f *fences) forgetTakeovers(region pb.Region) {
-	maps.DeleteFunc(f.ripe, func(t takeover, _ time.Duration) bool { return t.from == region.Other() })
+	maps.DeleteFunc(f.oldLeaseExpired, func(t takeover, _ time.Duration) bool { return t.from == region.Other() })
 }
 
-// checkFences checks that no stranded write was acknowledged once its takeover was ripe. An answer
+// checkFences checks that no stranded write was acknowledged once its takeover was in effect. An answer
 // that another node passed on may have been on its way for any time, so those prove nothing.
 func (r *run) checkFences() {
 	strandedIn, listed := map[string]uint64{}, map[string]*history.Call{}
@@ -146,8 +146,8 @@ func (r *run) checkFences() {
 			continue // the takeover that had stranded it was lost, and no ledger has listed it since
 		}
 		t := takeover{call.Region, strandedIn[token]}
-		if ripe := r.ripe[t]; ripe != 0 && call.End > ripe && !r.excused(call.End) && !r.byLaterRival(call, ripe) && !r.byLaterRound(ack, t) {
-			r.failf("a write was acknowledged after the takeover that stranded it, which was ripe at %v: %v", ripe, call)
+		if oldLeaseExpired := r.oldLeaseExpired[t]; oldLeaseExpired != 0 && call.End > oldLeaseExpired && !r.excused(call.End) && !r.byLaterRival(call, oldLeaseExpired) && !r.byLaterRound(ack, t) {
+			r.failf("a write was acknowledged after the takeover that stranded it, which took effect at %v: %v", oldLeaseExpired, call)
 		}
 	}
 }
@@ -172,7 +172,7 @@ func (r *run) byLaterRound(ack acknowledgement, t takeover) bool {
 			if seen-watchEvery <= ack.End {
 				return false
 			}
-			later = later || next.term.Round() > 0 && next.term.Ruler() == t.from.Other() && !r.listedBefore(ack.Call, seen-watchEvery)
+			later = later || next.term.Round() > 0 && next.term.Survivor() == t.from.Other() && !r.listedBefore(ack.Call, seen-watchEvery)
 		}
 	}
 	return later
@@ -206,21 +206,21 @@ func (r *run) disksLostBetween(region pb.Region, from, to time.Duration) bool {
 // byLaterRival reports whether the region that answered a call had itself taken over since the other last did, and
 // so was the only writer. It can still lose to an earlier takeover, but only by a tie or with its disks.
 func (r *run) byLaterRival(call *history.Call, since time.Duration) bool {
-	for _, t := range r.ruled[call.Region.Other()] {
+	for _, t := range r.tookOver[call.Region.Other()] {
 		if t.at < call.End {
 			since = max(since, t.at)
 		}
 	}
-	later := slices.ContainsFunc(r.ruled[call.Region], func(t ripening) bool { return since < t.at && t.at <= call.End+watchEvery })
+	later := slices.ContainsFunc(r.tookOver[call.Region], func(t leaseExpiry) bool { return since < t.at && t.at <= call.End+watchEvery })
 	tied := slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool {
 		return f.Kind == history.Tie && since <= f.Start && f.Start <= call.End
 	})
 	return later && (tied || r.truth.disksLost[call.Region] >= call.End)
 }
 
-// checkCopies checks that all copies come to hold the same records and logs. A node answers these
+// checkReplicas checks that all copies come to hold the same records and logs. A node answers these
 // reads from its own copy, if it has one.
-func (r *run) checkCopies() {
+func (r *run) checkReplicas() {
 	tenants, err := r.clients.tenants(pb.East)
 	if err != nil {
 		r.failf("listing the tenants: %w", err)
@@ -237,7 +237,7 @@ func (r *run) checkCopies() {
 	}
 	for _, region := range regions {
 		for _, read := range reads {
-			r.await("the agreement of all copies", func() error { return r.agree(r.running(region), read) })
+			r.await("the agreement of all replicas", func() error { return r.agree(r.running(region), read) })
 		}
 	}
 }
@@ -264,7 +264,7 @@ func (t tapped) Handle(topic machine.Topic, receive func(machine.Sender, []byte)
 		if from.Site == machine.Site(t.p.region().Other()) {
 			t.r.truth.heard[t.p.region()] = t.r.world.Now()
 		}
-		t.p.relaying = topic == machine.TopicCall || topic == machine.TopicFarWrite
+		t.p.relaying = topic == machine.TopicCall || topic == machine.TopicRemoteWrite
 		receive(from, body)
 		t.p.relaying = false
 	})

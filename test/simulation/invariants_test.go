@@ -10,7 +10,7 @@ import (
 	"tidewell.dev/homeport/test/history"
 )
 
-// East's takeover in term 4 is ripe at 10 s, and West rejoins at 20 s. West answers a write at 30 s, which the ledger lists under term 4 at 50 s.
+// East's takeover in term 4 is in effect at 10 s, and West rejoins at 20 s. West answers a write at 30 s, which the ledger lists under term 4 at 50 s.
 func TestOnlyALaterRoundExplainsAWriteThatIsStrandedInItsOwnTerm(t *testing.T) {
 	const s = time.Second
 	fourth, rival := ownership.TermOf(4, pb.East), ownership.TermOf(4, pb.West)
@@ -42,7 +42,7 @@ func TestOnlyALaterRoundExplainsAWriteThatIsStrandedInItsOwnTerm(t *testing.T) {
 				{Start: c.firstSent, Request: write}, answer,
 				{Start: 50 * s, End: 50 * s, Response: &pb.Response{Body: &pb.Response_ListStranded{ListStranded: ledger}}},
 			}
-			r.ripe, r.entered = map[takeover]time.Duration{{pb.West, 4}: 10 * s}, c.rounds
+			r.oldLeaseExpired, r.entered = map[takeover]time.Duration{{pb.West, 4}: 10 * s}, c.rounds
 			r.entered[shardTerm{pb.West, 0, ownership.FirstTerm}], r.entered[shardTerm{pb.West, 0, fourth}] = s, 20*s
 			if c.under == rival {
 				r.entered[shardTerm{pb.West, 0, fourth}] = 35 * s

@@ -67,13 +67,13 @@ func (r *run) watchLag(draw *rand.Rand) {
 // checkingLag returns done, with a check before it. A status claims that at some time during the call
 // its region had all that the other had written, as long before the call as its lag.
 func (r *run) checkingLag(call *history.Call, done func(*history.Call)) func(*history.Call) {
-	copies := r.copies(call.Region)
-	lackedAtFirst := r.oldestLacked(call.Region, copies)
+	replicas := r.replicas(call.Region)
+	lackedAtFirst := r.oldestLacked(call.Region, replicas)
 	answered := false
 	var look func()
 	look = func() { // A replica that is held goes back to its last checkpoint, so the call's two ends do not show all that it had.
 		if !answered {
-			for id, write := range r.oldestLacked(call.Region, r.copies(call.Region)) {
+			for id, write := range r.oldestLacked(call.Region, r.replicas(call.Region)) {
 				if write == nil || lackedAtFirst[id] != nil && write.End > lackedAtFirst[id].End {
 					lackedAtFirst[id] = write
 				}
@@ -91,7 +91,7 @@ func (r *run) checkingLag(call *history.Call, done func(*history.Call)) func(*hi
 			if heard := r.truth.heard[call.Region]; claim > heard {
 				r.failf("a lag of %.3f s, though the region last heard from the other at %v: %v", link.LagSeconds, heard, call)
 			}
-			for id, write := range r.oldestLacked(call.Region, slices.Concat(copies, r.copies(call.Region))) {
+			for id, write := range r.oldestLacked(call.Region, slices.Concat(replicas, r.replicas(call.Region))) {
 				if first := lackedAtFirst[id]; write != nil && first != nil && claim > max(write.End, first.End) {
 					r.failf("a lag of %.3f s in %v, though no copy there had %v", link.LagSeconds, call, write)
 				}
@@ -112,24 +112,24 @@ func (r *run) caughtUp() error {
 	return nil
 }
 
-func (r *run) copies(region pb.Region) (copies []*shard.Shard) {
+func (r *run) replicas(region pb.Region) (replicas []*shard.Shard) {
 	for _, p := range r.running(region) {
-		copies = slices.AppendSeq(copies, p.core.Copies)
+		replicas = slices.AppendSeq(replicas, p.core.Replicas)
 	}
-	return copies
+	return replicas
 }
 
 // oldestLacked returns, for each shard, the other region's first write that none of the copies has,
 // in its inbox or its ledger, or nil.
-func (r *run) oldestLacked(region pb.Region, copies []*shard.Shard) []*history.Call {
+func (r *run) oldestLacked(region pb.Region, replicas []*shard.Shard) []*history.Call {
 	origin, oldest := region.Other(), make([]*history.Call, r.shards)
 	for id := range uint32(r.shards) {
 		for _, w := range r.truth.written[logName{origin, id}] {
 			holds := func(s *shard.Shard) bool {
-				log := s.Account().Log(origin)
+				log := s.ShardState().Log(origin)
 				return s.ID == id && (log.Has(w.Incarnation, w.Offset) || log.StrandingOf(w.Incarnation, w.Offset) != nil)
 			}
-			if w.by.Start > r.truth.disksLost[origin] && !slices.ContainsFunc(copies, holds) {
+			if w.by.Start > r.truth.disksLost[origin] && !slices.ContainsFunc(replicas, holds) {
 				oldest[id] = w.by
 				break
 			}

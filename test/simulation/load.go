@@ -60,8 +60,8 @@ func processorOf(p *process) *sim.Processor {
 		if p.core != nil {
 			had := entries
 			requests, entries = 0, 0
-			for s := range p.core.Copies {
-				requests, entries = requests+s.Requests(), entries+s.Account().Outbox.End+s.Account().Inbox.End
+			for s := range p.core.Replicas {
+				requests, entries = requests+s.Requests(), entries+s.ShardState().Outbox.End+s.ShardState().Inbox.End
 			}
 			if entries-had <= mostAtOnce {
 				applied += entries - had

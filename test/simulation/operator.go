@@ -117,13 +117,13 @@ func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call
 	f.note(f.kind, f.region.Name())
 	f.block(bothWays(fromSite(machine.East, machine.West)))
 	f.later(f.lasts, func() {
-		// The watch may not have seen a takeover that became ripe just now.
-		ruling := slices.ContainsFunc(nodes, f.rules)
+		// The watch may not have seen a takeover that became in effect just now.
+		isSurvivor := slices.ContainsFunc(nodes, f.rules)
 		for _, p := range nodes {
 			stop(p)
 		}
 		f.lasts = takesEffect
-		rivals, term := ruling || !f.reinstated(f.region.Other()), f.termOf(f.region.Other())
+		rivals, term := isSurvivor || !f.reinstated(f.region.Other()), f.termOf(f.region.Other())
 		down := f.note("down", f.region.Name())
 		// Two regions that each wait for the other's answer would stay down for ever.
 		ended := false
@@ -134,7 +134,7 @@ func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call
 			ended = true
 			if rivals && !answer.NotApplied() {
 				f.noteLasting(history.Rivals, f.region)
-				if ruling && f.logBudgetBytes == tinyBudgetBytes && !f.twoSites {
+				if isSurvivor && f.logBudgetBytes == tinyBudgetBytes && !f.twoSites {
 					f.noteLasting(history.AbandonedLog, f.region)
 				}
 			}

@@ -32,7 +32,7 @@ func (r *run) orphanReseed(plan *rand.Rand) {
 		return
 	}
 	// A shard whose snapshot is one piece is never seen half way.
-	seeding := func(s *shard.Shard) bool { return s.Account().Phase == ownership.Phase_PHASE_SEEDING }
+	seeding := func(s *shard.Shard) bool { return s.ShardState().Phase == ownership.Phase_PHASE_SEEDING }
 	if r.world.RunUntil(10*time.Second, func() bool { return r.anyReplica(f.region, seeding) }) {
 		r.world.Run(between(plan, 0, pick(plan, 50*time.Millisecond, time.Second)))
 		f.loseSurvivor()
@@ -47,7 +47,7 @@ func (r *run) awaitSettled(after string) {
 
 func (r *run) anyReplica(region pb.Region, matches func(*shard.Shard) bool) bool {
 	return slices.ContainsFunc(r.running(region), func(p *process) bool {
-		return slices.ContainsFunc(slices.Collect(p.core.Copies), matches)
+		return slices.ContainsFunc(slices.Collect(p.core.Replicas), matches)
 	})
 }
 
@@ -59,8 +59,8 @@ func (f *fault) stayAwayPastBudget() bool {
 	}
 	ok := f.await("the end of the log's budget", func() error {
 		abandoned := func(s *shard.Shard) bool { // it has trimmed its own takeover
-			a := s.Account()
-			return a.CutOpen() && a.Outbox.Trimmed >= a.Outbox.Head().First
+			a := s.ShardState()
+			return a.ForkOpen() && a.Outbox.Trimmed >= a.Outbox.Head().First
 		}
 		if !f.anyReplica(f.region.Other(), abandoned) {
 			return errors.New("the survivor keeps every log")
@@ -84,7 +84,7 @@ func (f *fault) loseSurvivor() {
 		p.swapDisk(true)
 	}
 	f.await("a takeover from a survivor that is gone", func() error {
-		if f.witnessHeardOfReign(f.region) {
+		if f.witnessHeardOfFailoverTerm(f.region) {
 			return nil
 		}
 		call := f.clients.record(f.clients.ask(f.region, failover(survivor, true)))
@@ -98,7 +98,7 @@ func (f *fault) loseSurvivor() {
 		return errors.New(call.String())
 	})
 	f.await("the end of the re-seeds", func() error {
-		if !f.anyReplica(f.region, func(s *shard.Shard) bool { return s.Account().AwaitsSeed() }) {
+		if !f.anyReplica(f.region, func(s *shard.Shard) bool { return s.ShardState().AwaitsSeed() }) {
 			return nil
 		}
 		return errors.New(f.clients.record(f.clients.ask(f.region, vouchFor("disks"))).String())
@@ -113,10 +113,10 @@ func (f *fault) loseSurvivor() {
 	}
 }
 
-// witnessHeardOfReign reports whether a region's takeover is ripe, and the witness is up.
-func (r *run) witnessHeardOfReign(ruler pb.Region) bool {
-	return slices.ContainsFunc(r.running(ruler), func(p *process) bool {
+// witnessHeardOfFailoverTerm reports whether a region's takeover is in effect, and the witness is up.
+func (r *run) witnessHeardOfFailoverTerm(survivor pb.Region) bool {
+	return slices.ContainsFunc(r.running(survivor), func(p *process) bool {
 		standing := p.core.Vitals().Standing
-		return p.pauses == 0 && standing.Ripe && standing.Witness == "up" && standing.Term > r.latest[ruler.Other()]
+		return p.pauses == 0 && standing.OldLeaseExpired && standing.Witness == "up" && standing.Term > r.latest[survivor.Other()]
 	})
 }

@@ -129,7 +129,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	}
 	parts := []func(){r.form}
 	for _, ordeal := range ordeals {
-		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.reconcile, r.checkCopies, r.checkCredentials, r.observe, judge)
+		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.reconcile, r.checkReplicas, r.checkCredentials, r.observe, judge)
 	}
 	for _, part := range parts {
 		if part(); len(r.errs) > 0 {
@@ -145,8 +145,8 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
 		truth: newTruth(), harm: map[pb.Region]*harm{},
 		fences: fences{
-			ripe: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
-			ruled: map[pb.Region][]ripening{}, absentIn: map[pb.Region]uint64{}, entered: map[shardTerm]time.Duration{},
+			oldLeaseExpired: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
+			tookOver: map[pb.Region][]leaseExpiry{}, absentIn: map[pb.Region]uint64{}, entered: map[shardTerm]time.Duration{},
 		},
 	}
 	r.world.Logs, r.world.Sent = logs, r.traceMessage

@@ -28,13 +28,13 @@ func (r *Raw) expected(refusals Refusals, at float64) bool {
 	}
 	around := r.statusesBetween(at-recoverSeconds, at+1+noticeSeconds)
 	// A cut alone must stop no region from writing its own tenants.
-	excusable := refusals.Series == FarWrite && refusals.Code != pb.Code_CODE_FENCED.Name() ||
-		deposable && (refusals.Series == Write || refusals.Series == FarWrite)
+	excusable := refusals.Series == RemoteWrite && refusals.Code != pb.Code_CODE_FENCED.Name() ||
+		deposable && (refusals.Series == Write || refusals.Series == RemoteWrite)
 	switch refusals.Code {
 	case pb.Code_CODE_OWNER_UNREACHABLE.Name(), pb.Code_CODE_FENCED.Name():
 		return excusable && (r.separatedByEvent(at) || parted(around)) && !takenOver(r.statusesBetween(at-recoverSeconds, at))
 	case pb.Code_CODE_NOT_CAUGHT_UP.Name():
-		return refusals.Series == FarTokenRead && (r.separatedByEvent(at) || slices.ContainsFunc(around, Status.behind))
+		return refusals.Series == RemoteTokenRead && (r.separatedByEvent(at) || slices.ContainsFunc(around, Status.behind))
 	case pb.Code_CODE_STRANDED.Name():
 		return deposable // and the audit makes sure that the token's write was stranded
 	}

@@ -30,7 +30,7 @@ func (r *Raw) Plot() []byte {
 	backlog := func(s Status) float64 { return float64(s.Backlog) }
 	panels := []panel{
 		{"Latency, p99 of each second (ms)", true, []line{
-			{"far write", pink, r.p99s(FarWrite)}, {"read", green, r.p99s(Read)}, {"write", blue, r.p99s(Write)}}},
+			{"far write", pink, r.p99s(RemoteWrite)}, {"read", green, r.p99s(Read)}, {"write", blue, r.p99s(Write)}}},
 		{"Lag (ms)", true, []line{
 			{"east reports", pink, r.reported("east", Status.lagMs)}, {"west reports", orange, r.reported("west", Status.lagMs)},
 			{"measured p99, by time of the write", blue, r.p99s(Lag)}}},

@@ -50,17 +50,17 @@ type Phase struct {
 	GatewayCoresBusy    float64 `json:"gateway_cores_busy,omitempty"`
 	PeakNodeMemoryBytes uint64  `json:"peak_node_memory_bytes"`
 
-	WriteMs        Percentiles `json:"write_ms"`
-	ReadMs         Percentiles `json:"read_ms"`
-	FarWriteMs     Percentiles `json:"far_write_ms"`
-	TokenReadMs    Percentiles `json:"token_read_ms"`
-	FarTokenReadMs Percentiles `json:"far_token_read_ms"`
-	ListMs         Percentiles `json:"list_ms"`
-	LagMs          Percentiles `json:"lag_ms"`
-	SingleWriteMs  Percentiles `json:"single_write_ms,omitzero"`
-	BatchMs        Percentiles `json:"batch_ms,omitzero"`
-	OthersWriteMs  Percentiles `json:"others_write_ms,omitzero"`
-	OthersReadMs   Percentiles `json:"others_read_ms,omitzero"`
+	WriteMs           Percentiles `json:"write_ms"`
+	ReadMs            Percentiles `json:"read_ms"`
+	RemoteWriteMs     Percentiles `json:"far_write_ms"`
+	TokenReadMs       Percentiles `json:"token_read_ms"`
+	RemoteTokenReadMs Percentiles `json:"far_token_read_ms"`
+	ListMs            Percentiles `json:"list_ms"`
+	LagMs             Percentiles `json:"lag_ms"`
+	SingleWriteMs     Percentiles `json:"single_write_ms,omitzero"`
+	BatchMs           Percentiles `json:"batch_ms,omitzero"`
+	OthersWriteMs     Percentiles `json:"others_write_ms,omitzero"`
+	OthersReadMs      Percentiles `json:"others_read_ms,omitzero"`
 
 	// As the regions' status reported them.
 	PeakLagSeconds float64 `json:"peak_lag_seconds"`
@@ -101,8 +101,8 @@ func (r *Raw) phase(i int) Phase {
 	seconds := r.secondsBetween(from, to)
 	p := Phase{
 		Name: plan.Name, Seconds: plan.Seconds, OfferedWritesPerS: plan.WritesPerS, OfferedReadsPerS: plan.ReadsPerS,
-		WriteMs: percentiles(seconds, Write), ReadMs: percentiles(seconds, Read), FarWriteMs: percentiles(seconds, FarWrite),
-		TokenReadMs: percentiles(seconds, TokenRead, FarTokenRead), FarTokenReadMs: percentiles(seconds, FarTokenRead),
+		WriteMs: percentiles(seconds, Write), ReadMs: percentiles(seconds, Read), RemoteWriteMs: percentiles(seconds, RemoteWrite),
+		TokenReadMs: percentiles(seconds, TokenRead, RemoteTokenRead), RemoteTokenReadMs: percentiles(seconds, RemoteTokenRead),
 		ListMs: percentiles(seconds, List), LagMs: percentiles(seconds, Lag),
 		SingleWriteMs: percentiles(seconds, SingleWrite), BatchMs: percentiles(seconds, Batch),
 		OthersWriteMs: percentiles(seconds, OthersWrite), OthersReadMs: percentiles(seconds, OthersRead),

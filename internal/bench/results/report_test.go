@@ -113,25 +113,25 @@ func TestADeathIsTimedFromStatusesAlone(t *testing.T) {
 
 func TestOnlyAFaultExcusesARefusal(t *testing.T) {
 	r := minute(t, 0)
-	farWrite, farRead := Refusals{Series: FarWrite, Code: "owner_unreachable"}, Refusals{Series: FarTokenRead, Code: "not_caught_up"}
+	remoteWrite, remoteRead := Refusals{Series: RemoteWrite, Code: "owner_unreachable"}, Refusals{Series: RemoteTokenRead, Code: "not_caught_up"}
 	for _, c := range []struct {
 		Refusals
 		at       float64
 		expected bool
 	}{
-		{farWrite, 2, false}, {farWrite, 10, true}, {farWrite, 29, true}, {farWrite, 35, false},
-		{farRead, 35, true}, {farRead, 45, false},
+		{remoteWrite, 2, false}, {remoteWrite, 10, true}, {remoteWrite, 29, true}, {remoteWrite, 35, false},
+		{remoteRead, 35, true}, {remoteRead, 45, false},
 		{Refusals{Series: TokenRead, Code: "not_caught_up"}, 20, false},
 		{Refusals{Series: Write, Code: "fenced"}, 20, false},
 		{Refusals{Series: Write, Code: "unavailable"}, 20, false},
-		{Refusals{Series: FarWrite, Code: "overloaded"}, 20, false},
+		{Refusals{Series: RemoteWrite, Code: "overloaded"}, 20, false},
 	} {
 		if r.expected(c.Refusals, c.at) != c.expected {
 			t.Errorf("%+v", c)
 		}
 	}
 	r.Events = nil
-	if r.expected(farWrite, 20) {
+	if r.expected(remoteWrite, 20) {
 		t.Error("a cluster that cut itself off was excused")
 	}
 }

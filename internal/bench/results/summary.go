@@ -47,8 +47,8 @@ func (p *Phase) summarize(w io.Writer) {
 		Percentiles
 	}{
 		{"write", p.WriteMs}, {"  of one record", p.SingleWriteMs}, {"  of several", p.BatchMs},
-		{"far write", p.FarWriteMs}, {"read", p.ReadMs}, {"list", p.ListMs},
-		{"token read", p.TokenReadMs}, {"  of those, far", p.FarTokenReadMs}, {"lag", p.LagMs},
+		{"far write", p.RemoteWriteMs}, {"read", p.ReadMs}, {"list", p.ListMs},
+		{"token read", p.TokenReadMs}, {"  of those, far", p.RemoteTokenReadMs}, {"lag", p.LagMs},
 		{"others' write", p.OthersWriteMs}, {"others' read", p.OthersReadMs}, {"generator's delay", p.GeneratorLateMs},
 	} {
 		if row.Count > 0 {

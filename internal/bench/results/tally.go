@@ -13,12 +13,12 @@ type Series string
 
 // Each operation is timed in one of these.
 const (
-	Write        Series = "write"     // sent to the owner
-	FarWrite     Series = "far_write" // sent to the other region
-	Read         Series = "read"      // a get without a token, in either region
-	TokenRead    Series = "token_read"
-	FarTokenRead Series = "far_token_read"
-	List         Series = "list"
+	Write           Series = "write"     // sent to the owner
+	RemoteWrite     Series = "far_write" // sent to the other region
+	Read            Series = "read"      // a get without a token, in either region
+	TokenRead       Series = "token_read"
+	RemoteTokenRead Series = "far_token_read"
+	List            Series = "list"
 )
 
 // These are timed besides.

@@ -65,7 +65,7 @@ func NewLine[Q, A any, PQ Message[Q], PA Message[A]](
 ) *Line[Q, A, PQ, PA] {
 	l := &Line[Q, A, PQ, PA]{
 		m: m, topic: topic, serve: serve, deadlines: machine.NewDeadlines(m),
-		lastID:  m.Random(), // so that an answer to an earlier life is not taken for one to this
+		lastID:  m.Random(), // so that an answer to an earlier boot is not taken for one to this
 		waiting: map[uint64]*pending[A]{}, queues: map[machine.Peer]*queue{},
 	}
 	m.Handle(topic, l.receive)

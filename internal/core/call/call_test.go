@@ -42,11 +42,11 @@ func TestEachQuestionEndsOnceWithItsOwnAnswerOrAtItsDeadline(t *testing.T) {
 		m, line := start(w, asker, atOnce)
 		ended := make([]int, rapid.IntRange(1, 50).Draw(t, "questions"))
 		for i := range ended {
-			patience := w.Between(0, 2*slowest)
-			deadline := m.Now().Add(patience)
+			timeout := w.Between(0, 2*slowest)
+			deadline := m.Now().Add(timeout)
 			line.Ask(server, &note{Id: uint64(i)}, deadline, func(answer *note) {
 				ended[i]++
-				due := loss == 0 && patience > slowest+5*time.Millisecond
+				due := loss == 0 && timeout > slowest+5*time.Millisecond
 				if answer == nil && (due || m.Now() < deadline) || answer != nil && answer.Id != uint64(i) || m.Now().Sub(deadline) > 21*time.Millisecond {
 					t.Fatalf("question %d ended with %v, %v after its deadline", i, answer, m.Now().Sub(deadline))
 				}
@@ -62,17 +62,17 @@ func TestEachQuestionEndsOnceWithItsOwnAnswerOrAtItsDeadline(t *testing.T) {
 	})
 }
 
-func TestAnAnswerToAnEarlierLifeIsNotTaken(t *testing.T) {
+func TestAnAnswerToAnEarlierBootIsNotTaken(t *testing.T) {
 	w := sim.NewWorld(1)
 	start(w, server, func() time.Duration { return time.Second })
 	var got *note
-	for life := range uint64(2) {
+	for bootID := range uint64(2) {
 		m, line := start(w, asker, atOnce)
-		line.Ask(server, &note{Id: life}, m.Now().Add(time.Minute), func(answer *note) { got = answer })
+		line.Ask(server, &note{Id: bootID}, m.Now().Add(time.Minute), func(answer *note) { got = answer })
 		w.Run(100 * time.Millisecond)
 	}
 	if w.Run(2 * time.Second); got.GetId() != 1 {
-		t.Fatalf("the second life was answered %v", got)
+		t.Fatalf("the second boot was answered %v", got)
 	}
 }
 
@@ -126,11 +126,11 @@ func TestAFloodWaitsAtItsSenderAndStillFillsThePath(t *testing.T) {
 	m, line := start(w, asker, atOnce)
 	served := 0
 	for i := range 8 << 10 {
-		line.AskInTurn(server, quota.PayerOf("hog", fmt.Sprint(i)), &note{Body: make([]byte, 8<<10)}, m.Now().Add(time.Minute), func(*note) { served++ })
+		line.AskInTurn(server, quota.AccountOf("hog", fmt.Sprint(i)), &note{Body: make([]byte, 8<<10)}, m.Now().Add(time.Minute), func(*note) { served++ })
 	}
 	for range 8 {
 		answered := false
-		line.AskInTurn(server, quota.PayerOf("shop", "acme"), &note{}, m.Now().Add(200*time.Millisecond), func(a *note) { answered = a != nil })
+		line.AskInTurn(server, quota.AccountOf("shop", "acme"), &note{}, m.Now().Add(200*time.Millisecond), func(a *note) { answered = a != nil })
 		if w.Run(500 * time.Millisecond); !answered {
 			t.Fatalf("the neighbour had no answer in 200 ms, with %v of the flood on the path", busyUntil-w.Now())
 		}
@@ -146,7 +146,7 @@ func TestAWindowThatWasLostOpensAgain(t *testing.T) {
 	m, line := start(w, asker, atOnce)
 	w.Blocked = func(_, _ machine.Peer) bool { return true }
 	for range 100 {
-		line.AskInTurn(server, quota.Payer{}, &note{Body: make([]byte, 8<<10)}, m.Now().Add(time.Second), func(*note) {})
+		line.AskInTurn(server, quota.Account{}, &note{Body: make([]byte, 8<<10)}, m.Now().Add(time.Second), func(*note) {})
 	}
 	w.Run(2 * time.Second)
 	if !line.queues[server].waiting.Empty() {
@@ -154,7 +154,7 @@ func TestAWindowThatWasLostOpensAgain(t *testing.T) {
 	}
 	w.Blocked = nil
 	answered := false
-	line.AskInTurn(server, quota.Payer{}, &note{}, m.Now().Add(time.Second), func(a *note) { answered = a != nil })
+	line.AskInTurn(server, quota.Account{}, &note{}, m.Now().Add(time.Second), func(a *note) { answered = a != nil })
 	if w.Run(time.Second); !answered {
 		t.Error("a question after the heal had no answer")
 	}

@@ -23,7 +23,7 @@ type Until func() machine.Instant
 // By returns an Until that never changes.
 func By(deadline machine.Instant) Until { return func() machine.Instant { return deadline } }
 
-// waiter is a payer's wish to send something.
+// waiter is a quota account's wish to send something.
 type waiter struct {
 	turn    func(room bool)
 	timeout timeout
@@ -44,15 +44,15 @@ func (l *Line[Q, A, PQ, PA]) HasRoom(to machine.Peer) bool {
 
 func (q *queue) hasRoom() bool { return q.window.flying+q.size < q.window.bytes }
 
-// Await calls turn once, perhaps at once: when a payer may send one question or answer to a peer, or with no room when
+// Await calls turn once, perhaps at once: when a quota account may send one question or answer to a peer, or with no room when
 // the wait is over.
-func (l *Line[Q, A, PQ, PA]) Await(to machine.Peer, payer quota.Payer, until Until, turn func(room bool)) {
+func (l *Line[Q, A, PQ, PA]) Await(to machine.Peer, account quota.Account, until Until, turn func(room bool)) {
 	if l.HasRoom(to) {
 		turn(true)
 		return
 	}
 	q, w := l.queues[to], &waiter{turn: turn}
-	place := q.waiting.Push(payer, w)
+	place := q.waiting.Push(account, w)
 	w.timeout.set(l.m, l.deadlines, until, func() {
 		q.waiting.Remove(place)
 		turn(false)
@@ -60,9 +60,9 @@ func (l *Line[Q, A, PQ, PA]) Await(to machine.Peer, payer quota.Payer, until Unt
 	q.probe.Kick()
 }
 
-// AskInTurn is Ask in a payer's turn, for a question that does not depend on when it is sent.
-func (l *Line[Q, A, PQ, PA]) AskInTurn(to machine.Peer, payer quota.Payer, question *Q, deadline machine.Instant, done func(*A)) {
-	l.Await(to, payer, By(deadline), func(room bool) {
+// AskInTurn is Ask in a quota account's turn, for a question that does not depend on when it is sent.
+func (l *Line[Q, A, PQ, PA]) AskInTurn(to machine.Peer, account quota.Account, question *Q, deadline machine.Instant, done func(*A)) {
+	l.Await(to, account, By(deadline), func(room bool) {
 		if room {
 			l.Ask(to, question, deadline, done)
 		} else {
@@ -73,11 +73,11 @@ func (l *Line[Q, A, PQ, PA]) AskInTurn(to machine.Peer, payer quota.Payer, quest
 
 func (l *Line[Q, A, PQ, PA]) giveTurns(q *queue) {
 	for !q.waiting.Empty() && q.hasRoom() {
-		payer, before := q.waiting.Next(), q.window.flying+q.size
-		w, _ := q.waiting.Pop(payer)
+		account, before := q.waiting.Next(), q.window.flying+q.size
+		w, _ := q.waiting.Pop(account)
 		w.timeout.cancel()
 		w.turn(true)
-		l.usage.Charge(payer, time.Duration(q.window.flying+q.size-before)*byteTime)
+		l.usage.Charge(account, time.Duration(q.window.flying+q.size-before)*byteTime)
 	}
 }
 

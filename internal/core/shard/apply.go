@@ -19,16 +19,16 @@ import (
 type change struct {
 	source
 	*workspace
-	shard   *Shard
-	batch   storage.Batch
-	account *ownership.Account
-	here    pb.Region
-	leading bool
+	shard      *Shard
+	batch      storage.Batch
+	shardState *ownership.ShardState
+	here       pb.Region
+	leading    bool
 
 	// Of the command being applied.
 	defaultMaxBytes uint64
 	unixMs          int64
-	awaited         bool // this copy proposed it, so its response is worth building
+	awaited         bool // this replica proposed it, so its response is worth building
 
 	restated    bool   // the state changed, beyond the ends of the logs
 	interrupted bool   // the records were, at some point, unfit to show
@@ -49,14 +49,14 @@ func (s *Shard) change(b storage.Batch) *change {
 	w := &s.work
 	return &change{
 		source: source{keys: s.bank(w.state), from: b, dictionaries: &s.dictionaries}, workspace: w,
-		shard: s, batch: b, account: w.state.Account, here: s.region, leading: s.behind.Load().leading,
+		shard: s, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
 	}
 }
 
 func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 	c := s.change(b)
 	for e := range entries {
-		end := c.account.Outbox.End
+		end := c.shardState.Outbox.End
 		switch {
 		case e.Reassembled != 0:
 			s.applier.recovery.endReplay(c, e.Reassembled)
@@ -70,7 +70,7 @@ func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 		default:
 			s.applier.command(c, e.Data)
 		}
-		c.interrupted = c.interrupted || !c.account.Readable()
+		c.interrupted = c.interrupted || !c.shardState.Readable()
 		if s.applier.outbox.announceRestart(c); c.holes != nil {
 			s.applier.recovery.replayed(c, end)
 		}
@@ -106,7 +106,7 @@ func (s *Shard) Applied(b storage.Batch) {
 		s.m.Compute(c.tenants.trim, func() {})
 	}
 	if c.switched {
-		s.rebuildSieves()
+		s.rebuildBloomFilters()
 	}
 	s.observer.Applied(s, c.appended)
 	for _, r := range c.results {
@@ -177,7 +177,7 @@ func (ap *applier) command(c *change, data []byte) {
 	}
 	began, fetched, written := c.shard.m.Now(), c.fetched, c.written
 	r := ap.execute(c, &command)
-	r.Term, r.Took = ownership.Term(c.account.Term), c.shard.m.Now().Sub(began)
+	r.Term, r.Took = ownership.Term(c.shardState.Term), c.shard.m.Now().Sub(began)
 	r.ReadBytes, r.WrittenBytes = c.fetched-fetched, c.written-written
 	c.results = append(c.results, result{command.Id, r})
 }
@@ -196,7 +196,7 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		return ap.handovers.move(c, body.Move)
 	case *shardpb.Command_Resolve:
 		if c.holes != nil { // it judges conflicts by records that may lie in holes
-			c.stopReplay(c.account.Outbox.End)
+			c.stopReplay(c.shardState.Outbox.End)
 			return Result{}
 		}
 		return ap.resolver.resolve(c, body.Resolve)
@@ -216,14 +216,14 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		ap.tick(c, body.Tick)
 	case *shardpb.Command_Dictionary:
 		c.useDictionary(body.Dictionary)
-	case *shardpb.Command_Meet:
-		ap.recovery.meet(c, body.Meet)
+	case *shardpb.Command_Reconcile:
+		ap.recovery.reconcile(c, body.Reconcile)
 	case *shardpb.Command_Vouch:
 		ap.recovery.vouch(c, body.Vouch)
 	case *shardpb.Command_Takeover:
 		ap.recovery.takeOverRegion(c, body.Takeover)
-	case *shardpb.Command_Doubts:
-		ap.handovers.raiseForDoubts(c, body.Doubts)
+	case *shardpb.Command_EpochBumps:
+		ap.handovers.raiseForEpochBumps(c, body.EpochBumps)
 	case *shardpb.Command_UndoStep:
 		ap.recovery.undoStep(c, body.UndoStep)
 	case *shardpb.Command_MatchStep:
@@ -261,7 +261,7 @@ func (c *change) delete(key []byte)             { c.batch.Delete(key) }
 func (c *change) deleteRange(start, end []byte) { c.batch.DeleteRange(start, end) }
 
 // Unwritable returns why a shard takes no writes, or nil if it does.
-func Unwritable(a *ownership.Account) *pb.Error {
+func Unwritable(a *ownership.ShardState) *pb.Error {
 	switch {
 	case a.Writable():
 		return nil

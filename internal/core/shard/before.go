@@ -13,8 +13,8 @@ import (
 // write, and it can never be undone. So an undo waits in memory until the next checkpoint, before
 // which Settle stores every undo that is still waiting.
 //
-// When an undo is stored differs from copy to copy. What it says must not, down to the byte: the steps
-// of a rejoin end by how much they have read, and every copy must take the last step together.
+// When an undo is stored differs from replica to replica. What it says must not, down to the byte: the steps
+// of a rejoin end by how much they have read, and every replica must take the last step together.
 const (
 	mostWaitingRecords = 1024
 	mostWaitingBytes   = 1 << 20
@@ -57,7 +57,7 @@ func (cm *committer) overwritten(c *change, tenant string, ops []*pb.Op, lost []
 	records, size := make([][]byte, len(ops)), 0
 	for i, op := range ops {
 		records[i] = cm.replaced(c, c.record(tenant, op.Key), i, lost)
-		if size += compression.Size(parseRecord(records[i]).packed); size > limits.OverwrittenBytes {
+		if size += compression.Size(parseRecord(records[i]).compressed); size > limits.OverwrittenBytes {
 			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "one commit may replace or delete at most %d MiB of records; split it", limits.OverwrittenBytes>>20)
 		}
 	}
@@ -110,15 +110,15 @@ func (ul *undoLog) storeOldestUndo(c *change) {
 	ul.logs.add(c, &ul.logs.tails.undo, u.offset, codec.Encode(undo))
 }
 
-// Delivered tells the leader how far the other region has the outbox. Its next proposal tells the copies.
+// Delivered tells the leader how far the other region has the outbox. Its next proposal tells the replicas.
 func (s *Shard) Delivered(offset uint64) {
-	if offset > s.Account().UndoFloor {
-		s.delivery = &shardpb.Delivery{Term: s.Account().Term, Offset: offset}
+	if offset > s.ShardState().UndoFloor {
+		s.delivery = &shardpb.Delivery{Term: s.ShardState().Term, Offset: offset}
 	}
 }
 
 func (ul *undoLog) raiseUndoFloor(c *change, offset uint64) {
-	c.account.UndoFloor, ul.unsettled = offset, true
+	c.shardState.UndoFloor, ul.unsettled = offset, true
 	for w := &ul.waiting; len(w.undos) > 0 && w.undos[0].offset <= offset; {
 		w.pop()
 	}

@@ -21,18 +21,18 @@ func deletesOf(n int) *pb.CommitRequest {
 
 func (l *lone) deleteAll(n int) (result Result) {
 	done := false
-	l.ProposeCommit(l.Pack(deletesOf(n)), func(r Result) { result, done = r, true })
+	l.ProposeCommit(l.Compress(deletesOf(n)), func(r Result) { result, done = r, true })
 	l.world.RunUntil(time.Second, func() bool { return done })
 	return result
 }
 
 func TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion(t *testing.T) {
 	const records = limits.OverwrittenBytes/limits.RecordBytes + 1
-	east, west := twins(t)
+	east, west := peerShards(t)
 	large := `"` + strings.Repeat("x", limits.RecordBytes-2) + `"`
 	east.putAll(records, func(i int) (string, string) { return fmt.Sprint(i), large })
 	east.put("later", `"small"`)
-	east.deliver(west, east.Account().Outbox.End)
+	east.deliver(west, east.ShardState().Outbox.End)
 	west.takeOver()
 	for _, l := range []*lone{east, west} {
 		l.checkpoint()

@@ -21,10 +21,10 @@ type committer struct {
 // Judging here, in the order of the Raft log, is what makes the epoch a fence: no pause between a
 // check and the write can matter, because there is no such gap.
 func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, lost []*shardpb.LostRecord) Result {
-	if e := Unwritable(c.account); e != nil {
+	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
-	if first := c.findReceipt(r.Tenant, r.IdempotencyKey); first != nil {
+	if first := c.findIdempotencyRecord(r.Tenant, r.IdempotencyKey); first != nil {
 		if first.fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
@@ -59,7 +59,7 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	}
 	offset := cm.write(c, &shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before, added)
 	t = c.current(r.Tenant)
-	return cm.answer(c, r.Tenant, &receipt{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
+	return cm.answer(c, r.Tenant, &idempotencyRecord{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
 }
 
 func (cm *committer) unmet(c *change, op *pb.Op, stored []byte) *pb.Error {
@@ -67,13 +67,13 @@ func (cm *committer) unmet(c *change, op *pb.Op, stored []byte) *pb.Error {
 	switch {
 	case !op.IfAbsent && op.IfMatch == "":
 	case isStandIn(stored):
-		c.stopReplay(c.account.Outbox.End)
+		c.stopReplay(c.shardState.Outbox.End)
 		return damagedRecord(op.Key)
 	case op.IfAbsent && stored != nil:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q already exists", op.Key)
 	case op.IfMatch != "" && stored == nil:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q does not exist", op.Key)
-	case op.IfMatch != "" && op.IfMatch != "*" && op.IfMatch != c.account.Position(r.origin, r.offset).ETag():
+	case op.IfMatch != "" && op.IfMatch != "*" && op.IfMatch != c.shardState.Position(r.origin, r.offset).ETag():
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q has changed; read it again and retry with its new ETag", op.Key)
 	}
 	return nil
@@ -84,12 +84,12 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	t := c.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
 	e.RecordsAdded, e.BytesAdded = added.records, added.bytes
-	undo := waitingUndo{floor: max(c.account.UndoFloor, c.account.Outbox.Trimmed), lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
+	undo := waitingUndo{floor: max(c.shardState.UndoFloor, c.shardState.Outbox.Trimmed), lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
 	cm.ledger.supersedeRepeats(c, e)
 	c.attachDictionaries(e)
 	undo.offset = cm.outbox.append(c, e)
 	if slices.ContainsFunc(overwritten, isStandIn) { // It cannot be undone, so if a takeover strands it the shard is re-seeded.
-		undo.before, c.account.IrreversibleAt, c.restated = nil, undo.offset, true
+		undo.before, c.shardState.IrreversibleAt, c.restated = nil, undo.offset, true
 	}
 	cm.undos.keepUndo(c, undo)
 	return undo.offset
@@ -109,7 +109,7 @@ func (ef *effects) enactWrite(c *change, origin pb.Region, offset uint64, e *sha
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	t.size.add(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
-		c.keepReceipt(e.Tenant, receiptKey(e), receipt{e.Fingerprint, origin, offset, e.Epoch, e.Seq})
+		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{e.Fingerprint, origin, offset, e.Epoch, e.Seq})
 	}
 }
 
@@ -135,15 +135,15 @@ func (ef *effects) retractWrite(c *change, e *shardpb.Entry) {
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
 	t.size.subtract(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
-		c.dropReceipt(e.Tenant, receiptKey(e))
+		c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))
 	}
 }
 
-func (cm *committer) answer(c *change, tenant string, r *receipt) (answer Result) {
+func (cm *committer) answer(c *change, tenant string, r *idempotencyRecord) (answer Result) {
 	if !c.awaited {
 		return answer
 	}
-	p := c.account.Position(r.origin, r.offset)
+	p := c.shardState.Position(r.origin, r.offset)
 	answer.Response = &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{
 		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq, Span: p.Incarnation + uint64(p.Term),
 	}}}

@@ -31,8 +31,8 @@ type verdict struct {
 
 // present is what a verdict needs beyond the store. The loop has it in memory, and a reader does not.
 type present interface {
-	// findReceipt returns the receipt of a tenant's idempotency key, or nil.
-	findReceipt(tenant, key string) *receipt
+	// findIdempotencyRecord returns the idempotency record of a tenant's idempotency key, or nil.
+	findIdempotencyRecord(tenant, key string) *idempotencyRecord
 	storedRow(tenant string) *row
 }
 
@@ -56,18 +56,18 @@ func (s *source) judge(item *shardpb.Item, now present) verdict {
 }
 
 // judgeRetry says whether an item has since been made again, or something else has taken its idempotency
-// key or its tenant's name. Only receipts are asked, and not its namesakes' states, since they expire with the key.
+// key or its tenant's name. Only idempotency records are asked, and not its namesakes' states, since they expire with the key.
 func judgeRetry(item *shardpb.Item, now present) verdict {
 	w := item.Write
 	if isCreation(item) {
 		return judgeCreation(item, now.storedRow(w.Tenant))
 	}
-	retry := now.findReceipt(w.Tenant, replayKey(item))
+	retry := now.findIdempotencyRecord(w.Tenant, replayKey(item))
 	if retry == nil {
 		return verdict{}
 	}
 	if retry.fingerprint != w.Fingerprint {
-		if retry = now.findReceipt(w.Tenant, spareKey(replayKey(item), w.Fingerprint)); retry == nil {
+		if retry = now.findIdempotencyRecord(w.Tenant, spareKey(replayKey(item), w.Fingerprint)); retry == nil {
 			return verdict{conflict: conflictKey}
 		}
 	}
@@ -116,7 +116,7 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 	case stored == nil:
 		lastSeq = j.lastDelete(w.Tenant, w.Ops[op].Key)
 	case foundNone:
-	case current.place() == found.place() && j.foundDocument(op, current.packed):
+	case current.place() == found.place() && j.foundDocument(op, current.compressed):
 		return noConflict
 	case j.remakes(w.Tenant, lastSeq, func(p itemPlace, _ []byte) bool { return p == found.place() }):
 		return noConflict
@@ -160,10 +160,10 @@ func (j judging) judgeOtherBranch(seq uint64, found record) pb.StrandedConflict 
 	}
 }
 
-// foundDocument reports whether an operation overwrote this document. It unpacks only if the two are stored differently.
-func (j judging) foundDocument(op int, packed []byte) bool {
+// foundDocument reports whether an operation overwrote this document. It decompresses only if the two are stored differently.
+func (j judging) foundDocument(op int, compressed []byte) bool {
 	w := j.item.Write
-	return bytes.Equal(packed, parseRecord(w.Undo.Before[op]).packed) || bytes.Equal(j.unpack(packed), j.documentBefore(w, op))
+	return bytes.Equal(compressed, parseRecord(w.Undo.Before[op]).compressed) || bytes.Equal(j.decompress(compressed), j.documentBefore(w, op))
 }
 
 func (r record) place() itemPlace { return itemPlace{r.epoch, r.seq, r.offset} }

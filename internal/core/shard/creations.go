@@ -83,7 +83,7 @@ func (rs *resolver) replayCreation(c *change, name []byte, item *shardpb.Item, a
 
 // appendCreation creates a tenant, and closes the stranded creations that this repeats.
 func (w *handoverWriter) appendCreation(c *change, h *shardpb.Handover, resolutions ...*shardpb.Resolution) {
-	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Doubts: c.account.Outbox.Doubts, Handovers: []*shardpb.Handover{h}, Resolutions: resolutions}
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, EpochBumps: c.shardState.Outbox.EpochBumps, Handovers: []*shardpb.Handover{h}, Resolutions: resolutions}
 	w.ledger.supersedeRepeats(c, e)
 	w.outbox.append(c, e)
 }

@@ -41,13 +41,13 @@ func BenchmarkCutAndDrain(b *testing.B) {
 	for b.Loop() {
 		n := startNode(b)
 		n.load()
-		n.phase("steady", 400*time.Second, 1, func(_ int, s *Shard, _ float64) uint64 { return s.Account().Outbox.End })
+		n.phase("steady", 400*time.Second, 1, func(_ int, s *Shard, _ float64) uint64 { return s.ShardState().Outbox.End })
 		cut := n.outboxEnds()
 		n.phase("cut", 1200*time.Second, 0, func(i int, _ *Shard, _ float64) uint64 { return cut[i] })
 		n.phase("drain", 200*time.Second, 7, func(i int, s *Shard, done float64) uint64 {
-			return cut[i] + uint64(done*float64(s.Account().Outbox.End-cut[i]))
+			return cut[i] + uint64(done*float64(s.ShardState().Outbox.End-cut[i]))
 		})
-		n.phase("after", 200*time.Second, 1, func(_ int, s *Shard, _ float64) uint64 { return s.Account().Outbox.End })
+		n.phase("after", 200*time.Second, 1, func(_ int, s *Shard, _ float64) uint64 { return s.ShardState().Outbox.End })
 	}
 }
 
@@ -88,7 +88,7 @@ func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func startNode(b *testing.B) *node {
 	n := &node{b: b, dir: b.TempDir(), world: sim.NewWorld(1), random: rand.New(rand.NewPCG(1, 1)), noise: make([]byte, 1<<20)}
 	for i := range n.noise {
-		n.noise[i] = byte('0' + n.random.IntN(200)) // no marker of a packed document
+		n.noise[i] = byte('0' + n.random.IntN(200)) // no marker of a compressed document
 	}
 	at := machine.Peer{Site: machine.East, Address: "a"}
 	m := n.world.Start("a", at, 0)
@@ -110,14 +110,14 @@ func startNode(b *testing.B) *node {
 	}
 	n.world.Run(3 * time.Second)
 	for i, s := range n.shards {
-		n.propose(i, &shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: s.Account().Incarnation}}})
-		restart := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART, Incarnation: 1, Term: s.Account().Term}
+		n.propose(i, &shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: s.ShardState().Incarnation}}})
+		restart := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART, Incarnation: 1, Term: s.ShardState().Term}
 		n.batches = append(n.batches, &shardpb.Batch{Origin: pb.West, Term: restart.Term, First: 1, Entries: [][]byte{codec.Encode(restart)}})
 	}
 	return n
 }
 
-// propose leaves documents as they are, as if they had been packed.
+// propose leaves documents as they are, as if they had been compressed.
 func (n *node) propose(shard int, c *shardpb.Command) {
 	c.UnixMs = 1_800_000_000_000 + n.world.Now().Milliseconds()
 	c.Delivery, n.shards[shard].delivery = n.shards[shard].delivery, nil
@@ -139,7 +139,7 @@ func (n *node) load() {
 			n.write(t, ops)
 		}
 		if n.step(); i%200 == 0 {
-			n.tick(func(_ int, s *Shard) uint64 { return s.Account().Outbox.End })
+			n.tick(func(_ int, s *Shard) uint64 { return s.ShardState().Outbox.End })
 		}
 	}
 }
@@ -214,10 +214,10 @@ func (n *node) step() {
 
 func (n *node) tick(delivered func(int, *Shard) uint64) {
 	for i, s := range n.shards {
-		if s.Account().Halted {
+		if s.ShardState().Halted {
 			n.b.Fatal(s.State().Alarm)
 		}
-		n.propose(i, s.Tick(&shardpb.Tick{Term: s.Account().Term, ElapsedMs: 10_000, RetentionMs: 300_000, Delivered: delivered(i, s)}, nodeShards))
+		n.propose(i, s.Tick(&shardpb.Tick{Term: s.ShardState().Term, ElapsedMs: 10_000, RetentionMs: 300_000, Delivered: delivered(i, s)}, nodeShards))
 	}
 	n.step()
 	for more := true; more; { // in real time, compaction would have had ten seconds
@@ -230,7 +230,7 @@ func (n *node) tick(delivered func(int, *Shard) uint64) {
 
 func (n *node) outboxEnds() (ends []uint64) {
 	for _, s := range n.shards {
-		ends = append(ends, s.Account().Outbox.End)
+		ends = append(ends, s.ShardState().Outbox.End)
 	}
 	return ends
 }

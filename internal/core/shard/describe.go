@@ -34,7 +34,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 
 // describeOps adds a write's documents, beside its records as they were and as they are now.
 //
-// Its own are always shown: they are within the limits of a commit, and the ledger has the only copy.
+// Its own are always shown: they are within the limits of a commit, and the ledger has the only replica.
 // The others need a bound, since a thousand small operations may have had a megabyte put under each
 // key since. The current documents are the first to go, as they can be read from their records.
 func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
@@ -57,13 +57,13 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 	before, described.BeforeOmitted = column(func(op int) []byte { return s.documentBefore(w, op) })
 	current, described.CurrentOmitted = column(func(op int) []byte {
 		if stored := s.get(s.record(w.Tenant, w.Ops[op].Key)); !isStandIn(stored) {
-			return s.unpack(parseRecord(stored).packed)
+			return s.decompress(parseRecord(stored).compressed)
 		}
 		return nil
 	})
 	for i, op := range w.Ops {
 		described.Ops = append(described.Ops, &pb.StrandedOp{
-			Key: op.Key, Before: before[i], Value: s.unpack(op.Value), Current: current[i], IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
+			Key: op.Key, Before: before[i], Value: s.decompress(op.Value), Current: current[i], IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
 		})
 	}
 }
@@ -82,7 +82,7 @@ func (s *source) documentBefore(w *shardpb.Entry, op int) []byte {
 			return nil
 		}
 		s.loadOps(&earlier)
-		before.packed = documentLeft(earlier.Write, w.Ops[op].Key)
+		before.compressed = documentLeft(earlier.Write, w.Ops[op].Key)
 	}
-	return s.unpack(before.packed)
+	return s.decompress(before.compressed)
 }

@@ -50,7 +50,7 @@ func (r *reading) digest(byTenant bool) *pb.Response {
 	digest := &pb.DigestResponse{}
 	r.eachTenantDigest(func(name string, t *tenantDigest) {
 		all.add([]byte(name), fmt.Append(t.row.appendTo(nil), t.records, t.ledger))
-		if name == unborn {
+		if name == uncreated {
 			return
 		}
 		if digest.Records += t.count; t.row.exists() {
@@ -69,8 +69,8 @@ func (r *reading) digest(byTenant bool) *pb.Response {
 // eachTenantDigest visits the tenants in order, as they are at one moment.
 func (r *reading) eachTenantDigest(visit func(name string, t *tenantDigest)) {
 	r.atOneMoment(func() {
-		// The unborn's row is stored only once it has been handed over.
-		tenants := map[string]*tenantDigest{unborn: {row: firstUnborn(r.shard.ID)}}
+		// The uncreated tenants's row is stored only once it has been handed over.
+		tenants := map[string]*tenantDigest{uncreated: {row: firstUncreated(r.shard.ID)}}
 		for from := ""; ; clear(tenants) {
 			from = r.digestPage(tenants, from)
 			for _, name := range slices.Sorted(maps.Keys(tenants)) {

@@ -11,10 +11,10 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// From the leader's proposal on, a document is packed wherever a shard keeps or sends it, and both
+// From the leader's proposal on, a document is compressed wherever a shard keeps or sends it, and both
 // regions keep the same bytes. So each must have the other's dictionaries. A dictionary rides in the
 // first entry of the outbox that needs it, is stored whether or not that entry is stranded, and is
-// never dropped. Salvage alone can arrive without the entries before it, and so is sent unpacked.
+// never dropped. Salvage alone can arrive without the entries before it, and so is sent decompressed.
 
 // sentDictionaries is how many a shard remembers having sent. To send one again is harmless.
 const sentDictionaries = 8
@@ -23,7 +23,7 @@ const sentDictionaries = 8
 type dictionaries struct {
 	// found is replaced, never changed, and has the latest first. One that is lost to a race is found again.
 	found atomic.Pointer[[]*compression.Handle]
-	// current is the one that was last packed with. It is kept even if the library drops it.
+	// current is the one that was last compressed with. It is kept even if the library drops it.
 	current atomic.Pointer[compression.Dictionary]
 	library *compression.Library // the node's
 }
@@ -54,13 +54,13 @@ func (s *source) dictionary(id compression.ID) (*compression.Dictionary, error) 
 	return d, nil
 }
 
-// unpack returns a document in memory of its own.
-func (s *source) unpack(packed []byte) []byte { return s.appendUnpacked(nil, packed) }
+// decompress returns a document in memory of its own.
+func (s *source) decompress(compressed []byte) []byte { return s.appendDecompressed(nil, compressed) }
 
-func (s *source) appendUnpacked(to, packed []byte) []byte {
-	d, err := s.dictionary(compression.Needs(packed))
+func (s *source) appendDecompressed(to, compressed []byte) []byte {
+	d, err := s.dictionary(compression.Needs(compressed))
 	s.check(err)
-	to, err = compression.Unpack(to, d, packed)
+	to, err = compression.Decompress(to, d, compressed)
 	s.check(err)
 	return to
 }
@@ -69,18 +69,18 @@ func (s *source) appendUnpacked(to, packed []byte) []byte {
 func (s *source) loosen(e *shardpb.Entry) {
 	e.Dictionaries = nil
 	for _, op := range e.Ops {
-		op.Value = compression.Pack(nil, s.unpack(op.Value))
+		op.Value = compression.Compress(nil, s.decompress(op.Value))
 	}
 	for i, stored := range e.Undo.GetBefore() {
 		if r := parseRecord(stored); len(stored) > 0 {
-			r.packed = compression.Pack(nil, s.documentBefore(e, i))
+			r.compressed = compression.Compress(nil, s.documentBefore(e, i))
 			e.Undo.Before[i] = r.appendTo(nil)
 		}
 	}
 }
 
 // unsent returns the dictionaries that the operations need and the outbox has not carried. One is
-// missing if a re-seed came between packing a commit and applying it.
+// missing if a re-seed came between compression a commit and applying it.
 func (c *change) unsent(ops []*pb.Op) (needed [][]byte, missing bool) {
 	seen := slices.Clip(c.state.SentDictionaries)
 	for _, op := range ops {
@@ -111,9 +111,9 @@ func (c *change) keepDictionary(stored []byte) bool {
 	return true
 }
 
-// useDictionary has the shard's leaders pack with a new one.
+// useDictionary has the shard's leaders compress with a new one.
 func (c *change) useDictionary(stored []byte) {
-	if c.account.Writable() && c.keepDictionary(stored) {
+	if c.shardState.Writable() && c.keepDictionary(stored) {
 		c.state.Dictionary, c.restated = uint32(compression.IDOf(stored)), true
 	}
 }

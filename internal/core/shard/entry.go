@@ -21,7 +21,7 @@ func stamped(origin pb.Region, offset uint64, e *shardpb.Entry) ownership.Positi
 
 // extend stores an entry at the end of a log.
 func (l *logStore) extend(c *change, origin pb.Region, e *shardpb.Entry, raw []byte) (offset uint64) {
-	log := c.account.Log(origin)
+	log := c.shardState.Log(origin)
 	log.End++
 	if e.Incarnation != 0 {
 		log.Spans = append(log.Spans, &ownership.Span{
@@ -47,7 +47,7 @@ func (l *logStore) extend(c *change, origin pb.Region, e *shardpb.Entry, raw []b
 // that announce restarts have no date.
 func (l *logStore) lastWritten(c *change, origin pb.Region) (unixMs int64) {
 	l.storeRuns(c)
-	log := c.account.Log(origin)
+	log := c.shardState.Log(origin)
 	for offset := log.End; offset > log.Trimmed && unixMs == 0; offset-- {
 		var e shardpb.Entry
 		c.check(e.UnmarshalVTUnsafe(c.itemAt(&cursor{series: c.log(origin)}, offset)))
@@ -75,10 +75,10 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		ef.ledger.recordLoss(c, e)
 		ef.ledger.watchTenants(c, e.Term)
 		c.restated = true
-		c.account.Outbox.Doubts, c.account.Inbox.Doubts = e.Doubts, e.Doubts // the other region is left no tenant to raise
+		c.shardState.Outbox.EpochBumps, c.shardState.Inbox.EpochBumps = e.EpochBumps, e.EpochBumps // the other region is left no tenant to raise
 	case shardpb.Kind_KIND_RAISE:
-		log := c.account.Log(origin)
-		log.Doubts, c.restated = max(log.Doubts, e.Doubts), true
+		log := c.shardState.Log(origin)
+		log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true
 	case shardpb.Kind_KIND_RESCUE:
 		ef.ledger.enactRescue(c, e)
 	case shardpb.Kind_KIND_REJOIN:

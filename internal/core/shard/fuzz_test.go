@@ -16,13 +16,13 @@ func FuzzStoredValue(f *testing.F) {
 		parseRecord(b)
 		parseRow(b)
 		parseRun(1, b)
-		parseReceipt(b)
-		(&sieve{}).addKey(b)
+		parseIdempotencyRecord(b)
+		(&bloomFilter{}).addKey(b)
 	})
 }
 
 // FuzzEntry gives an inbox any bytes as its next entry, and reads all that may show it. It may halt
-// the shard, but a panic would come again in every copy, at every restart.
+// the shard, but a panic would come again in every replica, at every restart.
 func FuzzEntry(f *testing.F) {
 	write := &shardpb.Entry{Tenant: "acme", Epoch: 1, Seq: 1, IdempotencyKey: "key", Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}
 	move := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: []*shardpb.Handover{{Tenant: "acme", Owner: pb.West, Epoch: 2, WasEpoch: 1}}}
@@ -34,11 +34,11 @@ func FuzzEntry(f *testing.F) {
 		f.Add(codec.Encode(e), true)
 	}
 	f.Fuzz(func(t *testing.T, entry []byte, stranded bool) {
-		east, west := twins(t)
-		b := NewBatch(east.Account(), east.Account().Outbox.End+1, [][]byte{entry})
+		east, west := peerShards(t)
+		b := NewBatch(east.ShardState(), east.ShardState().Outbox.End+1, [][]byte{entry})
 		if stranded {
 			west.takeOver()
-			b.Term, b.StrandedBy = west.Account().Term, west.Account().Term
+			b.Term, b.StrandedBy = west.ShardState().Term, west.ShardState().Term
 		}
 		west.receive(b)
 		for _, request := range []*pb.Request{

@@ -23,21 +23,21 @@ type handoverWriter struct {
 	outbox *outboxWriter
 }
 
-// create makes a tenant, if this region owns the unborn.
+// create makes a tenant, if this region owns the uncreated tenants.
 func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
-	if e := Unwritable(c.account); e != nil {
+	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
 	created := !c.current(r.Tenant).exists()
 	if created {
-		if c.current(unborn).owner != c.here {
+		if c.current(uncreated).owner != c.here {
 			return Result{Elsewhere: true}
 		}
 		if e := w.takeRoom(c, r); e != nil {
 			return refused(e)
 		}
 		owner := r.Home
-		if r.OtherDeposed || c.account.CutOpen() {
+		if r.OtherDeposed || c.shardState.ForkOpen() {
 			owner = c.here
 		}
 		// A takeover may have undone an earlier tenant of this name. Start above the epoch it began with.
@@ -60,13 +60,13 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 // move hands tenants over in one entry. This region stops writing them as the entry is applied, and
 // the other starts when its inbox reaches the entry, after every write that came before.
 func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
-	if e := Unwritable(c.account); e != nil {
+	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
 	if i := slices.IndexFunc(c.state.Orders, func(o *shardpb.OrderRecord) bool { return o.Order == m.Order }); i >= 0 && !m.DryRun {
 		return Result{Tenants: c.state.Orders[i].Tenants, Offset: c.state.Orders[i].Offset}
 	}
-	if c.account.CutOpen() && m.To != c.here {
+	if c.shardState.ForkOpen() && m.To != c.here {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
 	}
 	handovers, e := w.plan(c, m)
@@ -83,13 +83,13 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if offset := w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers}); m.To != c.here {
 		done.Offset = offset
 	}
-	w.rememberOrder(c, &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset, Term: c.account.Term}, handovers)
+	w.rememberOrder(c, &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset, Term: c.shardState.Term}, handovers)
 	return done
 }
 
 func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, handovers []*shardpb.Handover) {
 	for _, h := range handovers {
-		if h.Owner == c.here || h.Tenant == unborn {
+		if h.Owner == c.here || h.Tenant == uncreated {
 			continue
 		}
 		if record.GivenUp++; len(record.Names) < limits.NamedTenants {
@@ -103,7 +103,7 @@ func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, h
 // A move of an earlier term does not count, since the takeover that ended the term gave every tenant a writer.
 func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
 	for _, order := range s.state.Orders {
-		if order.Offset > delivered && order.Term == s.Account().Term {
+		if order.Offset > delivered && order.Term == s.ShardState().Term {
 			tenants, names = tenants+order.GivenUp, append(names, order.Names...)
 		}
 	}
@@ -140,9 +140,9 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 	t := c.edit(h.Tenant)
 	if h.WasEpoch == 0 {
 		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
-		t.firstEpoch, t.firstDoubts = h.Epoch, e.Doubts
+		t.firstEpoch, t.firstEpochBumps = h.Epoch, e.EpochBumps
 		c.handoverBytes += HandoverBytes(h.Tenant)
-		ef.ledger.watchCreated(c, h.Tenant, c.account.Position(origin, offset).Term)
+		ef.ledger.watchCreated(c, h.Tenant, c.shardState.Position(origin, offset).Term)
 	}
 	t.home, t.owner, t.epoch = h.Home, h.Owner, h.Epoch
 	if h.Epoch != h.WasEpoch {
@@ -162,7 +162,7 @@ func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 	c.set(c.named(tableUndoneEpochs, h.Tenant), binary.AppendUvarint(nil, max(h.Epoch, c.undoneEpoch(h.Tenant))))
 }
 
-// undoneEpoch returns the highest epoch that a tenant had here before it was undone. The ruler raises the
+// undoneEpoch returns the highest epoch that a tenant had here before it was undone. The survivor raises the
 // tenant past it on filing the entry, but this region may take over before that.
 func (s *source) undoneEpoch(tenant string) (epoch uint64) {
 	uvarints(s.get(s.named(tableUndoneEpochs, tenant)), &epoch)
@@ -181,7 +181,7 @@ func (ef *effects) setHistory(c *change, tenant string, history []*pb.EpochChang
 
 func countTenants(handovers []*shardpb.Handover) (n uint64) {
 	for _, h := range handovers {
-		if h.Tenant != unborn {
+		if h.Tenant != uncreated {
 			n++
 		}
 	}

@@ -24,7 +24,7 @@ type inboxWriter struct {
 // receive applies a batch of the other region's log. The inbox's position is the key of its last
 // run, so position and data are one commit, and a batch sent twice is refused the second time.
 func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
-	a := c.account
+	a := c.shardState
 	switch {
 	case b.Origin != c.here.Other():
 		return refusedBatch("it is in this region's own name")
@@ -37,7 +37,7 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 	}
 	w.undos.unsettled = true
 	var filed filing
-	wasOpen := a.CutOpen()
+	wasOpen := a.ForkOpen()
 	e := &shardpb.Entry{} // nothing keeps it, or its list of operations
 	for _, raw := range b.Entries {
 		*e = shardpb.Entry{Ops: e.Ops[:0]}
@@ -55,7 +55,7 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 		}
 	}
 	w.resolver.actOn(c, &filed)
-	if wasOpen && !a.CutOpen() {
+	if wasOpen && !a.ForkOpen() {
 		w.ledger.matchEarlierTerms(c)
 	}
 	return Result{}
@@ -95,6 +95,6 @@ func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb
 }
 
 func (w *inboxWriter) halt(c *change, alarm string) {
-	c.account.Halted, c.state.Alarm, c.restated = true, alarm, true
+	c.shardState.Halted, c.state.Alarm, c.restated = true, alarm, true
 	c.shard.m.Log().Error("shard halted", "shard", c.shard.ID, "alarm", alarm)
 }

@@ -16,7 +16,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// lone is a shard of one copy, with no mirror to keep from it what it must refuse by itself.
+// lone is a shard of one replica, with no mirror to keep from it what it must refuse by itself.
 type lone struct {
 	disk *memfs.FS
 	*Shard
@@ -51,7 +51,7 @@ func startLone(t testing.TB, region pb.Region, memoryBytes int64) *lone {
 	t.Cleanup(func() { host.Close() })
 	host.Place(0, []string{"a"})
 	l.world.Run(3 * time.Second)
-	l.do(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: l.Account().Incarnation}}})
+	l.do(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: l.ShardState().Incarnation}}})
 	return l
 }
 
@@ -59,7 +59,7 @@ func (l *lone) do(c *shardpb.Command) (response *pb.Response) {
 	done := false
 	applied := func(r Result) { response, done = r.Response, true }
 	if commit := c.GetCommit(); commit != nil {
-		l.ProposeCommit(l.Pack(commit), applied)
+		l.ProposeCommit(l.Compress(commit), applied)
 	} else {
 		l.Propose(c, applied)
 	}
@@ -84,10 +84,10 @@ func (l *lone) takeOverIn(term uint64) {
 	l.do(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: &shardpb.Takeover{Term: uint64(ownership.TermOf(term, l.region))}}})
 }
 
-// twins returns shards that both know of a tenant that East owns.
-func twins(t *testing.T) (east, west *lone) { return twinsWithMemory(t, loneMemoryBytes) }
+// peerShards returns shards that both know of a tenant that East owns.
+func peerShards(t *testing.T) (east, west *lone) { return peerShardsWithMemory(t, loneMemoryBytes) }
 
-func twinsWithMemory(t *testing.T, bytes int64) (east, west *lone) {
+func peerShardsWithMemory(t *testing.T, bytes int64) (east, west *lone) {
 	east, west = startLone(t, pb.East, bytes), startLone(t, pb.West, bytes)
 	east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "acme", Home: pb.East}}})
 	if e := west.receive(east.ReadBatch(1, 1<<20)); e != nil {
@@ -98,20 +98,20 @@ func twinsWithMemory(t *testing.T, bytes int64) (east, west *lone) {
 
 func (l *lone) nextBatch() *shardpb.Batch {
 	l.write("")
-	return l.ReadBatch(l.Account().Outbox.End, 1<<20)
+	return l.ReadBatch(l.ShardState().Outbox.End, 1<<20)
 }
 
 // refuses demands that a batch changes nothing, and does not halt the shard either.
 func (l *lone) refuses(what string, b *shardpb.Batch) {
 	l.t.Helper()
-	end := l.Account().Inbox.End
-	if e := l.receive(b); e == nil || l.Account().Inbox.End != end || l.Account().Halted {
-		l.t.Fatalf("%s was answered %v, and left %v", what, e, l.Account())
+	end := l.ShardState().Inbox.End
+	if e := l.receive(b); e == nil || l.ShardState().Inbox.End != end || l.ShardState().Halted {
+		l.t.Fatalf("%s was answered %v, and left %v", what, e, l.ShardState())
 	}
 }
 
 func TestTheInboxTakesOnlyTheNextBatch(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	first, second := east.nextBatch(), east.nextBatch()
 	east.refuses("a batch in its own name", first)
 	west.refuses("a batch after a gap", second)
@@ -127,7 +127,7 @@ func TestTheInboxTakesOnlyTheNextBatch(t *testing.T) {
 }
 
 func TestATakeoverClosesTheInboxToWhatWasOnItsWay(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	late := east.nextBatch()
 	west.takeOver()
 	west.refuses("a batch of the old term", late)
@@ -135,11 +135,11 @@ func TestATakeoverClosesTheInboxToWhatWasOnItsWay(t *testing.T) {
 
 // The other region may yet bring the stranded first attempt of a write that was retried here.
 func TestIdempotencyKeysAreKeptWhileARegionIsDeposed(t *testing.T) {
-	_, west := twins(t)
+	_, west := peerShards(t)
 	west.takeOver()
 	first := west.write("key")
 	for range 24 {
-		west.do(west.Tick(&shardpb.Tick{Term: west.Account().Term, ElapsedMs: uint64(time.Hour.Milliseconds())}, 1))
+		west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: uint64(time.Hour.Milliseconds())}, 1))
 	}
 	if again := west.write("key"); first != 1 || again != 1 {
 		t.Fatalf("a write got seq %d, and its repeat a day later %d", first, again)
@@ -160,13 +160,13 @@ func TestAListOfAStateThatNoItemHasReadsNoItem(t *testing.T) {
 	}
 }
 
-func TestAReaderPastTheCutIsToldWhereItIs(t *testing.T) {
-	_, west := twins(t)
+func TestAReaderPastTheForkOffsetIsToldWhereItIs(t *testing.T) {
+	_, west := peerShards(t)
 	west.takeOver()
 	west.write("") // which publishes only the ends of the logs
-	cut := west.Account().Cut
-	response, _ := west.Read(&pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: pb.East, After: new(cut + 1)}}})
-	if e := response.GetError(); e.GetCode() != pb.Code_CODE_STRANDED || !strings.Contains(e.Detail, fmt.Sprintf("at offset %d,", cut)) {
-		t.Fatalf("the cut is at %d, and the answer is %v", cut, response)
+	forkOffset := west.ShardState().ForkOffset
+	response, _ := west.Read(&pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: pb.East, After: new(forkOffset + 1)}}})
+	if e := response.GetError(); e.GetCode() != pb.Code_CODE_STRANDED || !strings.Contains(e.Detail, fmt.Sprintf("at offset %d,", forkOffset)) {
+		t.Fatalf("the cut is at %d, and the answer is %v", forkOffset, response)
 	}
 }

@@ -49,9 +49,9 @@ func TestResolvingALargeItemReadsItOnceAndWritesLittle(t *testing.T) {
 		"a forced replay": {force: true, mostRead: replaced + little},
 	} {
 		t.Run(name, func(t *testing.T) {
-			east, west := twins(t)
+			east, west := peerShards(t)
 			east.putNoise(records, recordBytes)
-			east.deliver(west, east.Account().Outbox.End)
+			east.deliver(west, east.ShardState().Outbox.End)
 			east.deleteAll(records)
 			west.takeOver()
 			east.rejoin(west)
@@ -60,7 +60,7 @@ func TestResolvingALargeItemReadsItOnceAndWritesLittle(t *testing.T) {
 				t.Errorf("it read %d KiB and wrote %d KiB", read>>10, written>>10)
 			}
 			east.checkpoint()
-			west.deliver(east, west.Account().Outbox.End)
+			west.deliver(east, west.ShardState().Outbox.End)
 			if written := east.group.Store().Unsealed(); written > little {
 				t.Errorf("the other region wrote %d KiB", written>>10)
 			}

@@ -28,21 +28,21 @@ const secondBank = 0x80
 type table byte
 
 const (
-	tableWatches      table = 'a' // tenant: Watch
-	tableWatched      table = 'b' // tenant, 0, and a tombstone: nothing; or a remake: the item's branch
-	tableCreators     table = 'c' // credential: the HandoverBytes of the tenants that it has created in this region
-	tableDictionaries table = 'd' // ID: dictionary
-	tableUndoneEpochs table = 'e' // tenant: the highest of its epochs that was undone here
-	tableHistory      table = 'h' // tenant: its latest epochs
-	tableReceipts     table = 'k' // generation, hash of tenant and idempotency key: receipt
-	tableEastLog      table = 'l' // offset: a run of Entry
-	tableWestLog      table = 'm' // likewise
-	tableRecords      table = 'r' // tenant, 0, key: record
-	tableTenants      table = 't' // tenant: row
-	tableUndo         table = 'u' // offset in the outbox: a run of Undo
-	tableNamesakes    table = 'w' // hash of tenant and idempotency key: Namesakes
-	tableLedger       table = 'x' // itemName: Item
-	tableItemParts    table = 'y' // itemName, itemPart: that part of a large item
+	tableWatches            table = 'a' // tenant: Watch
+	tableWatched            table = 'b' // tenant, 0, and a tombstone: nothing; or a remake: the item's branch
+	tableCreators           table = 'c' // credential: the HandoverBytes of the tenants that it has created in this region
+	tableDictionaries       table = 'd' // ID: dictionary
+	tableUndoneEpochs       table = 'e' // tenant: the highest of its epochs that was undone here
+	tableHistory            table = 'h' // tenant: its latest epochs
+	tableIdempotencyRecords table = 'k' // generation, hash of tenant and idempotency key: idempotency record
+	tableEastLog            table = 'l' // offset: a run of Entry
+	tableWestLog            table = 'm' // likewise
+	tableRecords            table = 'r' // tenant, 0, key: record
+	tableTenants            table = 't' // tenant: row
+	tableUndo               table = 'u' // offset in the outbox: a run of Undo
+	tableNamesakes          table = 'w' // hash of tenant and idempotency key: Namesakes
+	tableLedger             table = 'x' // itemName: Item
+	tableItemParts          table = 'y' // itemName, itemPart: that part of a large item
 )
 
 func (k keys) start(t table, room int) []byte {
@@ -94,8 +94,8 @@ func (k keys) dictionaryKey(id compression.ID) []byte {
 // offsetOf reads the offset that ends a run's key.
 func offsetOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
-func (k keys) receipt(generation uint32, h keyHash) []byte {
-	return append(binary.BigEndian.AppendUint32(k.start(tableReceipts, 4+len(h)), generation), h[:]...)
+func (k keys) idempotencyRecord(generation uint32, h keyHash) []byte {
+	return append(binary.BigEndian.AppendUint32(k.start(tableIdempotencyRecords, 4+len(h)), generation), h[:]...)
 }
 
 func (k keys) namesakes(h keyHash) []byte { return append(k.start(tableNamesakes, len(h)), h[:]...) }
@@ -138,19 +138,19 @@ type record struct {
 	origin     pb.Region
 	offset     uint64
 	epoch, seq uint64
-	packed     []byte
+	compressed []byte
 }
 
 func (r record) appendTo(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, byte(r.origin)), r.offset)
-	return append(binary.AppendUvarint(binary.AppendUvarint(b, r.epoch), r.seq), r.packed...)
+	return append(binary.AppendUvarint(binary.AppendUvarint(b, r.epoch), r.seq), r.compressed...)
 }
 
 // parseRecord reads what appendTo wrote; nothing at all is a record with no document.
 func parseRecord(b []byte) (r record) {
 	if len(b) > 0 {
 		r.origin = pb.Region(b[0])
-		r.packed = uvarints(b[1:], &r.offset, &r.epoch, &r.seq)
+		r.compressed = uvarints(b[1:], &r.offset, &r.epoch, &r.seq)
 	}
 	return r
 }

@@ -66,7 +66,7 @@ var idSpelling = base64.RawURLEncoding.Strict()
 func parseItemID(id string) (name []byte, tenant string, ok bool) {
 	name, err := idSpelling.DecodeString(id)
 	tenant, _, ok = strings.Cut(string(name), "\x00")
-	return name, tenant, ok && err == nil && tenant != unborn
+	return name, tenant, ok && err == nil && tenant != uncreated
 }
 
 // TenantOfStranded returns the tenant of the ledger's item with this id.
@@ -82,7 +82,7 @@ func itemPosition(item *shardpb.Item) ownership.Position {
 // ledger keeps the stranded writes, with their index by idempotency key, and watches what happens to their tenants
 // so that conflicts can be judged. It decides nothing: the resolver does that.
 type ledger struct {
-	filed *sieve // of namesakes
+	filed *bloomFilter // of namesakes
 }
 
 // file counts a stranded entry and, if it is a write or a creation, puts it in the ledger and returns its item.
@@ -142,7 +142,7 @@ type filing struct {
 
 // fileReceived files an entry that came from the other region and that a takeover stranded.
 func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
-	item := l.file(c, c.account.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
+	item := l.file(c, c.shardState.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
 	if item != nil {
 		l.noteIfDecided(c, f, item)
@@ -165,7 +165,7 @@ func (l *ledger) noteIfDecided(c *change, f *filing, item *shardpb.Item) {
 // matchEarlierTerms begins to match older items with their retries, once the deposed region has rejoined.
 // It was the owner's task, and this takeover may have cut it short.
 func (l *ledger) matchEarlierTerms(c *change) {
-	a := c.account
+	a := c.shardState
 	earlier := func(s *ownership.Stranding) bool { return s.Term < a.Term }
 	if c.state.StrandedOpen > 0 && slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) {
 		c.state.MatchFrom, c.restated = []byte{}, true
@@ -175,7 +175,7 @@ func (l *ledger) matchEarlierTerms(c *change) {
 // matchStep goes through a part of the ledger, which may have millions of items. An item that it has yet to reach is
 // listed as open, but cannot be made twice, since a replay asks the same questions first.
 func (rs *resolver) matchStep(c *change, step *shardpb.Step) {
-	if c.state.MatchFrom == nil || !c.account.Writable() {
+	if c.state.MatchFrom == nil || !c.shardState.Writable() {
 		return
 	}
 	var f filing
@@ -188,7 +188,7 @@ func (rs *resolver) matchStep(c *change, step *shardpb.Step) {
 			return false
 		}
 		var item shardpb.Item
-		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open && item.StrandedBy < c.account.Term {
+		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open && item.StrandedBy < c.shardState.Term {
 			rs.ledger.noteIfDecided(c, &f, &item)
 		}
 		return c.err == nil
@@ -199,7 +199,7 @@ func (rs *resolver) matchStep(c *change, step *shardpb.Step) {
 // actOn closes the items that were already decided here, and raises each tenant past
 // any epoch that a stranded rival gave it, so that no epoch that a client has seen is still to come.
 func (rs *resolver) actOn(c *change, f *filing) {
-	if !c.account.Writable() {
+	if !c.shardState.Writable() {
 		return
 	}
 	if len(f.decided) > 0 {

@@ -26,7 +26,7 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 	r.scan(r.named(tableTenants, q.Cursor), end, func(key, value []byte) bool {
 		name, t := string(r.rest(key)), parseRow(value)
 		switch {
-		case name == unborn || q.Owner.Valid() && t.owner != q.Owner:
+		case name == uncreated || q.Owner.Valid() && t.owner != q.Owner:
 		case p.take(0):
 			list.Items = append(list.Items, r.shard.describeTenant(name, t))
 		default:
@@ -131,7 +131,7 @@ func (r *reading) listTakeovers() *pb.Response {
 	list := &pb.ListTakeoversResponse{}
 	for _, t := range r.view.takeovers {
 		term := ownership.Term(t.Term)
-		described := &pb.Takeover{Term: term.Number(), From: term.Ruler().Other(), Reason: t.Reason, Tenants: t.Tenants, UnixMs: t.UnixMs}
+		described := &pb.Takeover{Term: term.Number(), From: term.Survivor().Other(), Reason: t.Reason, Tenants: t.Tenants, UnixMs: t.UnixMs}
 		// The deposed region's log reaches the term only with its rejoin, which follows all that was stranded.
 		described.Complete = r.view.Inbox.Head().Term >= t.Term
 		if t.Loss != nil {

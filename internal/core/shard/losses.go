@@ -44,11 +44,11 @@ type lossLog struct {
 // rule that out: a write is acknowledged before it crosses the link, so the last ones leave no trace there.
 // No command says when the restart was, so the leader dates the record afterwards.
 func (l *lossLog) noteRestartLoss(c *change, nonce uint64) {
-	if c.account.Hollow {
+	if c.shardState.Hollow {
 		return // either the cluster is new, or a re-seed will report the loss of everything
 	}
 	l.noteLoss(c, nonce, causeRestart, &pb.LossWindow{
-		Log: pb.LogName(c.here, c.shard.ID), AfterOffset: c.account.Outbox.End, FromUnixMs: l.logs.lastWritten(c, c.here),
+		Log: pb.LogName(c.here, c.shard.ID), AfterOffset: c.shardState.Outbox.End, FromUnixMs: l.logs.lastWritten(c, c.here),
 	})
 }
 
@@ -172,7 +172,7 @@ func (r *reading) listLosses() *pb.Response {
 	if len(list.Items) > 0 {
 		start, end := r.table(tableTenants)
 		r.scan(start, end, func(key, _ []byte) bool {
-			if name := string(r.rest(key)); name != unborn {
+			if name := string(r.rest(key)); name != uncreated {
 				list.Items[0].Tenants = append(list.Items[0].Tenants, name)
 			}
 			return true

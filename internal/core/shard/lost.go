@@ -39,12 +39,12 @@ func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecor
 
 // documentBytes returns the length of a record's document, given its start and its stored size, or zero if too little is left.
 func documentBytes(start []byte, storedBytes uint32) uint32 {
-	if len(parseRecord(start).packed) < 1+binary.MaxVarintLen32 { // a packed document begins with a mark and its length
+	if len(parseRecord(start).compressed) < 1+binary.MaxVarintLen32 { // a compressed document begins with a mark and its length
 		return 0
 	}
 	stored := make([]byte, storedBytes)
 	copy(stored, start)
-	return uint32(compression.Size(parseRecord(stored).packed))
+	return uint32(compression.Size(parseRecord(stored).compressed))
 }
 
 func damagedRecord(key string) *pb.Error {
@@ -90,7 +90,7 @@ func (s *Shard) Describe(d *engine.Damage) string {
 // standIn is what a lost record counts as, in its tenant's size. Only the leader judges that, so that all replicas count alike.
 // A re-seed stores it in the lost record's place, so that the other region does not say that the record is missing.
 func standIn(documentBytes uint32) []byte {
-	return record{packed: bytes.Repeat([]byte("0"), int(max(documentBytes, 1)))}.appendTo(nil)
+	return record{compressed: bytes.Repeat([]byte("0"), int(max(documentBytes, 1)))}.appendTo(nil)
 }
 
 // isStandIn goes by the origin, which every real record has.
@@ -181,6 +181,6 @@ func (s *Shard) UndoLost() bool {
 
 // abandonOutbox trims it all. The other region's shard then finds that it lacks entries which are gone, and asks to be re-seeded.
 func (l *logStore) abandonOutbox(c *change) {
-	c.account.IrreversibleAt = c.account.Outbox.End
-	l.trim(c, c.here, c.account.Outbox.End)
+	c.shardState.IrreversibleAt = c.shardState.Outbox.End
+	l.trim(c, c.here, c.shardState.Outbox.End)
 }

@@ -12,7 +12,7 @@ import (
 // making one of them again closes all, and so does discarding one.
 //
 // Every item that is filed asks for them, and so does every write for as long as any item is open,
-// which may be weeks. Nearly always there are none, and a sieve says so without the store. They never
+// which may be weeks. Nearly always there are none, and a Bloom filter says so without the store. They never
 // expire, so it has one generation.
 
 // replayKey is the idempotency key of an item's write, or one made up for it if it had none.
@@ -41,7 +41,7 @@ func (l *ledger) addNamesake(c *change, h keyHash, name []byte) {
 }
 
 // siftNamesakes takes what follows the table in a key.
-func siftNamesakes(s *sieve, key []byte) {
+func siftNamesakes(s *bloomFilter, key []byte) {
 	if len(key) == len(keyHash{}) {
 		s.add(0, keyHash(key))
 	}

@@ -27,7 +27,7 @@ func (o *outboxWriter) append(c *change, e *shardpb.Entry) (offset uint64) {
 		o.losses.noteReseedLoss(c, e.Loss)
 	}
 	if o.spanEnded(c) {
-		e.Incarnation, e.Term, e.TokenKey = c.account.Incarnation, c.account.Term, c.state.TokenKey
+		e.Incarnation, e.Term, e.TokenKey = c.shardState.Incarnation, c.shardState.Term, c.state.TokenKey
 	}
 	raw := codec.Encode(e)
 	offset = o.logs.extend(c, c.here, e, raw)
@@ -40,8 +40,8 @@ func (o *outboxWriter) append(c *change, e *shardpb.Entry) (offset uint64) {
 
 // spanEnded reports whether the outbox's next entry begins a span.
 func (o *outboxWriter) spanEnded(c *change) bool {
-	head := c.account.Outbox.Head()
-	return head.Incarnation != c.account.Incarnation || head.Term != c.account.Term
+	head := c.shardState.Outbox.Head()
+	return head.Incarnation != c.shardState.Incarnation || head.Term != c.shardState.Term
 }
 
 // ReadBatch returns about size bytes of the outbox from an offset on, or nil if there are none to
@@ -51,7 +51,7 @@ func (s *Shard) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
 		by, last := r.view.Outbox.StrandedBy(first)
 		entries := r.entries(s.region, first, last, size, size)
 		if len(entries) > 0 && r.view.readable() && s.ahead.Load().interruptions == r.view.interruptions {
-			batch = NewBatch(r.view.Account, first, entries)
+			batch = NewBatch(r.view.ShardState, first, entries)
 			batch.StrandedBy = uint64(by)
 		}
 	})
@@ -62,14 +62,14 @@ func (s *Shard) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
 }
 
 // NewBatch labels a run of a shard's outbox for the link.
-func NewBatch(a *ownership.Account, first uint64, entries [][]byte) *shardpb.Batch {
+func NewBatch(a *ownership.ShardState, first uint64, entries [][]byte) *shardpb.Batch {
 	return &shardpb.Batch{Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries}
 }
 
 // deliver raises the undo floor to what the other region has: no cut can fall below that. The state
 // is not stored for this alone, since it happens a hundred times a second.
 func (ul *undoLog) deliver(c *change, term, offset uint64) {
-	if a := c.account; term == a.Term && a.Readable() && offset > a.UndoFloor {
+	if a := c.shardState; term == a.Term && a.Readable() && offset > a.UndoFloor {
 		ul.raiseUndoFloor(c, offset)
 		c.state.OwedBytes = 0
 	}
@@ -77,5 +77,5 @@ func (ul *undoLog) deliver(c *change, term, offset uint64) {
 
 // unneeded returns the offset through which the outbox is needed neither to send nor to undo.
 func (ul *undoLog) unneeded(c *change) uint64 {
-	return max(c.state.Unreferenced, max(c.account.UndoFloor, farthestReference)-farthestReference)
+	return max(c.state.Unreferenced, max(c.shardState.UndoFloor, farthestReference)-farthestReference)
 }

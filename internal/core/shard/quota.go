@@ -15,12 +15,12 @@ import (
 // other region adds and an undo subtracts.
 type size struct{ records, bytes int64 }
 
-// sizeOf takes a packed document, which is empty if there is no record.
-func sizeOf(keyBytes int, packed []byte) size {
-	if len(packed) == 0 {
+// sizeOf takes a compressed document, which is empty if there is no record.
+func sizeOf(keyBytes int, compressed []byte) size {
+	if len(compressed) == 0 {
 		return size{}
 	}
-	return size{1, int64(keyBytes + compression.Size(packed))}
+	return size{1, int64(keyBytes + compression.Size(compressed))}
 }
 
 func (s *size) add(other size)      { s.records, s.bytes = s.records+other.records, s.bytes+other.bytes }
@@ -33,7 +33,7 @@ func growth(ops []*pb.Op, before [][]byte) (added size) {
 		if !counted[op.Key] {
 			counted[op.Key] = true
 			added.add(sizeOf(len(op.Key), op.Value))
-			added.subtract(sizeOf(len(op.Key), parseRecord(before[i]).packed))
+			added.subtract(sizeOf(len(op.Key), parseRecord(before[i]).compressed))
 		}
 	}
 	return added
@@ -71,8 +71,8 @@ func (cm *committer) withinQuota(c *change, tenant string, ops []*pb.Op, before 
 	if q == 0 || added.bytes <= 0 || quota(t.size.bytes+added.bytes) < q {
 		return added, nil
 	}
-	if c.holes != nil && (slices.ContainsFunc(before, isStandIn) || c.account.IrreversibleAt > c.state.Replay.After) {
-		c.stopReplay(c.account.Outbox.End) // records that lay in holes have freed nothing
+	if c.holes != nil && (slices.ContainsFunc(before, isStandIn) || c.shardState.IrreversibleAt > c.state.Replay.After) {
+		c.stopReplay(c.shardState.Outbox.End) // records that lay in holes have freed nothing
 	}
 	return size{}, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "the tenant holds %d bytes of the %d that it may, and this write would add %d; "+
 		"delete some records, or ask an admin to raise its quota", t.size.bytes, q-1, added.bytes)
@@ -81,7 +81,7 @@ func (cm *committer) withinQuota(c *change, tenant string, ops []*pb.Op, before 
 // setQuota changes a tenant's quota with an entry of its owner's log. So the quota reaches the other region
 // before any move does, and each write is judged by the quota that is in force at its place in the order.
 func (cm *committer) setQuota(c *change, command *shardpb.SetQuota) Result {
-	if e := Unwritable(c.account); e != nil {
+	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
 	name := command.Request.GetTenant()

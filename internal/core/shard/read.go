@@ -7,7 +7,7 @@ import (
 )
 
 // unreadable says why a shard shows nothing.
-func unreadable(a *ownership.Account) *pb.Error {
+func unreadable(a *ownership.ShardState) *pb.Error {
 	if a.Readable() {
 		return pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "the shard changed during the read; try again")
 	}
@@ -132,7 +132,7 @@ func (r *reading) weighAwaited(origin pb.Region, authenticity ownership.Authenti
 // stranded refuses what a takeover cut off. That is final once the deposed region has rejoined.
 func (r *reading) stranded(format string, args ...any) *pb.Error {
 	e := pb.Errorf(pb.Code_CODE_STRANDED, format, args...)
-	if r.view.CutOpen() {
+	if r.view.ForkOpen() {
 		e.Provisional, r.answer = true, Provisional
 	}
 	return e
@@ -143,7 +143,7 @@ func LostToken() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/losses and /v1/stranded")
 }
 
-// StrangeToken reports whether a read waits for an incarnation that this copy has never heard of,
+// StrangeToken reports whether a read waits for an incarnation that this replica has never heard of,
 // and of which region's log.
 func (s *Shard) StrangeToken(request *pb.Request) (origin pb.Region, strange bool) {
 	v := s.behind.Load()
@@ -204,7 +204,7 @@ func (r *reading) getRecord(q *pb.GetRequest) *pb.Response {
 	}
 	f := &r.found
 	f.get = pb.GetResponse{
-		Value: r.document(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(), Token: token, Epoch: shown.epoch, Seq: shown.seq,
+		Value: r.document(rec.compressed), Etag: r.position(rec.origin, rec.offset).ETag(), Token: token, Epoch: shown.epoch, Seq: shown.seq,
 	}
 	f.response, f.body.Get = pb.Response{Body: &f.body}, &f.get
 	return &f.response
@@ -231,13 +231,13 @@ func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
 func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 	list, p, skip := &pb.ListResponse{}, newPage(q.Limit), len(r.record(q.Tenant, ""))
 	r.scan(r.record(q.Tenant, max(q.Prefix, q.Cursor)), past(r.record(q.Tenant, q.Prefix)), func(key, value []byte) bool {
-		if !p.take(compression.Size(parseRecord(value).packed)) {
+		if !p.take(compression.Size(parseRecord(value).compressed)) {
 			list.Next = string(key[skip:])
 			return false
 		}
 		rec := r.shown(key, value)
 		list.Items = append(list.Items, &pb.Record{
-			Key: string(key[skip:]), Value: r.document(rec.packed), Etag: r.position(rec.origin, rec.offset).ETag(),
+			Key: string(key[skip:]), Value: r.document(rec.compressed), Etag: r.position(rec.origin, rec.offset).ETag(),
 		})
 		return true
 	})

@@ -5,15 +5,15 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Answer says how much weight a copy's response to a read has.
+// Answer says how much weight a replica's response to a read has.
 type Answer int
 
 const (
 	// Final is for the client.
 	Final Answer = iota
-	// Early is for the client only if it will wait no longer: the copy lacks the entry that was asked for.
+	// Early is for the client only if it will wait no longer: the replica lacks the entry that was asked for.
 	Early
-	// Doubtful is for the client only if the leader cannot be asked: the copy may just be behind.
+	// Doubtful is for the client only if the leader cannot be asked: the replica may just be behind.
 	Doubtful
 	// Provisional is for the client only under a lease: it rests on a takeover that the other region has
 	// not accepted, and may have overridden. From a follower it is Doubtful too.
@@ -21,11 +21,11 @@ const (
 	// Keyless is like Early, but the token was made with no key that the leader has, so the read may not wait.
 	Keyless
 	// Outdated is for the client only if the other region cannot be asked: that has taken the tenant over,
-	// and the copy has yet to apply the takeover, or what was written since.
+	// and the replica has yet to apply the takeover, or what was written since.
 	Outdated
 	// Damaged is a refusal: the replica cannot read what was asked for, and another may be able to.
 	Damaged
-	// Unfit is a refusal; another copy, or this one later, may do better.
+	// Unfit is a refusal; another replica, or this one later, may do better.
 	Unfit
 )
 
@@ -42,7 +42,7 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 			answer = r.answer
 		}
 		if now := s.ahead.Load(); response == nil || now.interruptions != r.view.interruptions {
-			response, answer = unreadable(now.Account).Response(), Unfit
+			response, answer = unreadable(now.ShardState).Response(), Unfit
 		}
 	})
 	if isDamage(reader.r.err) {
@@ -61,7 +61,7 @@ func (s *Shard) Refusal(request *pb.Request) *pb.Error {
 	case !v.ready:
 		return s.NotCaughtUp()
 	case !v.Readable():
-		return unreadable(v.Account)
+		return unreadable(v.ShardState)
 	case cached && request.Token() == "" && (request.GetGet() != nil || request.GetList() != nil):
 		return v.withheld(v.trueOwner(owner))
 	default:
@@ -116,19 +116,19 @@ func (r *reading) look(s *Shard, read func(*reading)) bool {
 // is never grown, since the documents in it would keep the old one alive, and a page of 4 MiB would hold 20.
 const (
 	sharedDocumentBytes = 64 << 10
-	unpackingSlack      = 16 // what the decoder may write past a document's end
+	decompressionSlack  = 16 // what the decoder may write past a document's end
 )
 
-// document unpacks one for the response.
-func (r *reading) document(packed []byte) []byte {
-	room := compression.Size(packed) + unpackingSlack
+// document decompresses one for the response.
+func (r *reading) document(compressed []byte) []byte {
+	room := compression.Size(compressed) + decompressionSlack
 	if room > sharedDocumentBytes/4 {
-		return r.unpack(packed)
+		return r.decompress(compressed)
 	}
 	if room > cap(r.documents)-len(r.documents) {
 		r.documents = make([]byte, 0, min(2*max(cap(r.documents), room), sharedDocumentBytes))
 	}
 	start := len(r.documents)
-	r.documents = r.appendUnpacked(r.documents, packed)
+	r.documents = r.appendDecompressed(r.documents, compressed)
 	return r.documents[start:len(r.documents):len(r.documents)]
 }

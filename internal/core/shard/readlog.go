@@ -51,13 +51,13 @@ func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 		if !log.Has(p.Incarnation, p.Offset) {
 			fate = r.view.Fate(p)
 		}
-	} else if q.Origin != r.view.Region && r.view.CutOpen() && q.GetAfter() > log.End {
+	} else if q.Origin != r.view.Region && r.view.ForkOpen() && q.GetAfter() > log.End {
 		fate = ownership.Stranded
 	}
 	switch fate {
 	case ownership.Stranded:
 		return r.stranded("a takeover cut this log off at offset %d, and the entries that you were given after it are stranded; "+
-			"take them back, and read on from that offset", r.view.Cut)
+			"take them back, and read on from that offset", r.view.ForkOffset)
 	case ownership.Lost:
 		return pb.Errorf(pb.Code_CODE_LOST, "entries that you were given were lost with their disks, and their offsets are used again; "+
 			"read the log from its start, and the records for the rest")
@@ -85,7 +85,7 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		e, offset := &shardpb.Entry{}, after+1+uint64(i)
 		r.check(e.UnmarshalVTUnsafe(raw))
 		for _, op := range e.Ops {
-			op.Value = r.unpack(op.Value)
+			op.Value = r.decompress(op.Value)
 		}
 		if !room.take(e.SizeVT()) {
 			break
@@ -106,10 +106,10 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 func (r *reading) describeEntry(offset uint64, e *shardpb.Entry, stranded bool) *pb.LogEntry {
 	described := &pb.LogEntry{
 		Offset: offset, Kind: kindName(e.Kind), Stranded: stranded, UnixMs: e.UnixMs,
-		Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Term: ownership.Term(e.Term).Number(), Cut: e.Cut,
+		Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Term: ownership.Term(e.Term).Number(), Cut: e.ForkOffset,
 	}
 	for _, h := range e.Handovers {
-		if h.Tenant != unborn {
+		if h.Tenant != uncreated {
 			described.Tenants = append(described.Tenants, &pb.Tenant{Name: h.Tenant, Shard: r.shard.ID, Home: h.Home, Owner: h.Owner, Epoch: h.Epoch})
 		}
 	}

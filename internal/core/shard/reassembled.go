@@ -26,7 +26,7 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 		c.holes.Skipping = r.StoppedAt != 0
 		return
 	}
-	a := c.account
+	a := c.shardState
 	if stateLost {
 		c.state.SecondBank = rc.banks.hasTenants(c, keys{prefix: c.prefix, bank: secondBank}) && !rc.banks.hasTenants(c, keys{prefix: c.prefix})
 		rc.banks.openBank(c)
@@ -57,7 +57,7 @@ func (rc *recovery) swaysOutcomes(c *change, hole engine.Range) bool {
 		return bytes.Compare(start, hole.Start) <= 0 && bytes.Compare(hole.End, end) <= 0
 	}
 	inPast := func(origin pb.Region) bool {
-		return within(c.log(origin), c.log(origin).key(c.account.Log(origin).End+1))
+		return within(c.log(origin), c.log(origin).key(c.shardState.Log(origin).End+1))
 	}
 	return !within(c.table(tableRecords)) && !within(c.table(tableUndo)) && !inPast(pb.East) && !inPast(pb.West)
 }
@@ -84,7 +84,7 @@ func (c *change) inHole(key, stored []byte) bool {
 		return false
 	}
 	r := parseRecord(stored)
-	rewritten := r.origin == c.here && c.state.Replay.After < r.offset && r.offset <= c.account.Outbox.End
+	rewritten := r.origin == c.here && c.state.Replay.After < r.offset && r.offset <= c.shardState.Outbox.End
 	return !rewritten && slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return hole.Contains(key) })
 }
 
@@ -92,7 +92,7 @@ func (c *change) inHole(key, stored []byte) bool {
 func (rc *recovery) endReplay(c *change, nonce uint64) {
 	rc.undos.storeUndos(c)
 	rc.banks.dropStaged(c)
-	a := c.account
+	a := c.shardState
 	a.Damaged, a.Incarnation, a.Phase, a.SurrenderedTo = true, nonce, ownership.Phase_PHASE_SURRENDERED, 0
 	a.Entrusted = &ownership.Entrusted{}
 	c.check(a.Entrusted.UnmarshalVT(c.holes.Entrusted))
@@ -102,25 +102,25 @@ func (rc *recovery) endReplay(c *change, nonce uint64) {
 	c.holes, c.restated = nil, true
 }
 
-// renameUnsure gives a new incarnation to the entries that the state cannot vouch for and the ruler lacks, so that no token is
-// taken for another write's. Those up to the end of the ruler's inbox are presumed to be the ones that it has.
-func (rc *recovery) renameUnsure(c *change, ruler *ownership.Account) {
+// renameUnsure gives a new incarnation to the entries that the state cannot vouch for and the survivor lacks, so that no token is
+// taken for another write's. Those up to the end of the survivor's inbox are presumed to be the ones that it has.
+func (rc *recovery) renameUnsure(c *change, survivor *ownership.ShardState) {
 	if c.holes != nil {
 		return // this is an earlier re-seed, which is being replayed
 	}
-	rename := func(own, rulers *ownership.Log, unsureFrom uint64) {
-		if first := max(unsureFrom, own.Common(rulers)+1); first <= own.End {
-			span := &ownership.Span{First: first, Incarnation: c.account.Incarnation, Term: own.SpanAt(first).Term, TokenKey: c.state.TokenKey}
+	rename := func(own, survivors *ownership.Log, unsureFrom uint64) {
+		if first := max(unsureFrom, own.Common(survivors)+1); first <= own.End {
+			span := &ownership.Span{First: first, Incarnation: c.shardState.Incarnation, Term: own.SpanAt(first).Term, TokenKey: c.state.TokenKey}
 			own.Spans = append(slices.DeleteFunc(own.Spans, func(s *ownership.Span) bool { return s.First >= first }), span)
 		}
 	}
-	switch a, replay := c.account, c.state.Replay; {
+	switch a, replay := c.shardState, c.state.Replay; {
 	case replay.GetStateLost():
-		a.Outbox.Spans, a.Inbox.Spans = ruler.Inbox.CloneVT().Spans, ruler.Outbox.CloneVT().Spans
-		rename(a.Outbox, ruler.Inbox, 0)
-		rename(a.Inbox, ruler.Outbox, 0)
+		a.Outbox.Spans, a.Inbox.Spans = survivor.Inbox.CloneVT().Spans, survivor.Outbox.CloneVT().Spans
+		rename(a.Outbox, survivor.Inbox, 0)
+		rename(a.Inbox, survivor.Outbox, 0)
 	case replay.GetStoppedAt() != 0:
-		rename(a.Outbox, ruler.Inbox, replay.StoppedAt)
+		rename(a.Outbox, survivor.Inbox, replay.StoppedAt)
 	}
 	c.state.Replay = nil
 }

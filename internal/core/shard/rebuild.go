@@ -14,7 +14,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// A document is packed once, and the same bytes then lie in many values: the Raft proposal, the record, a run of the log,
+// A document is compressed once, and the same bytes then lie in many values: the Raft proposal, the record, a run of the log,
 // perhaps a run of the undo or an item of the ledger. Each value has its own checksum, so one may be damaged on every
 // replica while another has the document whole. What is left of the damaged one says which documents it had, and where.
 // A dictionary lies whole in a proposal too, and counts here as a document that names no record.
@@ -48,15 +48,15 @@ func Rebuild(id replica.GroupID, store storage.Reader, damage []*engine.Damage, 
 type documentSite struct {
 	// tenant and key are empty if the value does not name the record.
 	tenant, key string
-	packed      []byte // part of the value
+	compressed  []byte // part of the value
 	// nearest are the few other documents that differ from it in the fewest bits, nearest first. They may be damaged too.
 	nearest []candidate
 }
 
 type candidate struct {
-	site     *documentSite
-	packed   []byte
-	distance int
+	site       *documentSite
+	compressed []byte
+	distance   int
 }
 
 const (
@@ -135,13 +135,13 @@ func (r *rebuilding) offerAt(offset uint64) {
 
 func (r *rebuilding) offerUndo(undo *shardpb.Undo) {
 	for _, stored := range undo.GetBefore() {
-		r.offer("", "", parseRecord(stored).packed)
+		r.offer("", "", parseRecord(stored).compressed)
 	}
 }
 
 func (r *rebuilding) addRecord(tenant, key string, stored []byte) {
 	record := parseRecord(stored)
-	if r.add(tenant, key, record.packed) && record.origin.Valid() {
+	if r.add(tenant, key, record.compressed) && record.origin.Valid() {
 		for _, src := range r.banks() {
 			r.offerEntry(looseEntry(src.itemAt(&cursor{series: src.log(record.origin)}, record.offset)))
 		}
@@ -152,7 +152,7 @@ func (r *rebuilding) addEntry(e *shardpb.Entry) {
 	for _, op := range e.GetOps() {
 		if r.add(e.Tenant, op.Key, op.Value) {
 			for _, src := range r.banks() {
-				r.offer(e.Tenant, op.Key, parseRecord(src.get(src.record(e.Tenant, op.Key))).packed)
+				r.offer(e.Tenant, op.Key, parseRecord(src.get(src.record(e.Tenant, op.Key))).compressed)
 			}
 		}
 	}
@@ -168,12 +168,12 @@ func (r *rebuilding) addUndo(undo *shardpb.Undo) {
 	}
 }
 
-func (r *rebuilding) add(tenant, key string, packed []byte) bool {
-	if len(packed) == 0 {
+func (r *rebuilding) add(tenant, key string, compressed []byte) bool {
+	if len(compressed) == 0 {
 		return false
 	}
-	site := &documentSite{tenant: tenant, key: key, packed: packed}
-	r.sites, r.bySize[len(packed)] = append(r.sites, site), append(r.bySize[len(packed)], site)
+	site := &documentSite{tenant: tenant, key: key, compressed: compressed}
+	r.sites, r.bySize[len(compressed)] = append(r.sites, site), append(r.bySize[len(compressed)], site)
 	return true
 }
 
@@ -217,18 +217,18 @@ func (r *rebuilding) offerOps(tenant string, ops []*pb.Op) {
 	}
 }
 
-func (r *rebuilding) offer(tenant, key string, packed []byte) {
-	for _, site := range r.bySize[len(packed)] {
+func (r *rebuilding) offer(tenant, key string, compressed []byte) {
+	for _, site := range r.bySize[len(compressed)] {
 		if site.tenant != "" && (site.tenant != tenant || site.key != key) {
 			continue
 		}
 		c := candidate{site: site}
-		for i := range packed {
-			c.distance += bits.OnesCount8(packed[i] ^ site.packed[i])
+		for i := range compressed {
+			c.distance += bits.OnesCount8(compressed[i] ^ site.compressed[i])
 		}
 		at, _ := slices.BinarySearchFunc(site.nearest, c, nearer)
-		if at < candidatesASite && c.distance > 0 && !slices.ContainsFunc(site.nearest, func(had candidate) bool { return bytes.Equal(had.packed, packed) }) {
-			c.packed = bytes.Clone(packed)
+		if at < candidatesASite && c.distance > 0 && !slices.ContainsFunc(site.nearest, func(had candidate) bool { return bytes.Equal(had.compressed, compressed) }) {
+			c.compressed = bytes.Clone(compressed)
 			site.nearest = slices.Insert(site.nearest, at, c)[:min(len(site.nearest)+1, candidatesASite)]
 		}
 	}
@@ -236,7 +236,7 @@ func (r *rebuilding) offer(tenant, key string, packed []byte) {
 
 // nearer orders candidates by their share of differing bits. Two versions of a tiny document may differ in a single bit.
 func nearer(a, b candidate) int {
-	return cmp.Compare(a.distance*len(b.site.packed), b.distance*len(a.site.packed))
+	return cmp.Compare(a.distance*len(b.site.compressed), b.distance*len(a.site.compressed))
 }
 
 // restore writes documents into a value's sites until it has a checksum, and reports whether it does.
@@ -253,11 +253,11 @@ func restore(value []byte, sites []*documentSite, sum engine.Checksum) bool {
 	var someOf func([]candidate) bool
 	someOf = func(candidates []candidate) bool {
 		for i, c := range candidates {
-			was := bytes.Clone(c.site.packed)
-			if copy(c.site.packed, c.packed); engine.ChecksumOf(value) == sum || someOf(candidates[i+1:]) {
+			was := bytes.Clone(c.site.compressed)
+			if copy(c.site.compressed, c.compressed); engine.ChecksumOf(value) == sum || someOf(candidates[i+1:]) {
 				return true
 			}
-			copy(c.site.packed, was)
+			copy(c.site.compressed, was)
 		}
 		return false
 	}
@@ -265,7 +265,7 @@ func restore(value []byte, sites []*documentSite, sum engine.Checksum) bool {
 		return true
 	}
 	return slices.ContainsFunc(all, func(c candidate) bool {
-		copy(c.site.packed, c.site.nearest[0].packed)
+		copy(c.site.compressed, c.site.nearest[0].compressed)
 		return engine.ChecksumOf(value) == sum
 	})
 }

@@ -69,7 +69,7 @@ func TestAnItemOfTheLedgerIsRebuiltFromItsEntry(t *testing.T) {
 
 func TestAValueIsTakenFromTheReseedThatBroughtIt(t *testing.T) {
 	l := startLone(t, pb.East, loneMemoryBytes)
-	key, value := l.keys.record("shop", "a"), record{origin: pb.West, packed: []byte("a sound document")}.appendTo(nil)
+	key, value := l.keys.record("shop", "a"), record{origin: pb.West, compressed: []byte("a sound document")}.appendTo(nil)
 	seed := &shardpb.Seed{Keys: [][]byte{l.keys.portable(key)}, Values: [][]byte{value}}
 	checkRebuilt(t, l, key, value, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: seed}})
 }

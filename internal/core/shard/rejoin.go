@@ -12,8 +12,8 @@ import (
 const (
 	UndoStepEntries = 2048
 	undoStepBytes   = 1 << 20
-	// Raft bounds by their bytes the commands that a copy may fall behind by, and applies at once. A step
-	// carries ballast, or a copy that lagged would undo everything in one commit.
+	// Raft bounds by their bytes the commands that a replica may fall behind by, and applies at once. A step
+	// carries ballast, or a replica that lagged would undo everything in one commit.
 	undoStepBallast = 64 << 10
 )
 
@@ -38,7 +38,7 @@ func roomOf(step *shardpb.Step) page {
 // undoStep files and undoes some stranded entries, newest first. Its progress is in the same commit
 // as its work, so any leader carries on where the last stopped.
 func (rc *recovery) undoStep(c *change, step *shardpb.Step) {
-	a := c.account
+	a := c.shardState
 	if a.Phase != ownership.Phase_PHASE_UNDOING {
 		return
 	}
@@ -58,6 +58,6 @@ func (rc *recovery) undoStep(c *change, step *shardpb.Step) {
 	}
 	if outbox.close(); stranding == nil {
 		a.Phase = ownership.Phase_PHASE_SOUND
-		rc.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut})
+		rc.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, ForkOffset: a.ForkOffset})
 	}
 }

@@ -33,7 +33,7 @@ func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
 
 // Extract implements replica.Rescuer. Each write is an Item.
 //
-// It unpacks the documents whose dictionary is among the proposals, and leaves the others to the leader. It must not need
+// It decompresses the documents whose dictionary is among the proposals, and leaves the others to the leader. It must not need
 // this replica's store: one that was erased and is then placed elsewhere is never sent another.
 func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, write []byte)) error {
 	x := extraction{stored: map[compression.ID][]byte{}}
@@ -42,10 +42,10 @@ func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, w
 	for i, p := range proposals {
 		items[i] = x.itemsOf(p, s.region)
 	}
-	unpack := x.unpacker(func(id compression.ID) []byte { return x.stored[id] })
+	decompress := x.decompressor(func(id compression.ID) []byte { return x.stored[id] })
 	for i := range items {
 		for _, item := range items[i] {
-			unpack(item)
+			decompress(item)
 			yield(i, codec.Encode(item))
 		}
 	}
@@ -101,8 +101,8 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 	return items
 }
 
-// unpacker returns a function that makes an item's documents readable without a dictionary, as far as find has those that they need.
-func (s *source) unpacker(find func(compression.ID) []byte) func(*shardpb.Item) {
+// decompressor returns a function that makes an item's documents readable without a dictionary, as far as find has those that they need.
+func (s *source) decompressor(find func(compression.ID) []byte) func(*shardpb.Item) {
 	parsed := map[compression.ID]*compression.Dictionary{}
 	return func(item *shardpb.Item) {
 		for _, op := range item.Write.Ops {
@@ -111,9 +111,9 @@ func (s *source) unpacker(find func(compression.ID) []byte) func(*shardpb.Item) 
 				parsed[id], _ = compression.Parse(find(id)) // it is nil if the dictionary is missing
 			}
 			if parsed[id] != nil {
-				document, err := compression.Unpack(nil, parsed[id], op.Value)
+				document, err := compression.Decompress(nil, parsed[id], op.Value)
 				s.check(err)
-				op.Value = compression.Pack(nil, document)
+				op.Value = compression.Compress(nil, document)
 			}
 		}
 	}
@@ -123,12 +123,12 @@ func needsDictionary(item *shardpb.Item) bool {
 	return slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return compression.Needs(op.Value) != 0 })
 }
 
-// unpackRescued unpacks some items with the store's dictionaries, and leaves out those whose dictionary is lost. It reports
+// decompressRescued decompresses some items with the store's dictionaries, and leaves out those whose dictionary is lost. It reports
 // false if a re-seed may yet bring that.
-func (r *reading) unpackRescued(rescue *shardpb.Rescue) (settled bool) {
-	unpack, all := r.unpacker(func(id compression.ID) []byte { return r.get(r.dictionaryKey(id)) }), len(rescue.Items)
+func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
+	decompress, all := r.decompressor(func(id compression.ID) []byte { return r.get(r.dictionaryKey(id)) }), len(rescue.Items)
 	for _, item := range rescue.Items {
-		unpack(item)
+		decompress(item)
 	}
 	if rescue.Items = slices.DeleteFunc(rescue.Items, needsDictionary); len(rescue.Items) == all {
 		return true
@@ -136,7 +136,7 @@ func (r *reading) unpackRescued(rescue *shardpb.Rescue) (settled bool) {
 	if r.err != nil || r.view.Regaining() || r.shard.ahead.Load().interruptions != r.view.interruptions {
 		return false
 	}
-	r.shard.m.Log().Error("writes that were given up cannot be unpacked, since their dictionary is lost", "shard", r.shard.ID, "writes", all-len(rescue.Items))
+	r.shard.m.Log().Error("writes that were given up cannot be decompressed, since their dictionary is lost", "shard", r.shard.ID, "writes", all-len(rescue.Items))
 	return true
 }
 
@@ -154,7 +154,7 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			if r.err == nil && r.view.Writable() && !slices.ContainsFunc(rescue.Items, r.view.mayYetArrive) {
 				had := r.reachedOutbox(rescue.Items)
 				rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.view.received), had > 0
-				settled = r.unpackRescued(rescue)
+				settled = r.decompressRescued(rescue)
 			}
 		})
 		settled = settled && read
@@ -179,7 +179,7 @@ func (v *view) mayYetArrive(item *shardpb.Item) bool {
 	if p.Origin == v.Region || v.Inbox.Has(p.Incarnation, p.Offset) {
 		return false
 	}
-	return v.Regaining() || v.CutOpen() || v.Fate(p) == ownership.NotYet && p.Incarnation == v.Inbox.Head().Incarnation
+	return v.Regaining() || v.ForkOpen() || v.Fate(p) == ownership.NotYet && p.Incarnation == v.Inbox.Head().Incarnation
 }
 
 // requestOf returns a hash of what a command and the entry that it made have in common.
@@ -223,7 +223,7 @@ func (r *reading) reachedOutbox(items []*shardpb.Item) (n int) {
 
 // rescue files the items that no replica has sent before.
 func (rs *resolver) rescue(c *change, r *shardpb.Rescue) Result {
-	if e := Unwritable(c.account); e != nil {
+	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE, Rescued: slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })}
@@ -231,7 +231,7 @@ func (rs *resolver) rescue(c *change, r *shardpb.Rescue) Result {
 		return Result{}
 	}
 	for _, item := range e.Rescued {
-		item.Write.Epoch, item.Write.Term = c.current(item.Write.Tenant).epoch, c.account.Term
+		item.Write.Epoch, item.Write.Term = c.current(item.Write.Tenant).epoch, c.shardState.Term
 		if item.Origin != c.here {
 			item.Write.Incarnation = item.Offset // so that it sorts before those that its own region has kept
 		}

@@ -16,27 +16,27 @@ import (
 )
 
 // A re-seed is a rejoin for a shard that cannot undo its way back. It first salvages: every entry
-// that it holds and the ruler lacks goes to the ruler's ledger. Only then does it ask for the
-// ruler's snapshot, which by then has those entries in it, and which replaces it in one step (staging.go).
+// that it holds and the survivor lacks goes to the survivor's ledger. Only then does it ask for the
+// survivor's snapshot, which by then has those entries in it, and which replaces it in one step (staging.go).
 
 const pieceBytes = 256 << 10
 
-func (rc *recovery) beginReseed(c *change, ruler *ownership.Account) {
-	a := c.account
-	rc.renameUnsure(c, ruler)
-	common, inboxCommon := a.Outbox.Common(ruler.Inbox), a.Inbox.Common(ruler.Outbox)
-	if inboxCommon < a.Inbox.End { // the ruler has forgotten entries, perhaps more than ever came here
-		c.state.Loss = &pb.LossWindow{Log: pb.LogName(ruler.Region, c.shard.ID), AfterOffset: inboxCommon}
+func (rc *recovery) beginReseed(c *change, survivor *ownership.ShardState) {
+	a := c.shardState
+	rc.renameUnsure(c, survivor)
+	common, inboxCommon := a.Outbox.Common(survivor.Inbox), a.Inbox.Common(survivor.Outbox)
+	if inboxCommon < a.Inbox.End { // the survivor has forgotten entries, perhaps more than ever came here
+		c.state.Loss = &pb.LossWindow{Log: pb.LogName(survivor.Region, c.shard.ID), AfterOffset: inboxCommon}
 	}
-	if a.Damaged || a.Outbox.End == 0 || common < ruler.Inbox.End || common < a.Outbox.Trimmed { // this shard has forgotten entries
-		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: ruler.Inbox.End}
+	if a.Damaged || a.Outbox.End == 0 || common < survivor.Inbox.End || common < a.Outbox.Trimmed { // this shard has forgotten entries
+		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: survivor.Inbox.End}
 	}
-	a.Phase, a.Term, a.Cut = ownership.Phase_PHASE_SALVAGING, ruler.Term, ruler.Cut
+	a.Phase, a.Term, a.ForkOffset = ownership.Phase_PHASE_SALVAGING, survivor.Term, survivor.ForkOffset
 	// The shard would have kept its keys if they were the only copy of what it has trimmed.
 	c.state.Common, c.state.InboxCommon = max(common, a.Outbox.Trimmed), max(inboxCommon, a.Inbox.Trimmed)
 }
 
-// ReadSalvage returns entries of a log from an offset on, as the ruler needs them. It blocks,
+// ReadSalvage returns entries of a log from an offset on, as the survivor needs them. It blocks,
 // and is safe from any goroutine.
 //
 // Entries that were already stranded keep their term, so that the ledger can tell the branches apart.
@@ -92,7 +92,7 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64, proposals
 		if rec := parseRecord(value); rec.origin == origin && first <= rec.offset && rec.offset <= through {
 			tenant, name, _ := strings.Cut(string(r.rest(key)), "\x00")
 			e := cmp.Or(writes[rec.offset], &shardpb.Entry{Tenant: tenant, Epoch: rec.epoch, Seq: rec.seq, Incomplete: true})
-			writes[rec.offset], e.Ops = e, append(e.Ops, &pb.Op{Key: name, Value: bytes.Clone(rec.packed)})
+			writes[rec.offset], e.Ops = e, append(e.Ops, &pb.Op{Key: name, Value: bytes.Clone(rec.compressed)})
 		}
 		return true
 	})
@@ -138,7 +138,7 @@ func (r *reading) completeFromCommands(writes map[uint64]*shardpb.Entry, lost of
 				Epoch: epoch, Seq: seq, Incomplete: incomplete,
 			}
 		}
-		if answer := r.findReceipt(commit.Tenant, commit.IdempotencyKey); answer != nil {
+		if answer := r.findIdempotencyRecord(commit.Tenant, commit.IdempotencyKey); answer != nil {
 			if answer.fingerprint == command.Fingerprint && answer.origin == r.shard.region && lost.first <= answer.offset && answer.offset <= lost.last {
 				certain[answer.offset] = made(answer.epoch, answer.seq, false)
 			}
@@ -171,8 +171,8 @@ func hasPuts(ops, puts []*pb.Op) bool {
 // again, and files the rest under its new term. They would seem to have left their tenants' orders only
 // where the first half ends, and a replay would overlook what West wrote before that point.
 func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
-	a := c.account
-	if s.Term != a.Term || !a.CutOpen() || !a.Writable() || !s.Origin.Valid() {
+	a := c.shardState
+	if s.Term != a.Term || !a.ForkOpen() || !a.Writable() || !s.Origin.Valid() {
 		return refusedBatch("no re-seed is under way in that term")
 	}
 	var filed filing
@@ -212,8 +212,8 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 // keepSalvaged adds a salvaged entry to the inbox, which it continues. The snapshot takes it back to
 // its region, whose readers find it there flagged, and not another entry at its offset.
 func (rc *recovery) keepSalvaged(c *change, e *shardpb.Entry) {
-	head := c.account.Inbox.Head()
-	if e.Term >= c.account.Term {
+	head := c.shardState.Inbox.Head()
+	if e.Term >= c.shardState.Term {
 		e.Term = head.Term // it is of a rejoin that came too late, and must not close the cut
 	}
 	if e.Incarnation == head.Incarnation && e.Term == head.Term {
@@ -225,8 +225,8 @@ func (rc *recovery) keepSalvaged(c *change, e *shardpb.Entry) {
 // abandonReseed lets the shard go on with what it had before the re-seed. It returns what is given up.
 func (rc *recovery) abandonReseed(c *change, incarnation uint64) *pb.LossWindow {
 	rc.banks.dropStaged(c)
-	a, other := c.account, c.here.Other()
-	a.Incarnation, a.Cut = incarnation, a.Inbox.End
+	a, other := c.shardState, c.here.Other()
+	a.Incarnation, a.ForkOffset = incarnation, a.Inbox.End
 	return &pb.LossWindow{Log: pb.LogName(other, c.shard.ID), AfterOffset: a.Inbox.End, FromUnixMs: rc.logs.lastWritten(c, other), ToUnixMs: c.unixMs}
 }
 

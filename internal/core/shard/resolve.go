@@ -15,7 +15,7 @@ type resolver struct {
 
 // resolve replays or discards an item of the ledger. Asking again for what was done writes nothing.
 func (rs *resolver) resolve(c *change, r *shardpb.Resolve) Result {
-	if e := Unwritable(c.account); e != nil {
+	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
 	name, tenant, _ := parseItemID(r.Request.Id)

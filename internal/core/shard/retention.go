@@ -11,7 +11,7 @@ import (
 // tick ages the shard and drops what has outlived its use. A shard's age is the sum of what its
 // leaders' monotonic clocks saw, which errs only toward keeping things, whatever the calendar does.
 func (ap *applier) tick(c *change, t *shardpb.Tick) {
-	a, state := c.account, c.state
+	a, state := c.shardState, c.state
 	if t.Term != a.Term || !a.Readable() {
 		return
 	}
@@ -37,7 +37,7 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 		ap.logs.trim(c, c.here, min(oldest.OutboxEnd, ap.undos.unneeded(c)))
 		ap.logs.trim(c, c.here.Other(), oldest.InboxEnd)
 	}
-	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.CutOpen() {
+	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.ForkOpen() {
 		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
 		ap.undos.raiseUndoFloor(c, a.Outbox.End)
 		ap.undos.dropUndos(c)
@@ -48,8 +48,8 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 		ap.logs.abandonOutbox(c)
 	}
 
-	// Receipts do not expire while stranded writes are yet to be matched with their retries.
-	unmatched := a.CutOpen() || a.CatchingUp() || state.MatchFrom != nil
+	// Idempotency records do not expire while stranded writes are yet to be matched with their retries.
+	unmatched := a.ForkOpen() || a.CatchingUp() || state.MatchFrom != nil
 	if state.AgeMs-state.GenerationBeganMs >= uint64(generationAge.Milliseconds()) && !unmatched {
 		c.nextGeneration()
 	}
@@ -57,20 +57,20 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 
 // trim does nothing in the replay of a reassembled state, since the other region is known to have only what the checkpoints had trimmed.
 func (l *logStore) trim(c *change, origin pb.Region, through uint64) {
-	if log := c.account.Log(origin); through > log.Trimmed && c.holes == nil {
+	if log := c.shardState.Log(origin); through > log.Trimmed && c.holes == nil {
 		l.drop(c, c.log(origin), log.Trimmed, through)
 		log.Trimmed = through
 	}
 }
 
-// Tick makes a command of a tick, adding the replay window's bound. A node's copies share a sixteenth
+// Tick makes a command of a tick, adding the replay window's bound. A node's replicas share a sixteenth
 // of its disk, so that a bulk load cannot fill it with entries that both regions already have. They
 // get less when it is nearly full, as after a long cut, which is just when the inbox grows fastest.
-func (s *Shard) Tick(t *shardpb.Tick, copies int) *shardpb.Command {
+func (s *Shard) Tick(t *shardpb.Tick, replicas int) *shardpb.Command {
 	t.LoggedBytes, s.logged = s.logged, 0
 	t.WindowBytes = math.MaxUint64
 	if p := s.group.Pressure(); p.DiskTotal > 0 {
-		t.WindowBytes = min(p.DiskTotal/16, p.DiskFree/8) / uint64(max(copies, 1))
+		t.WindowBytes = min(p.DiskTotal/16, p.DiskFree/8) / uint64(max(replicas, 1))
 	}
 	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
 }
@@ -78,5 +78,5 @@ func (s *Shard) Tick(t *shardpb.Tick, copies int) *shardpb.Command {
 // Retains reports whether either log has entries, which ticks will in time trim.
 func (s *Shard) Retains() bool {
 	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
-	return retains(s.Account().Outbox) || retains(s.Account().Inbox)
+	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox)
 }

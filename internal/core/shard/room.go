@@ -12,7 +12,7 @@ import (
 //
 // None can be deleted. So a credential may create them only until it has made as much as is still free, and whoever
 // comes next finds room. What it has made is counted in the shard, and so outlasts a leader. Only the region that owns
-// the unborn creates tenants, and each region counts its own creations: after a takeover a credential gets one more share.
+// the uncreated tenants creates tenants, and each region counts its own creations: after a takeover a credential gets one more share.
 
 // mostRoomBytes keeps the entry that hands over a full shard well within limits.MessageBytes.
 const mostRoomBytes = 128 << 20

@@ -16,8 +16,8 @@ import (
 // length, under the offset of the last. So the first key at or after an offset holds that offset's
 // item, and the last key is the series' end.
 //
-// Where a run ends depends on what a copy happened to apply together, and a run goes only with its last
-// item. So copies differ in their runs, and in how many dropped items they still hold. Neither may show.
+// Where a run ends depends on what a replica happened to apply together, and a run goes only with its last
+// item. So replicas differ in their runs, and in how many dropped items they still hold. Neither may show.
 
 // runBytes ends a run. To read one item is to read this much.
 const runBytes = 16 << 10

@@ -20,7 +20,7 @@ import (
 // proposalBits is how much of a proposal's ID counts, and wraps around. Far fewer proposals are ever pending.
 const proposalBits = 24
 
-// Shard is one copy of a shard. Its methods run on the loop unless they say otherwise.
+// Shard is one replica of a shard. Its methods run on the loop unless they say otherwise.
 type Shard struct {
 	ID uint32
 	// DefaultMaxBytes, unless zero, is the quota of tenants that have none of their own. It never changes.
@@ -36,13 +36,13 @@ type Shard struct {
 	tenantMemory *TenantMemory
 
 	// The state, the tenants and the Bloom filter are the workspace's, as of the last batch that was committed.
-	status   replica.Status
-	state    *shardpb.State
-	tenants  atomic.Pointer[tenantCache]
-	census   census
-	receipts *sieve
-	work     workspace
-	applier  applier
+	status             replica.Status
+	state              *shardpb.State
+	tenants            atomic.Pointer[tenantCache]
+	census             census
+	idempotencyRecords *bloomFilter
+	work               workspace
+	applier            applier
 
 	delivery *shardpb.Delivery // for the next proposal
 	logged   uint64            // bytes, since it last proposed a tick
@@ -66,7 +66,7 @@ type Observer interface {
 	Applied(s *Shard, appended [][]byte)
 	// Changed tells of a new Status.
 	Changed(s *Shard)
-	// Closed tells that the copy is leaving the node.
+	// Closed tells that the replica is leaving the node.
 	Closed(s *Shard)
 }
 
@@ -96,8 +96,8 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *co
 		region: m.Self().Site.Region(), prefix: group.ID().Prefix(), tenantMemory: memory,
 		pending: map[uint64]func(Result){}, proposer: m.Random()>>proposalBits | 1, lastProposal: m.Random(),
 	}
-	s.dictionaries.library, s.receipts = library, &sieve{partial: true}
-	s.state = &shardpb.State{Account: ownership.NewAccount(s.region)}
+	s.dictionaries.library, s.idempotencyRecords = library, &bloomFilter{partial: true}
+	s.state = &shardpb.State{ShardState: ownership.NewShardState(s.region)}
 	s.keys = s.bank(s.state)
 	s.tenants.Store(newTenantCache(s.keys, memory, 0))
 	memory.shards.Add(1)
@@ -106,7 +106,7 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *co
 	return s
 }
 
-// Status returns the copy's standing in its Raft group.
+// Status returns the replica's standing in its Raft group.
 func (s *Shard) Status() replica.Status { return s.status }
 
 // Current reports whether the replica is current at an instant, and so may be read. Safe from any goroutine.
@@ -121,10 +121,10 @@ func (s *Shard) MovedAway() bool { return s.group.MovedAway() }
 // SetReturning says whether the region is back from an outage, and still far behind on the other's tenants.
 func (s *Shard) SetReturning(returning bool) { s.returning.Store(returning) }
 
-// AppliedIndex returns how far into its group's log the copy has got.
+// AppliedIndex returns how far into its group's log the replica has got.
 func (s *Shard) AppliedIndex() uint64 { return s.group.AppliedIndex() }
 
-// Barrier calls done once this copy, the leader, has applied all that was committed before the call.
+// Barrier calls done once this replica, the leader, has applied all that was committed before the call.
 func (s *Shard) Barrier(done func(error)) { s.group.Barrier(done) }
 
 // DiskFull reports whether this node's disk has no room to spare.
@@ -136,10 +136,10 @@ func (s *Shard) LedAt() machine.Instant { return s.group.LedAt() }
 // State returns the shard's state, which must not be changed or kept.
 func (s *Shard) State() *shardpb.State { return s.state }
 
-// Account is short for State().Account.
-func (s *Shard) Account() *ownership.Account { return s.state.Account }
+// ShardState is short for State().ShardState.
+func (s *Shard) ShardState() *ownership.ShardState { return s.state.ShardState }
 
-// Requests counts the reads and proposals that the copy has served. Safe from any goroutine.
+// Requests counts the reads and proposals that the replica has served. Safe from any goroutine.
 func (s *Shard) Requests() uint64 { return s.requests.Load() }
 
 // Propose replicates a command and calls done once with what came of it.
@@ -200,7 +200,7 @@ func (s *Shard) abandonProposals() {
 
 // Report describes the shard from its own state. The mirror adds what concerns the link.
 func (s *Shard) Report() *pb.ShardStatus {
-	a := s.Account()
+	a := s.ShardState()
 	report := &pb.ShardStatus{
 		Shard: s.ID, State: "serving", Term: ownership.Term(a.Term).Number(), RaftTerm: s.status.RaftTerm,
 		Tenants: uint64(s.census.all), TenantsOwned: uint64(s.census.owned), TenantsAway: uint64(s.census.away),

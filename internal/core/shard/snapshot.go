@@ -51,7 +51,7 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 	if n.store == nil {
 		return nil, false
 	}
-	seed := &shardpb.Seed{Term: n.state.Account.Term, Snapshot: n.ID, Piece: n.piece, State: n.state}
+	seed := &shardpb.Seed{Term: n.state.ShardState.Term, Snapshot: n.ID, Piece: n.piece, State: n.state}
 	n.piece++
 	return seed, n.shard.look(func(r *reading) {
 		size := 0
@@ -93,7 +93,7 @@ func (n *Snapshot) doWithout(portable []byte, d *engine.Damage) []byte {
 	case tableRecords:
 		return standIn(n.lost[string(d.Key)])
 	case tableEastLog, tableWestLog:
-		log := n.state.Account.Log(pb.East + pb.Region(t-tableEastLog))
+		log := n.state.ShardState.Log(pb.East + pb.Region(t-tableEastLog))
 		log.Trimmed = max(log.Trimmed, offsetOf(d.Key))
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 // If each damaged value ended the transfer, a large shard with damage here and there would never be sent whole.
 func TestASnapshotWaitsForADamagedValueToBeRepaired(t *testing.T) {
 	const folder = "data/copies/store/"
-	east, _ := twins(t)
+	east, _ := peerShards(t)
 	document := []byte(`"` + strings.Repeat("sound", 20) + `"`)
 	east.put("a", string(document))
 	east.world.Run(65 * time.Second)
@@ -38,7 +38,7 @@ func TestASnapshotWaitsForADamagedValueToBeRepaired(t *testing.T) {
 		}
 		east.world.Run(100 * time.Millisecond)
 	}
-	if !slices.ContainsFunc(values, func(value []byte) bool { return bytes.Equal(parseRecord(value).packed, document) }) {
+	if !slices.ContainsFunc(values, func(value []byte) bool { return bytes.Equal(parseRecord(value).compressed, document) }) {
 		t.Fatal("the snapshot lacks the record")
 	}
 }

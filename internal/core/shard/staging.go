@@ -8,7 +8,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// The ruler may die for good before its snapshot has arrived, and then what this shard had is the only
+// The survivor may die for good before its snapshot has arrived, and then what this shard had is the only
 // copy of its tenants' records. So the pieces are staged in the bank of keys that is not in use, and change
 // nothing else. The command that brings the last piece switches banks and deletes the old one.
 //
@@ -18,9 +18,9 @@ import (
 //
 // The spare bank is empty unless the phase is PHASE_SEEDING.
 
-// seed stages a piece of the ruler's snapshot. A snapshot that breaks off is followed by a new one.
+// seed stages a piece of the survivor's snapshot. A snapshot that breaks off is followed by a new one.
 func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
-	a, state := c.account, c.state
+	a, state := c.shardState, c.state
 	if s.Term != a.Term || a.Phase < ownership.Phase_PHASE_SALVAGING || !wellFormed(s) ||
 		s.Piece > 0 && (s.Snapshot != state.Snapshot || s.Piece != state.NextPiece) {
 		return refusedBatch("it is not the next piece of the snapshot")
@@ -35,17 +35,17 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 	}
 	switch {
 	case s.State == nil:
-	case a.LetDownBy(s.State.Account):
+	case a.LetDownBy(s.State.ShardState):
 		rc.banks.dropStaged(c)
-	case a.SalvagedBy(s.State.Account):
+	case a.SalvagedBy(s.State.ShardState):
 		if rc.adopt(c, s.State.CloneVT()); s.Dictionary != nil {
 			c.keepDictionary(s.Dictionary)
 		}
 	default:
 		// West files East's stranded write, and is then restored from disks that are older than that.
-		// Its snapshot lacks the write, and to switch would delete the only copy. So East salvages again.
+		// Its snapshot lacks the write, and to switch would delete the only replica. So East salvages again.
 		rc.banks.dropStaged(c)
-		rc.beginReseed(c, s.State.Account)
+		rc.beginReseed(c, s.State.ShardState)
 	}
 	return Result{}
 }
@@ -69,7 +69,7 @@ func (bs *banks) abandonSnapshot(c *change, id uint64) {
 
 // dropStaged deletes the pieces that have come, if there are any, which leaves the shard as it was before the first.
 func (bs *banks) dropStaged(c *change) {
-	if a := c.account; a.Phase == ownership.Phase_PHASE_SEEDING {
+	if a := c.shardState; a.Phase == ownership.Phase_PHASE_SEEDING {
 		c.deleteRange(c.otherBank().span())
 		a.Phase, c.state.NextPiece, c.restated = ownership.Phase_PHASE_SALVAGING, 0, true
 	}
@@ -85,27 +85,27 @@ func (bs *banks) switchBank(c *change) {
 	bs.openBank(c)
 
 	state.Dictionary, state.SentDictionaries = 0, nil
-	state.Common, state.InboxCommon, c.account.SalvagedAt, c.account.IrreversibleAt = 0, 0, 0, 0
+	state.Common, state.InboxCommon, c.shardState.SalvagedAt, c.shardState.IrreversibleAt = 0, 0, 0, 0
 	state.UndosDropped, state.Unreferenced, state.NotedFloor, state.NotedEnd = 0, 0, 0, 0
 }
 
-// adopt ends a re-seed. The ruler's inbox becomes this shard's outbox, which goes on under a new
+// adopt ends a re-seed. The survivor's inbox becomes this shard's outbox, which goes on under a new
 // incarnation because it may have been longer before.
-func (rc *recovery) adopt(c *change, ruler *shardpb.State) {
-	if c.account.Damaged {
+func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
+	if c.shardState.Damaged {
 		rc.banks.keepDictionaries(c)
 	}
 	rc.banks.switchBank(c)
-	a, state := c.account, c.state
-	a.Outbox, a.Inbox, a.Cut = ruler.Account.Inbox, ruler.Account.Outbox, ruler.Account.Cut
+	a, state := c.shardState, c.state
+	a.Outbox, a.Inbox, a.ForkOffset = survivor.ShardState.Inbox, survivor.ShardState.Outbox, survivor.ShardState.ForkOffset
 	a.Phase, a.Halted, a.Damaged, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, false, state.Snapshot, a.Outbox.End
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A snapshot that passed a lost run has brought the runs before it.
 		rc.logs.drop(c, c.log(origin), 0, a.Log(origin).Trimmed)
 	}
 	a.Entrusted = nil
 	rc.confirm(c)
-	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = ruler.StrandedOpen, ruler.CreationsOpen, ruler.StrandedStates
-	state.Takeovers, state.ReceiptGeneration = ruler.Takeovers, ruler.ReceiptGeneration
+	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = survivor.StrandedOpen, survivor.CreationsOpen, survivor.StrandedStates
+	state.Takeovers, state.IdempotencyGeneration = survivor.Takeovers, survivor.IdempotencyGeneration
 	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
 	rc.ledger.reviewWatches(c)
 	loss := state.Loss
@@ -115,5 +115,5 @@ func (rc *recovery) adopt(c *change, ruler *shardpb.State) {
 		}
 		loss.ToUnixMs = c.takeover(a.Term).GetUnixMs()
 	}
-	rc.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, Cut: a.Cut, Loss: loss})
+	rc.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_REJOIN, ForkOffset: a.ForkOffset, Loss: loss})
 }

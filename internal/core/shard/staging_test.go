@@ -12,7 +12,7 @@ import (
 // awaitingSeed returns a West that has taken over and written, and an East that holds a stranded write
 // of "a" and has been told that West's log is gone.
 func awaitingSeed(t *testing.T) (east, west *lone) {
-	east, west = twins(t)
+	east, west = peerShards(t)
 	east.put("a", `"stranded"`)
 	west.takeOver()
 	west.write("once")
@@ -21,17 +21,17 @@ func awaitingSeed(t *testing.T) (east, west *lone) {
 	return east, west
 }
 
-// beginSalvage tells a shard that the ruler's log is gone.
-func (l *lone) beginSalvage(ruler *lone) {
-	account := ruler.Account().CloneVT()
-	account.Outbox.Trimmed = account.Outbox.End
-	l.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: account}}})
+// beginSalvage tells a shard that the survivor's log is gone.
+func (l *lone) beginSalvage(survivor *lone) {
+	shardState := survivor.ShardState().CloneVT()
+	shardState.Outbox.Trimmed = shardState.Outbox.End
+	l.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: shardState}}})
 	l.requirePhase(ownership.Phase_PHASE_SALVAGING)
 }
 
 func (l *lone) requirePhase(want ownership.Phase) {
 	l.t.Helper()
-	if got := l.Account().Phase; got != want {
+	if got := l.ShardState().Phase; got != want {
 		l.t.Fatalf("the phase is %v, want %v", got, want)
 	}
 	staged := 0
@@ -42,10 +42,10 @@ func (l *lone) requirePhase(want ownership.Phase) {
 	}
 }
 
-func (l *lone) salvageTo(ruler *lone) {
-	for next := l.State().Common + 1; next <= l.Account().Outbox.End; {
+func (l *lone) salvageTo(survivor *lone) {
+	for next := l.State().Common + 1; next <= l.ShardState().Outbox.End; {
 		salvage, _ := l.ReadSalvage(l.region, next, nil, nil)
-		ruler.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: salvage}})
+		survivor.do(&shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: salvage}})
 		next += uint64(len(salvage.Entries))
 	}
 }

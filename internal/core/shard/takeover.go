@@ -27,11 +27,11 @@ type recovery struct {
 	resolver *resolver
 }
 
-// restart begins an incarnation, since the copies may have forgotten entries whose offsets will now be used again.
+// restart begins an incarnation, since the replicas may have forgotten entries whose offsets will now be used again.
 func (rc *recovery) restart(c *change, r replica.Restart) {
-	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another copy
-	c.account.Incarnation = r.Nonce
-	if a := c.account; r.Whole {
+	c.unixMs = 0 // no command says when, and the one before it may be in another batch on another replica
+	c.shardState.Incarnation = r.Nonce
+	if a := c.shardState; r.Whole {
 		a.Proved = !r.Lossy && (a.Proved || !a.Waiting)
 		a.Waiting = true
 	}
@@ -43,13 +43,13 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 
 // announceRestart ends the old incarnation in the log, so that both regions can tell its lost tokens.
 func (o *outboxWriter) announceRestart(c *change) {
-	if c.account.Writable() && o.spanEnded(c) {
+	if c.shardState.Writable() && o.spanEnded(c) {
 		o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART})
 	}
 }
 
 func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {
-	switch a := c.account; {
+	switch a := c.shardState; {
 	case v.Incarnation != a.Incarnation || a.Phase > ownership.Phase_PHASE_UNDOING:
 	case a.Proved:
 		a.Waiting, a.Proved, c.restated = false, false, true // it goes on exactly where it stopped
@@ -59,22 +59,22 @@ func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {
 }
 
 func (rc *recovery) confirm(c *change) {
-	a := c.account
+	a := c.shardState
 	a.Waiting, a.Proved, a.Hollow, a.MayHaveShown, c.restated = false, false, false, 0, true
 }
 
-// Judge returns what a shard must do on meeting its twin.
-func Judge(a *ownership.Account, m *shardpb.Meet) ownership.Verdict {
+// Judge returns what a shard must do on meeting its peer shard.
+func Judge(a *ownership.ShardState, m *shardpb.Reconcile) ownership.Verdict {
 	if m.UndoLost {
-		return a.MeetWithoutUndo(m.Twin, m.Echo == a.Incarnation)
+		return a.ReconcileWithoutUndo(m.PeerShard, m.Echo == a.Incarnation)
 	}
-	return a.Meet(m.Twin, m.Echo == a.Incarnation)
+	return a.Reconcile(m.PeerShard, m.Echo == a.Incarnation)
 }
 
-// meet acts on the twin's account. The leader proposed it because it called for something, but it is
+// reconcile acts on the peer shard's state. The leader proposed it because it called for something, but it is
 // judged again here, against the state as it now is.
-func (rc *recovery) meet(c *change, m *shardpb.Meet) {
-	a, twin := c.account, m.Twin
+func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
+	a, peerShard := c.shardState, m.PeerShard
 	rc.undos.storeUndos(c) // for a rejoin or a salvage, during which there are no new ones
 	verdict := Judge(a, m)
 	if verdict != ownership.CarryOn {
@@ -85,23 +85,23 @@ func (rc *recovery) meet(c *change, m *shardpb.Meet) {
 		return
 	case ownership.Confirm:
 		rc.confirm(c)
-		a.MayHaveShown = twin.Outbox.End
+		a.MayHaveShown = peerShard.Outbox.End
 	case ownership.Rejoin:
-		a.Term, a.Cut, a.Phase = twin.Term, twin.Cut, ownership.Phase_PHASE_UNDOING
-		a.Outbox.StrandPast(twin.Cut, ownership.Term(twin.Term))
+		a.Term, a.ForkOffset, a.Phase = peerShard.Term, peerShard.ForkOffset, ownership.Phase_PHASE_UNDOING
+		a.Outbox.StrandPast(peerShard.ForkOffset, ownership.Term(peerShard.Term))
 	case ownership.Reseed:
-		rc.beginReseed(c, twin)
+		rc.beginReseed(c, peerShard)
 	case ownership.Surrender:
-		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, twin.Term
+		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
-		rc.takeOver(c, ownership.Term(max(a.Term, twin.Term)).NextRound(c.here), reasonReseed, nil)
+		rc.takeOver(c, ownership.Term(max(a.Term, peerShard.Term)).NextRound(c.here), reasonReseed, nil)
 	}
 	c.restated = true
 }
 
 // takeOverRegion is this shard's part of the directory's decision.
 func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
-	a, term := c.account, ownership.Term(t.Term)
+	a, term := c.shardState, ownership.Term(t.Term)
 	vouched := t.VouchedIncarnation != 0 && a.AwaitsSeed()
 	if t.Term <= a.Term || !a.MayTakeOver() && !vouched {
 		return
@@ -114,7 +114,7 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	if vouched {
 		loss = rc.abandonReseed(c, t.VouchedIncarnation)
 	}
-	if was := ownership.Term(a.Term); was.Round() > 0 && was.Ruler() != c.here {
+	if was := ownership.Term(a.Term); was.Round() > 0 && was.Survivor() != c.here {
 		// It was re-seeded, and may have taken over in this very term before it lost its disks. The
 		// tokens of that time are known for lost only under a later one.
 		term = term.NextRound(c.here)
@@ -125,22 +125,22 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 // takeOver claims every tenant of the other region in one entry. The cut is wherever the inbox is
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
 func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow) {
-	a := c.account
+	a := c.shardState
 	// A shard that was itself deposed cannot know what the other region did with its tenants
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
 	// It goes one epoch further for each term whose takeover its records lack, to pass any that those used.
 	missed := rc.missedTerms(c, term)
 	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || missed > 0
-	if !a.CutOpen() {
-		a.Cut = a.Inbox.End
+	if !a.ForkOpen() {
+		a.ForkOffset = a.Inbox.End
 	}
 	a.Term, a.Phase, a.Halted = uint64(term), ownership.Phase_PHASE_SOUND, false
 	c.state.Alarm, c.state.Loss = "", nil
 	rc.confirm(c)
-	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, Cut: a.Cut, Loss: loss, Doubts: a.Outbox.Doubts}
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}
 	for _, t := range c.allTenants() {
 		if name := t.name; t.owner != c.here || wasDeposed {
-			epoch := ownership.NextEpoch(max(t.raisedEpoch(a.Outbox.Doubts)+missed, c.undoneEpoch(name)), c.here)
+			epoch := ownership.NextEpoch(max(t.raisedEpoch(a.Outbox.EpochBumps)+missed, c.undoneEpoch(name)), c.here)
 			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, epoch))
 		}
 	}
@@ -168,7 +168,7 @@ func termsBetween(last, next ownership.Term) uint64 {
 
 // epochsOfTakeovers bounds what takeovers can have added to the epoch of a tenant that is unknown here. It counts
 // the terms that were left out too, since a rival may have created or raised that tenant in one of them, and the
-// doubts, which stand for takeovers that may have been forgotten.
+// epoch bumps, which stand for takeovers that may have been forgotten.
 func (c *change) epochsOfTakeovers() uint64 {
 	var count uint64
 	last := ownership.FirstTerm
@@ -176,7 +176,7 @@ func (c *change) epochsOfTakeovers() uint64 {
 		count += 1 + termsBetween(last, ownership.Term(t.Term))
 		last = ownership.Term(t.Term)
 	}
-	return 2*count + c.account.Outbox.Doubts*epochsPerDoubt
+	return 2*count + c.shardState.Outbox.EpochBumps*epochsPerBump
 }
 
 func (ef *effects) forgetTakeover(c *change, term uint64) {

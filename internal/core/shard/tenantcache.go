@@ -140,7 +140,7 @@ func (x *tenantCache) unpin(t *tenant) {
 
 // offer caches a row if there is room. It is for loading, when nobody else has the cache yet.
 func (x *tenantCache) offer(name string, r *row) {
-	if name != unborn && x.memory.exceedsShare(x.bytes.Load()+cachedBytes(name)) {
+	if name != uncreated && x.memory.exceedsShare(x.bytes.Load()+cachedBytes(name)) {
 		x.partial.Store(true)
 	} else {
 		x.add(name, r)
@@ -171,7 +171,7 @@ func (x *tenantCache) add(name string, r *row) *tenant {
 
 // overfull reports whether there is anything for trim to do.
 func (x *tenantCache) overfull() bool {
-	return x.memory.exceedsShare(x.bytes.Load() - cachedBytes(unborn))
+	return x.memory.exceedsShare(x.bytes.Load() - cachedBytes(uncreated))
 }
 
 func (x *tenantCache) trim() {
@@ -181,7 +181,7 @@ func (x *tenantCache) trim() {
 }
 
 // evictExcess frees a quarter of the share if the cache exceeds it, first from the entries that nobody has used
-// since the last time. The unborn stay, since the loop needs their row for every creation. The lock is held.
+// since the last time. The uncreated tenants stay, since the loop needs their row for every creation. The lock is held.
 func (x *tenantCache) evictExcess() {
 	if !x.overfull() {
 		return
@@ -189,7 +189,7 @@ func (x *tenantCache) evictExcess() {
 	x.partial.Store(true)
 	for range 2 {
 		for t := range x.slots.Load().each() {
-			idle := !t.used.Swap(false) && !t.pinned.Load() && t.name != unborn
+			idle := !t.used.Swap(false) && !t.pinned.Load() && t.name != uncreated
 			if idle && !t.evicted && x.memory.exceedsShare(x.bytes.Load()*4/3) {
 				t.setRow(nil)
 				t.evicted, x.count = true, x.count-1

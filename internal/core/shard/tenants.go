@@ -9,17 +9,17 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// unborn is the name under which a shard keeps the owner of the tenants that do not exist yet. It
+// uncreated is the name under which a shard keeps the owner of the tenants that do not exist yet. It
 // is handed over like any tenant, so the two sides of a cut cannot both create one name.
-const unborn = ""
+const uncreated = ""
 
 // row is a tenant at one point of its order. A tenant that does not exist has epoch zero.
 type row struct {
 	home, owner pb.Region
 	firstHome   pb.Region
 	epoch, seq  uint64
-	// The epoch that it was created with, and its creator's count of doubts at the time.
-	firstEpoch, firstDoubts uint64
+	// The epoch that it was created with, and its creator's count of epoch bumps at the time.
+	firstEpoch, firstEpochBumps uint64
 	// Its last write, or its creation.
 	lastOrigin pb.Region
 	lastOffset uint64
@@ -34,7 +34,7 @@ func (r *row) exists() bool { return r.epoch != 0 }
 
 func (r *row) appendTo(b []byte) []byte {
 	b = append(b, byte(r.home), byte(r.owner), byte(r.firstHome), byte(r.lastOrigin))
-	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstDoubts, uint64(r.size.records), uint64(r.size.bytes), uint64(r.quota), r.largest} {
+	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstEpochBumps, uint64(r.size.records), uint64(r.size.bytes), uint64(r.quota), r.largest} {
 		b = binary.AppendUvarint(b, n)
 	}
 	return b
@@ -45,7 +45,7 @@ func parseRow(b []byte) *row {
 	if len(b) > 4 {
 		r.home, r.owner, r.firstHome, r.lastOrigin = pb.Region(b[0]), pb.Region(b[1]), pb.Region(b[2]), pb.Region(b[3])
 		var records, bytes uint64
-		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstDoubts, &records, &bytes, (*uint64)(&r.quota), &r.largest)
+		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstEpochBumps, &records, &bytes, (*uint64)(&r.quota), &r.largest)
 		r.size = size{int64(records), int64(bytes)}
 	}
 	return r
@@ -64,7 +64,7 @@ var absent = &row{}
 type census struct{ all, owned, away int }
 
 func (c *census) add(name string, r *row, here pb.Region, n int) {
-	if name == unborn || !r.exists() {
+	if name == uncreated || !r.exists() {
 		return
 	}
 	if c.all += n; r.owner == here {
@@ -85,7 +85,7 @@ func (s *Shard) Owner(tenant string) (owner pb.Region, epoch uint64, cached bool
 	case t.exists():
 		return t.owner, t.epoch, true
 	}
-	if _, t := cache.cached(unborn); t != nil {
+	if _, t := cache.cached(uncreated); t != nil {
 		owner = t.owner
 	}
 	return owner, 0, true
@@ -116,12 +116,12 @@ func (c *change) edit(name string) *row {
 	return t.draft
 }
 
-// authority returns the row that says who may write a name: the tenant's, or that of the unborn.
+// authority returns the row that says who may write a name: the tenant's, or that of the uncreated tenants.
 func (c *change) authority(name string) *row {
 	if r := c.current(name); r.exists() {
 		return r
 	}
-	return c.current(unborn)
+	return c.current(uncreated)
 }
 
 // namedRow is a tenant as the batch under way sees it.
@@ -137,9 +137,9 @@ func (c *change) rowsOf(names ...string) (tenants []namedRow) {
 	return tenants
 }
 
-// allTenants returns the tenants that exist, the unborn included, in order. It leaves the cache as it is.
+// allTenants returns the tenants that exist, the uncreated tenants included, in order. It leaves the cache as it is.
 func (c *change) allTenants() []namedRow {
-	tenants := slices.Grow(c.rowsOf(unborn), len(c.drafts)+c.census.all+1)
+	tenants := slices.Grow(c.rowsOf(uncreated), len(c.drafts)+c.census.all+1)
 	for _, t := range c.drafts {
 		tenants = append(tenants, namedRow{t.name, t.draft})
 	}
@@ -156,23 +156,23 @@ func (c *change) allTenants() []namedRow {
 
 // loadTenants counts the tenants that are stored, and caches as many as fit.
 func (c *change) loadTenants() {
-	c.tenants, c.census, c.handoverBytes = newTenantCache(c.keys, c.shard.tenantMemory, c.shard.m.Self().Life), census{}, 0
+	c.tenants, c.census, c.handoverBytes = newTenantCache(c.keys, c.shard.tenantMemory, c.shard.m.Self().BootID), census{}, 0
 	start, end := c.table(tableTenants)
 	c.scan(start, end, func(key, value []byte) bool {
 		name, r := string(c.rest(key)), parseRow(value)
 		c.tenants.offer(name, r)
-		if c.census.add(name, r, c.here, 1); name != unborn {
+		if c.census.add(name, r, c.here, 1); name != uncreated {
 			c.handoverBytes += HandoverBytes(name)
 		}
 		return true
 	})
-	if c.tenants.find(unborn) == nil {
-		c.tenants.offer(unborn, firstUnborn(c.shard.ID))
+	if c.tenants.find(uncreated) == nil {
+		c.tenants.offer(uncreated, firstUncreated(c.shard.ID))
 	}
 }
 
-// firstUnborn gives half the shards to each region, so that either can create tenants during a cut.
-func firstUnborn(shard uint32) *row {
+// firstUncreated gives half the shards to each region, so that either can create tenants during a cut.
+func firstUncreated(shard uint32) *row {
 	owner := pb.East + pb.Region(shard%2)
 	return &row{home: owner, owner: owner, epoch: ownership.NextEpoch(0, owner)}
 }

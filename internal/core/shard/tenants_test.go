@@ -17,7 +17,7 @@ func (l *lone) populate(tenants int) {
 		name := fmt.Sprint("a-small-shop-", i)
 		pending += 3
 		l.Propose(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: name, Home: pb.East}}}, done)
-		l.ProposeCommit(l.Pack(&pb.CommitRequest{Tenant: name, Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}), done)
+		l.ProposeCommit(l.Compress(&pb.CommitRequest{Tenant: name, Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}), done)
 		l.Propose(&shardpb.Command{Body: &shardpb.Command_Move{Move: &shardpb.Move{Order: uint64(i + 1), To: pb.West, Tenants: []string{name}}}}, done)
 		if i%100 == 0 || i == tenants-1 {
 			l.world.RunUntil(time.Minute, func() bool { return pending == 0 })

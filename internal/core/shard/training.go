@@ -15,7 +15,7 @@ const (
 	retrainAfterBytes = 128 << 20
 )
 
-// trainer gathers some of the documents that a leader packs.
+// trainer gathers some of the documents that a leader compresses.
 type trainer struct {
 	samples [][]byte
 	sampled int // bytes

@@ -22,28 +22,28 @@ import (
 const (
 	// farthestReference, in entries, lets a long backlog free its disk as it drains.
 	farthestReference = 1 << 16
-	// A reference is followed by reading a whole entry, so a larger commit keeps copies.
+	// A reference is followed by reading a whole entry, so a larger commit keeps replicas.
 	mostReferences = 16
 )
 
 // reference reports whether a record of an undo has been kept without its document.
 func reference(stored []byte) (record, bool) {
 	r := parseRecord(stored)
-	return r, len(stored) > 0 && len(r.packed) == 0
+	return r, len(stored) > 0 && len(r.compressed) == 0
 }
 
 // abridge returns an overwritten record as the undo keeps it: as a reference, if it may be one.
 func (u *waitingUndo) abridge(here pb.Region, stored []byte) []byte {
 	r := parseRecord(stored)
 	if r.origin == here && r.offset > u.floor && u.offset-r.offset <= farthestReference && len(u.before) <= mostReferences {
-		return stored[:len(stored)-len(r.packed)]
+		return stored[:len(stored)-len(r.compressed)]
 	}
 	return stored
 }
 
 // dropUndos removes the stored ones that the floor has passed.
 func (ul *undoLog) dropUndos(c *change) {
-	a, state := c.account, c.state
+	a, state := c.shardState, c.state
 	if a.UndoFloor > state.UndosDropped {
 		ul.logs.drop(c, c.undos(), state.UndosDropped, a.UndoFloor)
 		state.UndosDropped = a.UndoFloor
@@ -78,10 +78,10 @@ func (r *undoReader) undoOf(offset uint64, write *shardpb.Entry, firstStranded u
 	}
 	for i, stored := range undo.Before {
 		if before, refers := reference(stored); refers && before.offset < firstStranded {
-			if before.packed = r.written(before.offset, write.Ops[i].Key); before.packed == nil {
+			if before.compressed = r.written(before.offset, write.Ops[i].Key); before.compressed == nil {
 				return nil
 			}
-			undo.Before[i] = slices.Concat(stored, before.packed)
+			undo.Before[i] = slices.Concat(stored, before.compressed)
 		}
 	}
 	return undo
@@ -128,7 +128,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 	e, raw := &shardpb.Entry{}, u.itemAt(&u.outbox, offset)
 	if u.check(e.UnmarshalVTUnsafe(raw)); e.Kind == shardpb.Kind_KIND_WRITE {
 		if e.Undo = u.undoOf(offset, e, in.First); raw == nil || e.Undo == nil {
-			u.check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.account.UndoFloor))
+			u.check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.shardState.UndoFloor))
 			return nil, 0
 		}
 		raw = codec.Encode(e)
@@ -141,7 +141,7 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 // close stores the run that was being gone through. It has grown, and may now make several.
 func (u *unwinding) close() {
 	t := &u.logs.tails.outbox
-	first := max(u.outbox.first, u.c.account.Outbox.Trimmed+1)
+	first := max(u.outbox.first, u.c.shardState.Outbox.Trimmed+1)
 	for i, raw := range u.outbox.from(first) {
 		u.logs.add(u.c, t, first+uint64(i), raw)
 	}

@@ -13,10 +13,10 @@ import (
 
 // Summary implements replica.Summarizer. A reassembled state may not know how far its logs went, so it leaves the last one in force.
 func (s *Shard) Summary() []byte {
-	if s.state.Replay != nil || s.Account().Damaged {
+	if s.state.Replay != nil || s.ShardState().Damaged {
 		return nil
 	}
-	summary := s.Account().Summary()
+	summary := s.ShardState().Summary()
 	if !slices.Contains(s.state.SentDictionaries, s.state.Dictionary) {
 		summary.UnsentDictionary = s.state.Dictionary
 	}
@@ -25,19 +25,19 @@ func (s *Shard) Summary() []byte {
 
 type offsetRange struct{ first, last uint64 }
 
-// unsentEntries looks through a reassembled copy for the entries that the other region lacks, and for the dictionaries that those need.
+// unsentEntries looks through a reassembled replica for the entries that the other region lacks, and for the dictionaries that those need.
 type unsentEntries struct {
 	keys
 	// missing has, for each log, the offsets that are yet to be seen.
 	missing      map[table]*offsetRange
 	dictionaries map[compression.ID]bool
 	unreadable   bool
-	summaries    []*ownership.Account
+	summaries    []*ownership.ShardState
 	entrusted    []byte
 }
 
-// Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. The accounts are their summaries.
-func Unsent(id replica.GroupID, peer *ownership.Account, summaries []*ownership.Account) replica.Checklist {
+// Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. The shard states are their summaries.
+func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownership.ShardState) replica.Checklist {
 	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[table]*offsetRange{}, dictionaries: map[compression.ID]bool{}}
 	u.summaries, u.entrusted = summaries, codec.Encode(ownership.Entrust(peer, summaries))
 	for t, origin := range map[table]pb.Region{tableEastLog: pb.East, tableWestLog: pb.West} {
@@ -80,7 +80,7 @@ func (u *unsentEntries) See(key, value []byte) {
 
 // Complete also demands a dictionary that no entry has carried yet, since the writes that are only in the Raft log may need it.
 func (u *unsentEntries) Complete() bool {
-	lacksDictionary := func(a *ownership.Account) bool {
+	lacksDictionary := func(a *ownership.ShardState) bool {
 		return a.UnsentDictionary != 0 && !u.dictionaries[compression.ID(a.UnsentDictionary)]
 	}
 	return len(u.missing) == 0 && !u.unreadable && !slices.ContainsFunc(u.summaries, lacksDictionary)

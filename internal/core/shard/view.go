@@ -9,17 +9,17 @@ import (
 
 // view is what readers off the loop know of a shard. It is never changed once published.
 type view struct {
-	*ownership.Account
+	*ownership.ShardState
 	keys           keys
 	ready, leading bool
 	takeovers      []*takeoverRecord
 	losses         []*shardpb.LossRecord
 	strandedOpen   uint64
 	strandedStates uint32
-	// dictionary is the one to pack with.
+	// dictionary is the one to compress with.
 	dictionary compression.ID
-	// receiptGeneration is the newest.
-	receiptGeneration uint32
+	// idempotencyGeneration is the newest.
+	idempotencyGeneration uint32
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
 	// was none while it ran, so nobody sees a tenant half undone or half replaced.
 	interruptions uint64
@@ -51,14 +51,14 @@ func (s *Shard) publish() { s.behind.Store(s.publishAhead(true, false)) }
 func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	was := s.ahead.Load()
 	v := *was
-	if a := s.Account(); restated {
+	if a := s.ShardState(); restated {
 		state := s.state.CloneVT()
-		v.Account, v.takeovers, v.strandedOpen, v.strandedStates = state.Account, state.Takeovers, state.StrandedOpen, state.StrandedStates
+		v.ShardState, v.takeovers, v.strandedOpen, v.strandedStates = state.ShardState, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.keys, v.ready, v.leading = s.keys, s.status.Ready, s.status.Leading
-		v.losses, v.receiptGeneration, v.dictionary = state.Losses, state.ReceiptGeneration, compression.ID(state.Dictionary)
+		v.losses, v.idempotencyGeneration, v.dictionary = state.Losses, state.IdempotencyGeneration, compression.ID(state.Dictionary)
 	} else {
-		v.Account = &ownership.Account{
-			Region: a.Region, Term: a.Term, Cut: a.Cut, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,
+		v.ShardState = &ownership.ShardState{
+			Region: a.Region, Term: a.Term, ForkOffset: a.ForkOffset, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,
 			Outbox: endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
 		}
 	}

@@ -44,7 +44,7 @@ func (l *ledger) editWatch(c *change, tenant string, edit func(*shardpb.Watch)) 
 
 // reviewWatches has a later tick end the watches that are no longer needed.
 func (l *ledger) reviewWatches(c *change) {
-	c.state.Watching, c.state.ReviewWatchesAt, c.restated = true, new(c.account.Outbox.End), true
+	c.state.Watching, c.state.ReviewWatchesAt, c.restated = true, new(c.shardState.Outbox.End), true
 }
 
 // watchTenants is a takeover's part. It includes the survivor's own tenants, which a rival may have taken.
@@ -86,7 +86,7 @@ func (l *ledger) watchItem(c *change, name []byte, item *shardpb.Item) {
 
 // watchCreated watches a new tenant if the ledger has, or may yet get, writes to an earlier one of its name.
 func (l *ledger) watchCreated(c *change, tenant string, term ownership.Term) {
-	if c.state.Watching && (c.account.CutOpen() || c.watchOf(tenant).Open > 0) {
+	if c.state.Watching && (c.shardState.ForkOpen() || c.watchOf(tenant).Open > 0) {
 		l.editWatch(c, tenant, func(w *shardpb.Watch) { w.Periods = []*shardpb.WatchPeriod{{Term: uint64(term)}} })
 	}
 }
@@ -203,8 +203,8 @@ func forkOf(w *shardpb.Watch, item *shardpb.Item) (afterSeq uint64, complete boo
 // the entries that closed their items. Otherwise a takeover could strand a discard, the item would be
 // open again, and only the other region would still know what was deleted.
 func (l *ledger) endWatches(c *change) {
-	a, state := c.account, c.state
-	if state.ReviewWatchesAt == nil || *state.ReviewWatchesAt > a.UndoFloor || a.CutOpen() || a.CatchingUp() {
+	a, state := c.shardState, c.state
+	if state.ReviewWatchesAt == nil || *state.ReviewWatchesAt > a.UndoFloor || a.ForkOpen() || a.CatchingUp() {
 		return
 	}
 	state.Watching, state.ReviewWatchesAt = false, nil

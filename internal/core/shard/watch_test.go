@@ -48,9 +48,9 @@ func bothSay(t *testing.T, east, west *lone, want ...pb.StrandedConflict) {
 }
 
 func TestNothingIsKeptWithoutATakeoverOrAfterItsItemsAreClosed(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	east.put("a", "")
-	east.deliver(west, east.Account().Outbox.End)
+	east.deliver(west, east.ShardState().Outbox.End)
 	if east.kept()+west.kept() > 0 {
 		t.Fatal("a delete left something behind, though there has been no takeover")
 	}
@@ -62,9 +62,9 @@ func TestNothingIsKeptWithoutATakeoverOrAfterItsItemsAreClosed(t *testing.T) {
 	bothSay(t, east, west, conflictWritten)
 
 	west.discard(west.ledger()[0])
-	west.deliver(east, west.Account().Outbox.End)
+	west.deliver(east, west.ShardState().Outbox.End)
 	for _, l := range []*lone{east, west} {
-		l.age(l.Account().Outbox.End)
+		l.age(l.ShardState().Outbox.End)
 		if l.kept() > 0 || l.state.Watching {
 			t.Errorf("%s still keeps %d keys", l.region.Name(), l.kept())
 		}
@@ -72,13 +72,13 @@ func TestNothingIsKeptWithoutATakeoverOrAfterItsItemsAreClosed(t *testing.T) {
 }
 
 func TestTombstonesOutliveADiscardThatIsStranded(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	east.put("a", "1")
 	east.put("b", "1")
 	west.takeOver()
 	west.put("a", "")
 	east.rejoin(west)
-	delivered := west.Account().Outbox.End
+	delivered := west.ShardState().Outbox.End
 
 	for _, item := range west.ledger() {
 		west.discard(item)
@@ -91,9 +91,9 @@ func TestTombstonesOutliveADiscardThatIsStranded(t *testing.T) {
 }
 
 func TestTooManyDeletesLeaveAnAbsentRecordInDoubt(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	east.put("present", "1")
-	east.deliver(west, east.Account().Outbox.End)
+	east.deliver(west, east.ShardState().Outbox.End)
 	east.put("present", "2")
 	east.put("absent", "1")
 	west.takeOver()
@@ -106,13 +106,13 @@ func TestTooManyDeletesLeaveAnAbsentRecordInDoubt(t *testing.T) {
 	}
 	east.rejoin(west)
 	bothSay(t, east, west, noConflict, conflictUnknown)
-	if kept := east.kept(); kept > mostTombstones+2 { // and the watches of acme and of the unborn
+	if kept := east.kept(); kept > mostTombstones+2 { // and the watches of acme and of the uncreated tenants
 		t.Errorf("%d keys are kept", kept)
 	}
 }
 
 func TestABranchOfTwoEpochsReplaysInOrder(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	east.put("a", "")
 	east.takeOverIn(3) // as if it had been deposed in term 2, so acme gets a new epoch
 	east.put("a", "1")
@@ -128,7 +128,7 @@ func TestABranchOfTwoEpochsReplaysInOrder(t *testing.T) {
 
 // East's second write is of a term that is later than West's first takeover, but knows nothing of that.
 func TestABranchIsJudgedFromItsFirstWrite(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	east.put("b", "1")
 	west.takeOver()
 	west.put("a", "")
@@ -141,7 +141,7 @@ func TestABranchIsJudgedFromItsFirstWrite(t *testing.T) {
 
 func TestARivalIsInDoubtOnlyIfTheWinnerWroteUnwatched(t *testing.T) {
 	for writes, want := range []pb.StrandedConflict{noConflict, conflictUnknown} {
-		east, west := twins(t)
+		east, west := peerShards(t)
 		west.takeOver()
 		west.put("a", "1")
 		east.putAll(writes, func(int) (string, string) { return "a", "" })
@@ -153,11 +153,11 @@ func TestARivalIsInDoubtOnlyIfTheWinnerWroteUnwatched(t *testing.T) {
 
 // East undid its delete before it took over and put the record, so the put does not build on the delete.
 func TestASalvageKeepsTwoBranchesApart(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	remove := &shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "once", Ops: []*pb.Op{{Key: "a"}}}}}
 	east.do(remove)
 	west.takeOver()
-	east.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: west.Account().CloneVT()}}})
+	east.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: west.ShardState().CloneVT()}}})
 	east.do(UndoStep(0))
 	east.takeOverIn(3)
 	east.put("b", "1")
@@ -173,7 +173,7 @@ func TestASalvageKeepsTwoBranchesApart(t *testing.T) {
 
 // East's second write builds on its first, and so knows nothing of West's delete, whichever term files it.
 func TestATakeoverAmidASalvageLeavesABranchWhole(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	east.put("b", "1")
 	west.takeOver()
 	west.put("a", "")
@@ -197,7 +197,7 @@ func TestATakeoverAmidASalvageLeavesABranchWhole(t *testing.T) {
 // Only a salvage knows that it continues a branch. A rejoin would file East's second write under its own term, and
 // so as a branch that began after West's delete. So once part of a salvage is filed, no rejoin may finish it.
 func TestAnAbandonedSalvageIsNeverFinishedByARejoin(t *testing.T) {
-	east, west := twins(t)
+	east, west := peerShards(t)
 	east.put("b", "1")
 	west.takeOver()
 	west.put("a", "")
@@ -207,8 +207,8 @@ func TestAnAbandonedSalvageIsNeverFinishedByARejoin(t *testing.T) {
 	east.put("a", "1")
 	west.takeOverIn(4)
 
-	east.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: west.Account().CloneVT(), Echo: east.Account().Incarnation}}})
-	if east.Account().AwaitsSeed() {
+	east.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: west.ShardState().CloneVT(), Echo: east.ShardState().Incarnation}}})
+	if east.ShardState().AwaitsSeed() {
 		east.salvageTo(west)
 		east.stage(west.pieces())
 	}
@@ -219,7 +219,7 @@ func TestAnAbandonedSalvageIsNeverFinishedByARejoin(t *testing.T) {
 // West files East's writes and dies before East hears that they were retried, so East must match them itself.
 func TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps(t *testing.T) {
 	const writes, perStep = 10, 3
-	east, west := twins(t)
+	east, west := peerShards(t)
 	for i := range writes {
 		east.write(fmt.Sprint(i))
 	}
@@ -227,22 +227,22 @@ func TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps(t *testing.T) {
 	for i := range writes {
 		west.write(fmt.Sprint(i))
 	}
-	east.do(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: &shardpb.Meet{Twin: west.Account().CloneVT()}}})
+	east.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: west.ShardState().CloneVT()}}})
 	east.do(UndoStep(0))
-	west.deliver(east, west.Account().Outbox.End)
-	east.deliver(west, east.Account().Outbox.End)
+	west.deliver(east, west.ShardState().Outbox.End)
+	east.deliver(west, east.ShardState().Outbox.End)
 	east.takeOverIn(3)
 	west.rejoin(east)
 
-	generation := east.State().ReceiptGeneration
+	generation := east.State().IdempotencyGeneration
 	for open := uint64(writes); open > 0; open -= min(open, perStep) {
 		if got := east.State().StrandedOpen; got != open {
 			t.Fatalf("%d items are open, want %d", got, open)
 		}
-		east.do(east.Tick(&shardpb.Tick{Term: east.Account().Term, ElapsedMs: uint64(generationAge.Milliseconds())}, 1))
+		east.do(east.Tick(&shardpb.Tick{Term: east.ShardState().Term, ElapsedMs: uint64(generationAge.Milliseconds())}, 1))
 		east.do(MatchStep(perStep))
 	}
-	if state := east.State(); state.StrandedOpen > 0 || state.MatchFrom != nil || state.ReceiptGeneration != generation {
-		t.Fatalf("it ended with %d open, at %q, and its receipts aged by %d", state.StrandedOpen, state.MatchFrom, state.ReceiptGeneration-generation)
+	if state := east.State(); state.StrandedOpen > 0 || state.MatchFrom != nil || state.IdempotencyGeneration != generation {
+		t.Fatalf("it ended with %d open, at %q, and its idempotency records aged by %d", state.StrandedOpen, state.MatchFrom, state.IdempotencyGeneration-generation)
 	}
 }

@@ -24,7 +24,7 @@ type workspace struct {
 
 	room [2 << 10]byte // see scratch
 
-	sieve *sieve // of receipts
+	bloomFilter *bloomFilter // of idempotency records
 
 	holes *replica.Holes // see reassembled.go
 
@@ -39,9 +39,9 @@ func (s *Shard) Load() error {
 	c.from = s.group.Store()
 	stored := c.load(c.stateKey(), c.state)
 	if !stored {
-		c.state.Account = ownership.NewAccount(s.region)
+		c.state.ShardState = ownership.NewShardState(s.region)
 	}
-	c.account = c.state.Account
+	c.shardState = c.state.ShardState
 	s.applier.banks.openBank(c)
 	holes, err := s.group.Holes()
 	c.check(err)
@@ -49,7 +49,7 @@ func (s *Shard) Load() error {
 		s.applier.recovery.beginReplay(c, !stored)
 	}
 	for _, origin := range []pb.Region{pb.East, pb.West} {
-		log := c.state.Account.Log(origin)
+		log := c.state.ShardState.Log(origin)
 		log.End = c.end(c.log(origin), log.End)
 	}
 	if c.err != nil {
@@ -61,7 +61,7 @@ func (s *Shard) Load() error {
 func (s *Shard) Loaded() {
 	s.adoptState(true)
 	s.showTenants()
-	s.rebuildSieves()
+	s.rebuildBloomFilters()
 	s.publish()
 }
 
@@ -73,9 +73,9 @@ func (s *Shard) adoptState(restated bool) {
 		s.state, s.keys = from.CloneVT(), s.bank(from)
 		return
 	}
-	a := s.state.Account
-	a.Outbox.End, a.Inbox.End, a.UndoFloor = from.Account.Outbox.End, from.Account.Inbox.End, from.Account.UndoFloor
-	a.Outbox.LastRequest, a.Inbox.LastRequest = from.Account.Outbox.LastRequest, from.Account.Inbox.LastRequest
+	a := s.state.ShardState
+	a.Outbox.End, a.Inbox.End, a.UndoFloor = from.ShardState.Outbox.End, from.ShardState.Inbox.End, from.ShardState.UndoFloor
+	a.Outbox.LastRequest, a.Inbox.LastRequest = from.ShardState.Outbox.LastRequest, from.ShardState.Inbox.LastRequest
 	s.state.OwedBytes = from.OwedBytes
 	if testing.Testing() && !proto.Equal(s.state, from) {
 		panic(fmt.Sprintf("a command changed the state and did not set restated:\n%v\n%v", s.state, from))
@@ -96,7 +96,7 @@ func (s *Shard) bank(state *shardpb.State) keys {
 func (bs *banks) openBank(c *change) {
 	c.keys = c.shard.bank(c.state)
 	bs.logs.tails = tails{outbox: tail{series: c.log(c.here)}, inbox: tail{series: c.log(c.here.Other())}, undo: tail{series: c.undos()}}
-	c.sieve, bs.ledger.filed = &sieve{partial: true}, &sieve{partial: true}
+	c.bloomFilter, bs.ledger.filed = &bloomFilter{partial: true}, &bloomFilter{partial: true}
 	c.loadTenants()
 }
 

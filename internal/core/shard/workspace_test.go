@@ -11,16 +11,16 @@ import (
 )
 
 func TestNothingOfABatchShowsUntilTheLoopCommitsIt(t *testing.T) {
-	east, _ := twins(t)
+	east, _ := peerShards(t)
 	shown := func() string {
 		_, epoch, _ := east.Owner("new")
-		return fmt.Sprint(east.Account().Outbox.End, east.Report().Tenants, epoch, east.get("a"))
+		return fmt.Sprint(east.ShardState().Outbox.End, east.Report().Tenants, epoch, east.get("a"))
 	}
 	before, pending := shown(), 2
 	done := func(Result) { pending-- }
 	east.m.(*sim.Machine).ComputeTime = 100 * time.Millisecond
 	east.Propose(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "new", Home: pb.East}}}, done)
-	east.ProposeCommit(east.Pack(&pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "a", Value: []byte("2")}}}), done)
+	east.ProposeCommit(east.Compress(&pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "a", Value: []byte("2")}}}), done)
 
 	east.world.RunUntil(time.Second, func() bool { return east.work.finished != nil })
 	if now := shown(); east.work.finished == nil || now != before {

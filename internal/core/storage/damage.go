@@ -13,7 +13,7 @@ import (
 // Damage lists what reads of the saved keys have failed on. It does not block.
 func (s *Space) Damage() []*engine.Damage { return s.saved.Damage() }
 
-// Repair is the engine's. It changes no key, so the layers need not know of it. It blocks.
+// Repair is the engine's. It changes no key, so the memtables need not know of it. It blocks.
 func (s *Space) Repair(damage []*engine.Damage, values [][]byte) error {
 	return s.saved.Repair(damage, values)
 }
@@ -23,7 +23,7 @@ func (s *Space) Versions(key []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		var values [][]byte
 		s.mu.Lock()
-		for _, l := range s.layers {
+		for _, l := range s.memtables {
 			if k, _ := l.find(key); k != 0 {
 				for v := l.keys.link(k); v != 0; v = l.values.link(v) {
 					values = append(values, l.values.bytes(v))
@@ -46,7 +46,7 @@ func (s *Space) Rewind() {
 	defer s.mu.Unlock()
 	s.uncount(s.open())
 	s.follow(0)
-	s.layers = slices.Delete(s.layers, len(s.layers)-2, len(s.layers)-1)
+	s.memtables = slices.Delete(s.memtables, len(s.memtables)-2, len(s.memtables)-1)
 }
 
 // ScanPastDamage is Scan, except that a damaged value does not end it: that is visited as its damage, with no value.
@@ -71,7 +71,7 @@ func ScanSaved(from segments.Reader, start, end []byte, visit func(key, value []
 	if err != nil {
 		return err
 	}
-	return errors.Join(moment{}.merge(saved, start, end, visit), saved.Close())
+	return errors.Join(readView{}.merge(saved, start, end, visit), saved.Close())
 }
 
 // Omitting reads some damaged values as if their keys were missing.

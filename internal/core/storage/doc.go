@@ -4,13 +4,13 @@
 // It takes the place of a memtable. That is usually a skip list, which keeps every key in order at
 // every moment and pays some twenty misses of the processor's cache to add one or to find that it
 // lacks one. Changes here need no log, since Raft has one, and are seldom read in order. So they go
-// into a hash table, a layer (layer.go), which is sorted in bulk and off the loop (order.go). At a
-// checkpoint the layer is sealed and given to the engine (save.go).
+// into a hash table, a memtable (memtable.go), which is sorted in bulk and off the loop (order.go). At a
+// checkpoint the memtable is sealed and given to the engine (save.go).
 //
 // # Invariants
 //
 //   - A batch shows all at once, at its Commit. A scan or a snapshot sees one moment.
-//   - Layers reach the disk whole, in order and durably. So after a crash a space is as it was at some Seal.
-//   - A layer is dropped only once the engine has it, and a reader looks at layers before it looks at the engine.
+//   - Memtables reach the disk whole, in order and durably. So after a crash a space is as it was at some Seal.
+//   - A memtable is dropped only once the engine has it, and a reader looks at memtables before it looks at the engine.
 //   - No byte of a key or a value ever changes, so readers keep them without a copy.
 package storage

@@ -9,7 +9,7 @@ import (
 // sorted, which takes a few microseconds; to sort so many takes about a millisecond.
 const sortedAtOnce = 2048
 
-// order is a layer's keys. A copy of it can be used without a lock.
+// order is a memtable's keys. A copy of it can be used without a lock.
 type order struct {
 	keys   arena
 	sorted []ref // replaced, never changed

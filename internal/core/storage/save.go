@@ -18,7 +18,7 @@ func (s *Space) Unsealed() int {
 func (s *Space) Unsaved() (bytes int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, l := range s.layers {
+	for _, l := range s.memtables {
 		bytes += l.committed.size
 	}
 	return bytes
@@ -31,10 +31,10 @@ func (s *Space) Seal() {
 	s.follow(s.open().index.used)
 }
 
-// follow closes the open layer, and opens another with room for so many keys.
+// follow closes the open memtable, and opens another with room for so many keys.
 func (s *Space) follow(keys int) {
 	s.open().closed.Store(true)
-	s.layers = append(s.layers, s.store.newLayer(keys))
+	s.memtables = append(s.memtables, s.store.newMemtable(keys))
 }
 
 // Save returns once all that was sealed before the call is durable. It blocks.
@@ -42,7 +42,7 @@ func (s *Space) Save() error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
 	s.mu.Lock()
-	sealed := slices.Clone(s.layers[:len(s.layers)-1])
+	sealed := slices.Clone(s.memtables[:len(s.memtables)-1])
 	s.mu.Unlock()
 
 	for _, l := range sealed {
@@ -64,17 +64,17 @@ func (s *Space) Save() error {
 	return nil
 }
 
-// stopCounting takes the sealed layers out of the store's count of what is unsaved. They may have to wait long for
+// stopCounting takes the sealed memtables out of the store's count of what is unsaved. They may have to wait long for
 // a repair, and other spaces must not be held up for that.
 func (s *Space) stopCounting() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, l := range s.layers[:len(s.layers)-1] {
+	for _, l := range s.memtables[:len(s.memtables)-1] {
 		s.uncount(l)
 	}
 }
 
-func (s *Space) uncount(l *layer) {
+func (s *Space) uncount(l *memtable) {
 	if !l.uncounted {
 		l.uncounted = true
 		s.store.unsaved.Add(-int64(l.committed.size))
@@ -82,12 +82,12 @@ func (s *Space) uncount(l *layer) {
 }
 
 func (s *Space) dropOldest() {
-	s.uncount(s.layers[0])
-	s.layers = slices.Delete(s.layers, 0, 1)
+	s.uncount(s.memtables[0])
+	s.memtables = slices.Delete(s.memtables, 0, 1)
 }
 
-// changes describes a sealed layer.
-func (l *layer) changes(keys []ref) engine.Changes {
+// changes describes a sealed memtable.
+func (l *memtable) changes(keys []ref) engine.Changes {
 	pairs := func(yield func(key, value []byte) bool) {
 		// To find a pair is to miss the processor's cache twice. In a loop that does nothing else, those misses overlap.
 		var found [32]struct{ key, value []byte }
@@ -119,7 +119,7 @@ func (s *Space) Replace(with *segments.Builder) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.follow(0)
-	for len(s.layers) > 1 {
+	for len(s.memtables) > 1 {
 		s.dropOldest()
 	}
 	return nil

@@ -23,8 +23,8 @@ type Space struct {
 	saved *segments.Space
 
 	// mu is held only for work in memory, never while the engine is called.
-	mu     sync.Mutex
-	layers []*layer // oldest first; all but the last are sealed
+	mu        sync.Mutex
+	memtables []*memtable // oldest first; all but the last are sealed
 	// saving is held while the saved keys are changed.
 	saving sync.Mutex
 }
@@ -32,13 +32,13 @@ type Space struct {
 // Store returns the store that the space is in.
 func (s *Space) Store() *Store { return s.store }
 
-func (s *Space) open() *layer { return s.layers[len(s.layers)-1] }
+func (s *Space) open() *memtable { return s.memtables[len(s.memtables)-1] }
 
-// progress says which of a layer's marks a reader goes by.
-type progress func(*layer) *mark
+// progress says which of a memtable's extents a reader goes by.
+type progress func(*memtable) *extent
 
-func committed(l *layer) *mark { return &l.committed }
-func written(l *layer) *mark   { return &l.written }
+func committed(l *memtable) *extent { return &l.committed }
+func written(l *memtable) *extent   { return &l.written }
 
 // Get implements Reader, as does Scan.
 func (s *Space) Get(key []byte) ([]byte, error) { return s.get(committed, key) }
@@ -47,7 +47,7 @@ func (s *Space) Scan(start, end []byte, visit func(key, value []byte) bool) erro
 	return s.scan(committed, start, end, visit)
 }
 
-// get may find in the engine a value that was set after it looked at the layers. That is no less true.
+// get may find in the engine a value that was set after it looked at the memtables. That is no less true.
 func (s *Space) get(at progress, key []byte) ([]byte, error) {
 	if value, decided := s.getUnsaved(at, key); decided {
 		return value, nil
@@ -55,11 +55,11 @@ func (s *Space) get(at progress, key []byte) ([]byte, error) {
 	return s.saved.Get(key, nil)
 }
 
-// getUnsaved returns a key's value if the layers decide it.
+// getUnsaved returns a key's value if the memtables decide it.
 func (s *Space) getUnsaved(at progress, key []byte) (value []byte, decided bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, l := range slices.Backward(s.layers) {
+	for _, l := range slices.Backward(s.memtables) {
 		if value, decided := l.get(key, at(l)); decided {
 			return value, true
 		}

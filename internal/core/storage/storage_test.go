@@ -166,7 +166,7 @@ func TestASpaceIsAnOrderedMap(t *testing.T) {
 }
 
 func TestKeysWhoseHashesCollideAreKeptApart(t *testing.T) {
-	l, places := new(Store).newLayer(0), map[uint32]string{}
+	l, places := new(Store).newMemtable(0), map[uint32]string{}
 	for i := 0; ; i++ {
 		key := fmt.Append(nil, i)
 		_, place := l.find(key)
@@ -185,7 +185,7 @@ func TestKeysWhoseHashesCollideAreKeptApart(t *testing.T) {
 }
 
 // Each batch moves a log of eight entries on by one, and sets "ken" to the newest. So a scan can tell a mixture of moments.
-func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
+func TestAScanSeesOneMomentWhileMemtablesAreSaved(t *testing.T) {
 	s := openSpace(t, memfs.New())
 	entry := func(n uint64) []byte { return binary.BigEndian.AppendUint64([]byte("kelog"), n) }
 	var reached atomic.Uint64
@@ -224,7 +224,7 @@ func TestAScanSeesOneMomentWhileLayersAreSaved(t *testing.T) {
 }
 
 // Each batch writes some keys, or now and then drops them all.
-func TestAGetNeverGoesBackWhileLayersAreSaved(t *testing.T) {
+func TestAGetNeverGoesBackWhileMemtablesAreSaved(t *testing.T) {
 	const keys, batches, dropEvery = 400, 2000, 500
 	s := openSpace(t, memfs.New())
 	key := func(k int) []byte { return fmt.Append(nil, "kem", k) }

@@ -23,15 +23,15 @@ func NewStore(e *segments.Store, seed uint64) *Store {
 
 // Space returns a space, of which no other with this ID may be in use.
 func (s *Store) Space(id engine.SpaceID) *Space {
-	return &Space{store: s, saved: s.engine.Space(id), layers: []*layer{s.newLayer(0)}}
+	return &Space{store: s, saved: s.engine.Space(id), memtables: []*memtable{s.newMemtable(0)}}
 }
 
-func (s *Store) newLayer(keys int) *layer {
-	return &layer{index: newIndex(keys), seed: s.seed}
+func (s *Store) newMemtable(keys int) *memtable {
+	return &memtable{index: newIndex(keys), seed: s.seed}
 }
 
-// Engine returns what lies beneath the layers.
+// Engine returns what lies beneath the memtables.
 func (s *Store) Engine() *segments.Store { return s.engine }
 
-// Unsaved returns about how many bytes of memory all the spaces' layers take.
+// Unsaved returns about how many bytes of memory all the spaces' memtables take.
 func (s *Store) Unsaved() int { return int(s.unsaved.Load()) }

@@ -49,7 +49,7 @@ func (p *Plan) blocks(from, to Endpoint) bool {
 
 type link struct {
 	planPath string
-	far      *delay
+	remote   *delay
 	wires    sync.Map // by the sites at their ends
 
 	mutex   sync.RWMutex
@@ -64,7 +64,7 @@ func Serve(ctx context.Context, listener net.Listener, planPath string) (err err
 	if err := l.reload(); err != nil {
 		return err
 	}
-	if l.far, err = newDelay(l.plan.RTT / 2); err != nil {
+	if l.remote, err = newDelay(l.plan.RTT / 2); err != nil {
 		return err
 	}
 	server := &http.Server{Handler: l, ReadHeaderTimeout: time.Minute}

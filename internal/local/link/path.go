@@ -19,7 +19,7 @@ type path struct {
 	window   *semaphore.Weighted
 
 	mutex   sync.Mutex
-	arrived net.Buffers // at the far end of the delay
+	arrived net.Buffers // at the remote end of the delay
 	ended   bool
 	wake    chan struct{}
 }
@@ -33,7 +33,7 @@ func (p *path) travel(arrive func()) {
 	if p.from.Site == p.to.Site {
 		arrive()
 	} else {
-		p.link.far.after(arrive)
+		p.link.remote.after(arrive)
 	}
 }
 

@@ -96,7 +96,7 @@ func tunnel(socket net.Conn, from, to string) error {
 	if _, err := fmt.Fprintf(socket, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\nFrom: %s\r\n\r\n", to, from); err != nil {
 		return err
 	}
-	// The reader may be dropped with its buffer: the far end says nothing until it is spoken to.
+	// The reader may be dropped with its buffer: the remote end says nothing until it is spoken to.
 	answer, err := http.ReadResponse(bufio.NewReader(socket), &http.Request{Method: http.MethodConnect})
 	switch {
 	case err != nil:

@@ -18,7 +18,7 @@ var errCrossed = errors.New("the peer is dialling too")
 func (t *transport) hello() hello {
 	return hello{
 		Version: protocolVersion, Cluster: t.config.Cluster, Shards: t.config.Shards,
-		Site: t.self.Site, Address: t.self.Address, Name: t.self.Name, Life: t.self.Life,
+		Site: t.self.Site, Address: t.self.Address, Name: t.self.Name, BootID: t.self.BootID,
 	}
 }
 

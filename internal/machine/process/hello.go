@@ -24,7 +24,7 @@ type hello struct {
 	Site    machine.Site `json:"site"`
 	Address string       `json:"address"`
 	Name    string       `json:"name"`
-	Life    uint64       `json:"life"`
+	BootID  uint64       `json:"life"`
 
 	// The dialler says whom it meant to reach, and for what.
 	ToSite    machine.Site `json:"to_site,omitempty"`
@@ -44,7 +44,7 @@ func (r refusal) Error() string { return string(r) }
 func refusef(format string, args ...any) error { return refusal(fmt.Sprintf(format, args...)) }
 
 func (h hello) sender() machine.Sender {
-	return machine.Sender{Peer: machine.Peer{Site: h.Site, Address: h.Address}, Name: h.Name, Life: h.Life}
+	return machine.Sender{Peer: machine.Peer{Site: h.Site, Address: h.Address}, Name: h.Name, BootID: h.BootID}
 }
 
 // agree says why the process that sent h is not of one cluster with the one that sent own.

@@ -86,8 +86,8 @@ func TestAHeartbeatOvertakesABacklogOfCallers(t *testing.T) {
 	p := start(t, "east-0", machine.East)
 	served, servedFirst := 0, make(chan int, 1)
 	p.Call(func() {
-		p.Handle(machine.TopicPulse, func(machine.Sender, []byte) { servedFirst <- served })
-		p.Post(func() { p.Send(p.self.Peer, machine.TopicPulse, nil) })
+		p.Handle(machine.TopicHeartbeat, func(machine.Sender, []byte) { servedFirst <- served })
+		p.Post(func() { p.Send(p.self.Peer, machine.TopicHeartbeat, nil) })
 		for range 200 {
 			p.Post(func() { time.Sleep(callersTime); served++ })
 		}

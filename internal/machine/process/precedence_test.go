@@ -17,22 +17,22 @@ import (
 func BenchmarkHeartbeatInAFlood(b *testing.B) {
 	for _, name := range []string{"yielding", "unyielding"} {
 		b.Run(name, func(b *testing.B) {
-			near, far := start(b, "east-0", machine.East), start(b, "east-1", machine.East)
-			near.reach(b, far, machine.TopicPulse)
+			near, remote := start(b, "east-0", machine.East), start(b, "east-1", machine.East)
+			near.reach(b, remote, machine.TopicHeartbeat)
 			answered := make(chan struct{})
-			far.Call(func() {
-				far.Handle(machine.TopicLease, func(from machine.Sender, _ []byte) { far.Send(from.Peer, machine.TopicLease, nil) })
+			remote.Call(func() {
+				remote.Handle(machine.TopicLease, func(from machine.Sender, _ []byte) { remote.Send(from.Peer, machine.TopicLease, nil) })
 			})
 			near.Call(func() { near.Handle(machine.TopicLease, func(machine.Sender, []byte) { close(answered) }) })
 			if name == "yielding" {
-				flood(b, far.YieldToLoop)
+				flood(b, remote.YieldToLoop)
 			} else {
 				flood(b, nil)
 			}
 			for b.Loop() {
 				near.Call(func() {
 					answered = make(chan struct{})
-					near.Send(far.self.Peer, machine.TopicLease, nil)
+					near.Send(remote.self.Peer, machine.TopicLease, nil)
 				})
 				<-answered
 				b.StopTimer()

@@ -76,7 +76,7 @@ func (s *subject) next(t testing.TB) received {
 	select {
 	case r := <-s.inbox:
 		return r
-	case <-time.After(patience):
+	case <-time.After(timeout):
 		t.Fatalf("%s received nothing", s.self.Name)
 		return received{}
 	}
@@ -94,11 +94,11 @@ func (s *subject) reach(t testing.TB, to *subject, topic machine.Topic) {
 	}
 }
 
-const patience = 30 * time.Second
+const timeout = 30 * time.Second
 
 func eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(patience); !done(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !done(); time.Sleep(5 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatalf("it never happened that %s", what)
 		}

@@ -133,7 +133,7 @@ func FuzzFrame(f *testing.F) {
 }
 
 func FuzzHello(f *testing.F) {
-	own := hello{Version: protocolVersion, Cluster: "test", Shards: 8, Site: machine.East, Address: "a:1", Name: "east-0", Life: 1}
+	own := hello{Version: protocolVersion, Cluster: "test", Shards: 8, Site: machine.East, Address: "a:1", Name: "east-0", BootID: 1}
 	var seed bytes.Buffer
 	must(f, writeHello(&seed, own))
 	f.Add(seed.Bytes())

@@ -51,7 +51,7 @@ type routeKey struct {
 func newTransport(c Config, l *loop, metrics *metrics) *transport {
 	t := &transport{
 		config:     c,
-		self:       machine.Sender{Peer: c.Peer, Name: c.Name, Life: rand.Uint64() | 1},
+		self:       machine.Sender{Peer: c.Peer, Name: c.Name, BootID: rand.Uint64() | 1},
 		loop:       l,
 		metrics:    metrics,
 		routes:     map[routeKey]*route{},
@@ -77,7 +77,7 @@ func (t *transport) Send(to machine.Peer, topic machine.Topic, body []byte) {
 		// for. So the lanes that clients wait on stay open wherever the mirror has a partner.
 		if topic == machine.TopicMirrorBeat && r.current() != nil {
 			t.route(routeKey{to, machine.TopicMirror.Lane()}).open()
-			t.route(routeKey{to, machine.TopicFarWrite.Lane()}).open()
+			t.route(routeKey{to, machine.TopicRemoteWrite.Lane()}).open()
 		}
 	}
 }

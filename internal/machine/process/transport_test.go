@@ -99,7 +99,7 @@ func TestAPeerKnownByTwoAddressesKeepsBothConnections(t *testing.T) {
 	}
 }
 
-func TestARestartedPeerIsReachedInItsNewLife(t *testing.T) {
+func TestARestartedPeerIsReachedInItsNewBoot(t *testing.T) {
 	a, b := start(t, "east-0", machine.East), start(t, "east-1", machine.East)
 	a.reach(t, b, machine.TopicRaft)
 	b.close()
@@ -110,15 +110,15 @@ func TestARestartedPeerIsReachedInItsNewLife(t *testing.T) {
 	again := start(t, "east-1", machine.East, func(c *Config) { c.Peer = b.self.Peer })
 	a.reach(t, again, machine.TopicRaft)
 	again.send(a.self.Peer, machine.TopicRaft, "")
-	if got := a.next(t).from; got != again.self || got.Life == b.self.Life {
-		t.Errorf("heard from %v; the lives were %d and %d", got, b.self.Life, again.self.Life)
+	if got := a.next(t).from; got != again.self || got.BootID == b.self.BootID {
+		t.Errorf("heard from %v; the boots were %d and %d", got, b.self.BootID, again.self.BootID)
 	}
 }
 
 func TestLastWordsArrive(t *testing.T) {
 	a, b := start(t, "east-0", machine.East), start(t, "east-1", machine.East)
-	a.reach(t, b, machine.TopicPulse)
-	a.last = func() { a.Send(b.self.Peer, machine.TopicPulse, []byte("farewell")) }
+	a.reach(t, b, machine.TopicHeartbeat)
+	a.last = func() { a.Send(b.self.Peer, machine.TopicHeartbeat, []byte("farewell")) }
 	a.close()
 	if got := b.next(t); string(got.body) != "farewell" {
 		t.Errorf("got %q", got.body)
@@ -128,7 +128,7 @@ func TestLastWordsArrive(t *testing.T) {
 func TestAStuckPeerCostsBoundedMemoryAndSparesOtherLanes(t *testing.T) {
 	a, b := start(t, "east-0", machine.East), start(t, "east-1", machine.East)
 	a.reach(t, b, machine.TopicSnapshot)
-	a.reach(t, b, machine.TopicPulse)
+	a.reach(t, b, machine.TopicHeartbeat)
 	release := make(chan struct{})
 	b.Post(func() { <-release })
 
@@ -138,7 +138,7 @@ func TestAStuckPeerCostsBoundedMemoryAndSparesOtherLanes(t *testing.T) {
 			a.Send(b.self.Peer, machine.TopicSnapshot, chunk)
 		}
 	})
-	a.send(b.self.Peer, machine.TopicPulse, "urgent")
+	a.send(b.self.Peer, machine.TopicHeartbeat, "urgent")
 	if dropped := value(metrics.topic(machine.TopicSnapshot).dropped); dropped < 400 {
 		t.Errorf("only %v of 500 MiB were dropped", dropped)
 	}
@@ -150,9 +150,9 @@ func TestAStuckPeerCostsBoundedMemoryAndSparesOtherLanes(t *testing.T) {
 func TestIdleRoutesAreClosedAndComeBack(t *testing.T) {
 	a, b := start(t, "east-0", machine.East), start(t, "east-1", machine.East)
 	a.reach(t, b, machine.TopicRaft)
-	a.reach(t, b, machine.TopicPulse)
+	a.reach(t, b, machine.TopicHeartbeat)
 	a.closeUnused()
-	b.reach(t, a, machine.TopicPulse)
+	b.reach(t, a, machine.TopicHeartbeat)
 	a.closeUnused()
 	eventually(t, "only the lane in use stays open", func() bool { return value(b.transport.metrics.connections) == 1 })
 	b.reach(t, a, machine.TopicRaft)
@@ -162,7 +162,7 @@ func TestAMirrorsPartnerIsConnectedBeforeAClientNeedsIt(t *testing.T) {
 	a, b := start(t, "east-0", machine.East), start(t, "west-0", machine.West)
 	eventually(t, "heartbeats open the lane of far writes", func() bool {
 		a.send(b.self.Peer, machine.TopicMirrorBeat, "")
-		return b.route(routeKey{a.self.Peer, machine.TopicFarWrite.Lane()}).current() != nil
+		return b.route(routeKey{a.self.Peer, machine.TopicRemoteWrite.Lane()}).current() != nil
 	})
 }
 
@@ -197,10 +197,10 @@ func TestAHungDialIsOvertaken(t *testing.T) {
 // BenchmarkRoundTrip sends 512 bytes from one loop to another and back, over TLS on loopback.
 func BenchmarkRoundTrip(b *testing.B) {
 	keys := authority(b)
-	near, far := start(b, "east-0", machine.East, keys()), start(b, "east-1", machine.East, keys())
-	near.reach(b, far, machine.TopicRaft)
-	far.Call(func() {
-		far.Handle(machine.TopicRaft, func(from machine.Sender, body []byte) { far.Send(from.Peer, machine.TopicRaft, body) })
+	near, remote := start(b, "east-0", machine.East, keys()), start(b, "east-1", machine.East, keys())
+	near.reach(b, remote, machine.TopicRaft)
+	remote.Call(func() {
+		remote.Handle(machine.TopicRaft, func(from machine.Sender, body []byte) { remote.Send(from.Peer, machine.TopicRaft, body) })
 	})
 	left, done := b.N, make(chan struct{})
 	b.ResetTimer()
@@ -212,7 +212,7 @@ func BenchmarkRoundTrip(b *testing.B) {
 				near.Send(from.Peer, machine.TopicRaft, body)
 			}
 		})
-		near.Send(far.self.Peer, machine.TopicRaft, make([]byte, 512))
+		near.Send(remote.self.Peer, machine.TopicRaft, make([]byte, 512))
 	})
 	<-done
 }
@@ -221,8 +221,8 @@ func BenchmarkRoundTrip(b *testing.B) {
 // after sending, as a leader's does, and every other thread of the process is busy too, as during a compaction.
 func BenchmarkDeparture(b *testing.B) {
 	const work = 500 * time.Microsecond
-	near, far := start(b, "east-0", machine.East), start(b, "east-1", machine.East)
-	near.reach(b, far, machine.TopicRaft)
+	near, remote := start(b, "east-0", machine.East), start(b, "east-1", machine.East)
+	near.reach(b, remote, machine.TopicRaft)
 	for range runtime.GOMAXPROCS(0) - 1 {
 		go func() {
 			for b.Context().Err() == nil {
@@ -233,12 +233,12 @@ func BenchmarkDeparture(b *testing.B) {
 	for b.Loop() {
 		near.Call(func() {
 			sent, began := value(near.transport.metrics.topic(machine.TopicRaft).sent), time.Now()
-			near.Send(far.self.Peer, machine.TopicRaft, make([]byte, 512))
+			near.Send(remote.self.Peer, machine.TopicRaft, make([]byte, 512))
 			for time.Since(began) < work && value(near.transport.metrics.topic(machine.TopicRaft).sent) == sent {
 			}
 			waited += time.Since(began)
 		})
-		far.next(b)
+		remote.next(b)
 	}
 	b.ReportMetric(float64(waited.Microseconds())/float64(b.N), "µs-to-leave")
 }

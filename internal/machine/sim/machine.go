@@ -7,8 +7,8 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Machine is one life of a simulated process. For a disk, give the process Pebble's crashable
-// in-memory file system, and its next life a CrashClone of that.
+// Machine is one boot of a simulated process. For a disk, give the process Pebble's crashable
+// in-memory file system, and its next boot a CrashClone of that.
 type Machine struct {
 	// Failure is what the process passed to Fail, if it did.
 	Failure error
@@ -18,7 +18,7 @@ type Machine struct {
 	ComputeTime time.Duration
 	// TimerLag is how long after Resume the timers run that fell due in the pause. Messages then come first.
 	TimerLag time.Duration
-	// WallError is how far the calendar is wrong, on top of the error that every life starts with.
+	// WallError is how far the calendar is wrong, on top of the error that every boot starts with.
 	WallError time.Duration
 	// Processor, if set, makes the machine's work take time. Otherwise all of it is instant.
 	Processor *Processor
@@ -48,7 +48,7 @@ type connection struct {
 // failed unwinds a process that called Fail.
 type failed struct{}
 
-// Start begins a life at an address, killing any earlier one. Its clock runs fast or slow by drift,
+// Start begins a boot at an address, killing any earlier one. Its clock runs fast or slow by drift,
 // such as 0.01 for one percent fast.
 func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
 	if old := w.machines[at]; old != nil {
@@ -58,7 +58,7 @@ func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
 		Slowness:    time.Millisecond,
 		ComputeTime: UsualComputeTime,
 		world:       w,
-		self:        machine.Sender{Peer: at, Name: name, Life: w.Rand.Uint64() | 1},
+		self:        machine.Sender{Peer: at, Name: name, BootID: w.Rand.Uint64() | 1},
 		origin:      machine.Instant(w.Between(time.Hour, 1000*time.Hour)),
 		rate:        1 + drift,
 		handlers:    map[machine.Topic]func(machine.Sender, []byte){},
@@ -69,10 +69,10 @@ func (w *World) Start(name string, at machine.Peer, drift float64) *Machine {
 	return m
 }
 
-// Kill ends the life: nothing more runs on it.
+// Kill ends the boot: nothing more runs on it.
 func (m *Machine) Kill() { m.dead, m.held = true, nil }
 
-// Dead reports whether the life has ended.
+// Dead reports whether the boot has ended.
 func (m *Machine) Dead() bool { return m.dead }
 
 // Pause holds everything back until Resume. The clock runs on.

@@ -75,12 +75,12 @@ func (s *Server) identify(ctx context.Context, from *connection, token string) (
 	return hash, caller, refusal
 }
 
-// payerOf charges all that a tenant's own token asks for to that tenant, whatever the request names.
-func payerOf(caller *pb.Credential, request *pb.Request) quota.Payer {
+// accountOf charges all that a tenant's own token asks for to that tenant, whatever the request names.
+func accountOf(caller *pb.Credential, request *pb.Request) quota.Account {
 	if caller.Tenant != "" {
-		return quota.PayerOf(caller.Name, caller.Tenant)
+		return quota.AccountOf(caller.Name, caller.Tenant)
 	}
-	return quota.PayerFor(caller.Name, request)
+	return quota.AccountFor(caller.Name, request)
 }
 
 // fromOperator reports whether a request is an admin's, and about the cluster rather than its data.
@@ -99,7 +99,7 @@ func (s *Server) memoryOf(p *pass) *quota.Memory {
 func (s *Server) passFor(caller *pb.Credential, request *pb.Request, encoded int) pass {
 	return pass{
 		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
-		held:   quota.Holding{Payer: payerOf(caller, request), Bytes: quota.Weight(request, encoded)},
+		held:   quota.Holding{Account: accountOf(caller, request), Bytes: quota.Weight(request, encoded)},
 		writes: request.Writes(), both: request.GetCommit().GetBoth(), hasToken: request.GetGet().GetAfter() != "",
 		long: request.GetList().GetLimit() > limits.DefaultPageItems,
 	}
@@ -147,7 +147,7 @@ func (s *Server) admitLone(ctx context.Context, l lone) (pass, *pb.Error) {
 			l.turn.End()
 			p, refusal = s.admitLater(ctx.Done(), p, l.admit)
 			unpark()
-			l.turn.Begin(l.from.payer())
+			l.turn.Begin(l.from.account())
 		}
 	}
 	if refusal != nil {
@@ -156,7 +156,7 @@ func (s *Server) admitLone(ctx context.Context, l lone) (pass, *pb.Error) {
 	if p.writes && s.thaw.recent() {
 		l.turn.End()
 		clock.Sleep(ctx, hangUpWait)
-		l.turn.Begin(l.from.payer())
+		l.turn.Begin(l.from.account())
 	}
 	if refusal = s.keyring.Recheck(l.caller); l.from.isClosed() || p.writes && ctx.Err() != nil { // Its body may have taken half a minute to arrive.
 		refusal = errGone
@@ -179,13 +179,13 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 		p.request.TimeoutMs = pb.TimeoutMs(time.Until(deadline))
 	}
 	a, answered := s.ask(ctx, l, p)
-	if answered && a.lacked > 0 && s.awaitRoom(ctx.Done(), quota.Holding{Payer: p.held.Payer, Bytes: a.lacked}) {
+	if answered && a.lacked > 0 && s.awaitRoom(ctx.Done(), quota.Holding{Account: p.held.Account, Bytes: a.lacked}) {
 		p.request, p.held.Bytes = p.request.CloneVT(), p.held.Bytes+a.lacked // Only a read is dropped, so it can be made again.
-		l.turn.Begin(l.from.payer())
+		l.turn.Begin(l.from.account())
 		a, answered = s.ask(ctx, l, p)
 	}
 	defer s.memory.Release(a.held)
-	if !answered || !l.turn.Begin(l.from.payer()) {
+	if !answered || !l.turn.Begin(l.from.account()) {
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
 		refusal.OutcomeUnknown = p.writes
 	} else if !p.writes { // A read may have waited, and must not show what was written after its caller was revoked.

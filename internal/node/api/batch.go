@@ -30,8 +30,8 @@ type batch struct {
 
 	copies  int          // of each answer that are made on its way out
 	deliver func(answer) // must not block
-	// spell, if set, is the one in which the requests' stream began.
-	spell *spell
+	// unfrozenPeriod, if set, is the one in which the requests' stream began.
+	unfrozenPeriod *unfrozenPeriod
 	// recheck is set if nothing else will notice that the caller was revoked while a read waited.
 	recheck bool
 	// served is called once the answers that the batch has at once have been delivered.
@@ -45,13 +45,13 @@ type answer struct {
 	// held is to be released from the server's memory once the answer has left. An operator's holds nothing.
 	held    quota.Holding
 	toWrite bool
-	// lacked is how many more bytes its payer needed, if it is a refusal in place of an answer that did not fit.
+	// lacked is how many more bytes its quota account needed, if it is a refusal in place of an answer that did not fit.
 	lacked int
 }
 
 func (s *Server) newBatch(gone <-chan struct{}, caller *pb.Credential, passes []pass, copies int, deliver func(answer)) *batch {
 	b := &batch{server: s, gone: gone, caller: caller, arrived: s.now(), passes: passes, copies: copies, deliver: deliver, served: func() {}}
-	b.held = quota.Holding{Payer: quota.PayerOf(caller.Name, caller.Tenant), Bytes: cap(passes) * int(unsafe.Sizeof(pass{}))}
+	b.held = quota.Holding{Account: quota.AccountOf(caller.Name, caller.Tenant), Bytes: cap(passes) * int(unsafe.Sizeof(pass{}))}
 	b.unanswered.Store(int32(len(passes)))
 	s.memory.Charge(b.held)
 	return b
@@ -116,7 +116,7 @@ func (b *batch) abandoned() bool {
 }
 
 // frozen reports whether the requests may have waited in a socket through a freeze.
-func (b *batch) frozen() bool { return b.spell != nil && b.server.thaw.over(b.spell) }
+func (b *batch) frozen() bool { return b.unfrozenPeriod != nil && b.server.thaw.over(b.unfrozenPeriod) }
 
 // refuse answers a request that the backend has not seen.
 func (b *batch) refuse(p *pass, refusal *pb.Error) {
@@ -126,7 +126,7 @@ func (b *batch) refuse(p *pass, refusal *pb.Error) {
 }
 
 const (
-	// smallAnswer is sent whatever its payer holds.
+	// smallAnswer is sent whatever its quota account holds.
 	smallAnswer = 4 << 10
 	// A bulkyAnswer holds up the small ones behind it, in a turn and then on the wire.
 	bulkyAnswer = 64 << 10
@@ -145,7 +145,7 @@ func (b *batch) answerSized(response *pb.Response) int {
 	response.Id = p.id
 	a := answer{Response: response, size: response.SizeVT(), held: p.held, toWrite: p.writes}
 	size := a.size
-	switch more := (quota.Holding{Payer: p.held.Payer, Bytes: b.copies*a.size - p.held.Bytes}); {
+	switch more := (quota.Holding{Account: p.held.Account, Bytes: b.copies*a.size - p.held.Bytes}); {
 	case p.operator:
 		s.operatorMemory.Release(p.held)
 		a.held.Bytes = 0
@@ -172,10 +172,10 @@ func (b *batch) answerSized(response *pb.Response) int {
 	return size
 }
 
-// holdInPlaceOf fills a payer's share for a second, in place of an answer that did not fit in it. The answer was made, and perhaps
-// carried from another node, for nothing. If dropping it left the payer room to ask again, that would go on at the network's speed.
+// holdInPlaceOf fills a quota account's share for a second, in place of an answer that did not fit in it. The answer was made, and perhaps
+// carried from another node, for nothing. If dropping it left the quota account room to ask again, that would go on at the network's speed.
 func (s *Server) holdInPlaceOf(dropped quota.Holding) {
-	held := quota.Holding{Payer: dropped.Payer}
+	held := quota.Holding{Account: dropped.Account}
 	for dropped.Bytes /= 2; dropped.Bytes > smallAnswer; dropped.Bytes /= 2 {
 		if s.memory.Reserve(dropped) {
 			held.Bytes += dropped.Bytes
@@ -190,7 +190,7 @@ func shedByBackend(refusal *pb.Error) bool {
 
 // releaseLater keeps the memory of a request that another node has shed for the second that its caller is told to wait.
 //
-// A payer's memory is all that bounds what it can send on to the others. If a refusal freed it at once, a flood of
+// A quota account's memory is all that bounds what it can send on to the others. If a refusal freed it at once, a flood of
 // 3 MiB commits would be carried to their leader, and decoded and shed there, as fast as the network goes.
 func (s *Server) releaseLater(held quota.Holding) {
 	time.AfterFunc(time.Second, func() { s.memory.Release(held) })

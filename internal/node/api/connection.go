@@ -40,23 +40,23 @@ type connection struct {
 	credit    time.Duration
 }
 
-// payer gives each connection an account of its own within its owner's, so that a quiet one goes before a flood.
+// account gives each connection an account of its own within its owner's, so that a quiet one goes before a flood.
 //
 // Strangers are too many and too short-lived for that: each would have used nothing. Those that wait for their first turn share one
 // account, and so wait in one line, and those that have had their chance share another. A handshake that is under way thus goes
 // before both, and a caller waits behind a flood once, and not at every step.
-func (c *connection) payer() (gate.Kind, quota.Payer) {
+func (c *connection) account() (gate.Kind, quota.Account) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
 	case c.owner == nil:
-		return gate.Stranger, quota.Payer{}
+		return gate.Stranger, quota.Account{}
 	case c.owner.pool.kind == gate.Stranger && !c.onProbation():
-		return gate.Stranger, c.owner.payer
+		return gate.Stranger, c.owner.account
 	case c.owner.pool.kind == gate.Stranger && !c.heard.Load():
-		return gate.Stranger, c.owner.payer.Part(0)
+		return gate.Stranger, c.owner.account.Part(0)
 	default:
-		return c.owner.pool.kind, c.owner.payer.Part(c.number)
+		return c.owner.pool.kind, c.owner.account.Part(c.number)
 	}
 }
 
@@ -68,7 +68,7 @@ func (c *connection) newTurn() *gate.Turn { return c.table.gate.NewTurn(c.closed
 
 // resume waits for the connection's next turn, unless it has one. It reports false if the connection closes.
 func (c *connection) resume() bool {
-	if c.turn.Begin(c.payer()); c.isClosed() {
+	if c.turn.Begin(c.account()); c.isClosed() {
 		c.pause()
 		return false
 	}
@@ -121,8 +121,8 @@ func (c *connection) Write(p []byte) (int, error) {
 	c.writing.Store(true)
 	n, err := c.Conn.Write(p)
 	c.writing.Store(false)
-	_, payer := c.payer()
-	c.table.usage.Charge(payer, min(time.Since(began), longestSend+time.Duration(n)*longestSendByte))
+	_, account := c.account()
+	c.table.usage.Charge(account, min(time.Since(began), longestSend+time.Duration(n)*longestSendByte))
 	if err != nil {
 		// gRPC would go on to serve the thousands of calls that the caller left in the buffers, though it can answer none.
 		_ = c.Close()
@@ -240,7 +240,7 @@ func (c *connection) awaitPrivilege(o *owner, rest int) bool {
 		case <-c.closed:
 			return false
 		}
-		if o.inbound.Load()+int64(rest) <= o.pool.limit-o.pool.share() || time.Since(began) > quota.BurstPatience {
+		if o.inbound.Load()+int64(rest) <= o.pool.limit-o.pool.share() || time.Since(began) > quota.BurstTimeout {
 			break
 		}
 		<-o.privilege

@@ -21,10 +21,10 @@ const (
 	grpcCallBytes      = 32 << 10 // a unary call's goroutine, and the most headers that it can have
 	grpcStreamBytes    = 16 << 10 // a stream's goroutines. It may stay for days, so its headers are counted.
 	messageHeaderBytes = 5
-	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for a crumb: a frame of
-	// under crumbBytes. A message of 1 MiB in frames of one byte would take 64.
+	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for a tiny frame: a frame of
+	// under tinyFrameBytes. A message of 1 MiB in frames of one byte would take 64.
 	frameOverheadBytes = 64
-	crumbBytes         = 4 * frameOverheadBytes
+	tinyFrameBytes     = 4 * frameOverheadBytes
 )
 
 // framePool has a size of buffer for every half kilobyte that a frame can have. gRPC's own pool would
@@ -67,21 +67,21 @@ type grpcConnection struct {
 	credentials.AuthInfo
 
 	// Where gRPC's one reading goroutine is in the frames.
-	header     [9]byte
-	headerRead int
-	toSkip     int
-	inData     bool
-	inCrumb    bool
+	header      [9]byte
+	headerRead  int
+	toSkip      int
+	inData      bool
+	inTinyFrame bool
 
 	// writing is held while gRPC writes.
 	writing sync.Mutex
 
 	mu     sync.Mutex
 	unread int
-	// crumbs is how many may be among the unread bytes. Nothing says which message they were in, so it falls only
+	// tinyFrames is how many may be among the unread bytes. Nothing says which message they were in, so it falls only
 	// when fewer bytes than that are unread.
-	crumbs int
-	calls  int
+	tinyFrames int
+	calls      int
 }
 
 // countingCredentials puts a grpcConnection above each handshake, or serves the connection itself if it speaks plain frames.
@@ -130,31 +130,31 @@ func (c *grpcConnection) Read(p []byte) (int, error) {
 	if n > 0 && !c.raw.resume() { // TLS may have had these bytes already.
 		return 0, net.ErrClosed
 	}
-	if data, crumbs := c.dataIn(p[:n]); data > 0 {
-		c.change(data, crumbs, 0)
+	if data, tinyFrames := c.dataIn(p[:n]); data > 0 {
+		c.change(data, tinyFrames, 0)
 	}
 	return n, err
 }
 
-// dataIn returns how many of the connection's next bytes are the payload of DATA frames, and how many crumbs end in them.
-func (c *grpcConnection) dataIn(next []byte) (data, crumbs int) {
+// dataIn returns how many of the connection's next bytes are the payload of DATA frames, and how many tiny frames end in them.
+func (c *grpcConnection) dataIn(next []byte) (data, tinyFrames int) {
 	for len(next) > 0 {
 		n := min(c.toSkip, len(next))
 		if c.toSkip -= n; c.inData {
 			data += n
 		}
-		if c.inCrumb && n > 0 && c.toSkip == 0 {
-			crumbs++
+		if c.inTinyFrame && n > 0 && c.toSkip == 0 {
+			tinyFrames++
 		}
 		copied := copy(c.header[c.headerRead:], next[n:])
 		next, c.headerRead = next[n+copied:], (c.headerRead+copied)%len(c.header)
 		if copied > 0 && c.headerRead == 0 {
 			c.toSkip = int(c.header[0])<<16 | int(c.header[1])<<8 | int(c.header[2])
 			c.inData = http2.FrameType(c.header[3]) == http2.FrameData
-			c.inCrumb = c.inData && c.toSkip < crumbBytes
+			c.inTinyFrame = c.inData && c.toSkip < tinyFrameBytes
 		}
 	}
-	return data, crumbs
+	return data, tinyFrames
 }
 
 // consumed notes that a handler has finished with a message of so many bytes.
@@ -170,16 +170,16 @@ func (c *grpcConnection) beginCall(bytes int) (end func()) {
 	}
 }
 
-func (c *grpcConnection) change(unread, crumbs, calls int) {
+func (c *grpcConnection) change(unread, tinyFrames, calls int) {
 	c.mu.Lock()
-	before := c.unread + c.crumbs*frameOverheadBytes
+	before := c.unread + c.tinyFrames*frameOverheadBytes
 	c.unread, c.calls = max(0, c.unread+unread), c.calls+calls
 	if calls < 0 && c.calls == 0 {
 		// What was sent to a call that ended early is dropped by gRPC unseen, and would be counted for ever.
 		c.unread = 0
 	}
-	c.crumbs = min(c.crumbs+crumbs, c.unread)
-	more := c.unread + c.crumbs*frameOverheadBytes - before
+	c.tinyFrames = min(c.tinyFrames+tinyFrames, c.unread)
+	more := c.unread + c.tinyFrames*frameOverheadBytes - before
 	c.mu.Unlock()
 	c.raw.arrived(more)
 }

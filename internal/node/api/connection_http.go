@@ -25,7 +25,7 @@ func headersBytes(headers map[string][]string) (size int) {
 }
 
 // httpConnection is a connection to the HTTP port, above any TLS. It counts the headers and the body of the request
-// that is arriving or being served. An answer is charged to its payer, since a handler has it and can refuse it.
+// that is arriving or being served. An answer is charged to its quota account, since a handler has it and can refuse it.
 type httpConnection struct {
 	net.Conn
 	raw *connection

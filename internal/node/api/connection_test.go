@@ -32,13 +32,13 @@ func TestDataIsCountedHoweverItsFramesArrive(t *testing.T) {
 	_ = framer.WritePing(false, [8]byte{})
 	_ = framer.WriteData(3, true, make([]byte, 70_000))
 	for size := 1; size < 100; size++ {
-		c, data, crumbs := &grpcConnection{toSkip: len(http2.ClientPreface)}, 0, 0
+		c, data, tinyFrames := &grpcConnection{toSkip: len(http2.ClientPreface)}, 0, 0
 		for piece := range slices.Chunk(wire.Bytes(), size) {
-			more, moreCrumbs := c.dataIn(piece)
-			data, crumbs = data+more, crumbs+moreCrumbs
+			more, moreTinyFrames := c.dataIn(piece)
+			data, tinyFrames = data+more, tinyFrames+moreTinyFrames
 		}
-		if data != 71_007 || crumbs != 1 {
-			t.Errorf("in pieces of %d, %d bytes and %d crumbs were counted", size, data, crumbs)
+		if data != 71_007 || tinyFrames != 1 {
+			t.Errorf("in pieces of %d, %d bytes and %d tiny frames were counted", size, data, tinyFrames)
 		}
 	}
 }
@@ -183,7 +183,7 @@ func sendBadContentTypes(t *testing.T, open func(net.Conn) *http2.Framer) {
 
 func TestAMessageHalfSentIsChargedWhateverTheSizeOfItsFrames(t *testing.T) {
 	const sent, unrelatedBytes = 500_000, 256 << 10
-	for _, frameBytes := range []int{4, crumbBytes, 1025, 4097} {
+	for _, frameBytes := range []int{4, tinyFrameBytes, 1025, 4097} {
 		s, _ := start(t, &script{})
 		listener := must(net.Listen("tcp", "127.0.0.1:0"))
 		go s.ServeGRPCOn(listener)

@@ -44,7 +44,7 @@ func (p *pool) share() int64 { return p.limit / 4 }
 type owner struct {
 	name            string
 	pool            *pool
-	payer           quota.Payer
+	account         quota.Account
 	connections     map[*connection]struct{} // guarded by the table's lock
 	inbound, parked atomic.Int64
 	privilege       chan struct{} // is full while one connection has it: see connection.receive
@@ -104,11 +104,11 @@ func (c *connection) usedBy(credential string) (changed bool) {
 // ownerNamed is called with the table's lock held.
 func (p *pool) ownerNamed(name string) *owner {
 	if p.owners[name] == nil {
-		payer := quota.PayerOf(name, "")
+		account := quota.AccountOf(name, "")
 		if p.kind == gate.Stranger {
-			payer = quota.PayerOf("", name) // All strangers have one credential's share of time, however many addresses they have.
+			account = quota.AccountOf("", name) // All strangers have one credential's share of time, however many addresses they have.
 		}
-		p.owners[name] = &owner{name: name, pool: p, payer: payer, connections: map[*connection]struct{}{}, privilege: make(chan struct{}, 1)}
+		p.owners[name] = &owner{name: name, pool: p, account: account, connections: map[*connection]struct{}{}, privilege: make(chan struct{}, 1)}
 	}
 	return p.owners[name]
 }

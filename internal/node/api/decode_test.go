@@ -78,7 +78,7 @@ func TestNoFieldSwellsBeyondItsCharge(t *testing.T) {
 func TestARequestIsNotDecodedWithoutRoomForIt(t *testing.T) {
 	s, _ := start(t, &script{})
 	caller := &pb.Credential{Name: "shop", Role: auth.Application}
-	s.memory.Charge(quota.Holding{Payer: quota.PayerOf("shop", "hog"), Bytes: memoryBytes / 2})
+	s.memory.Charge(quota.Holding{Account: quota.AccountOf("shop", "hog"), Bytes: memoryBytes / 2})
 	for tenant, want := range map[string]*pb.Error{"hog": errNoMemory, "acme": nil} {
 		encoded := must((&pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: slices.Repeat([]*pb.Op{{Key: "k"}}, limits.CommitOps)}}}).MarshalVT())
 		p, refusal := s.admitEncoded(caller, encoded)

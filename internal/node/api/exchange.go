@@ -32,14 +32,14 @@ type wire interface {
 // exchange is one stream of batches. One goroutine receives and admits, others may read, and one
 // goroutine sends; the backend's replies only join a queue. Over plain frames the first usually does it all: see attend.
 type exchange struct {
-	server  *Server
-	wire    wire
-	from    *connection
-	turn    *gate.Turn // of the goroutine that receives
-	ctx     context.Context
-	end     context.CancelCauseFunc
-	spell   *spell // in which it began
-	mailbox *mailbox
+	server         *Server
+	wire           wire
+	from           *connection
+	turn           *gate.Turn // of the goroutine that receives
+	ctx            context.Context
+	end            context.CancelCauseFunc
+	unfrozenPeriod *unfrozenPeriod // in which it began
+	mailbox        *mailbox
 
 	wake  chan struct{} // the queue has something
 	flush chan struct{} // send it without waiting for the gap
@@ -81,11 +81,11 @@ func (s *Server) exchange(ctx context.Context, wire wire, from *connection, turn
 	e.ctx, e.end = context.WithCancelCause(ctx)
 	e.stuck = time.AfterFunc(limits.TransferTime, func() { e.end(errUnread) })
 	e.stuck.Stop()
-	e.spell, e.mailbox = s.thaw.spell.Load(), &mailbox{memory: s.memory}
+	e.unfrozenPeriod, e.mailbox = s.thaw.unfrozenPeriod.Load(), &mailbox{memory: s.memory}
 	e.mailbox.exchange.Store(e)
 	defer e.mailbox.exchange.Store(nil)
 	defer context.AfterFunc(s.draining, e.close)()
-	defer context.AfterFunc(e.spell, func() { e.end(errFrozen) })()
+	defer context.AfterFunc(e.unfrozenPeriod, func() { e.end(errFrozen) })()
 	go e.receive()
 	go e.send()
 	<-e.ctx.Done()
@@ -123,7 +123,7 @@ func (e *exchange) receive() {
 			e.end(err)
 			return
 		}
-		if !e.turn.Begin(e.from.payer()) {
+		if !e.turn.Begin(e.from.account()) {
 			e.end(net.ErrClosed)
 			return
 		}
@@ -175,9 +175,9 @@ func (e *exchange) ping() {
 		return
 	}
 	go func() {
-		_, payer := e.from.payer()
+		_, account := e.from.account()
 		turn := e.server.gate.NewTurn(e.ctx.Done())
-		if !turn.Begin(gate.Reading, payer) {
+		if !turn.Begin(gate.Reading, account) {
 			return
 		}
 		defer turn.End()
@@ -231,13 +231,13 @@ func (e *exchange) shared() *sharedStream {
 // payFor has one of a gateway's callers pay for the rest of the stream's turn.
 func (e *exchange) payFor(caller *pb.Credential) {
 	if e.shared() != nil {
-		e.turn.ChargeTo(quota.PayerOf(caller.Name, caller.Tenant))
+		e.turn.ChargeTo(quota.AccountOf(caller.Name, caller.Tenant))
 	}
 }
 
 func (e *exchange) newBatch(caller *pb.Credential, passes []pass) *batch {
 	b := e.server.newBatch(e.ctx.Done(), caller, passes, 1, e.mailbox.deliver)
-	b.connection, b.spell, b.served, b.recheck = e.from.number, e.spell, e.mailbox.served, e.shared() != nil
+	b.connection, b.unfrozenPeriod, b.served, b.recheck = e.from.number, e.unfrozenPeriod, e.mailbox.served, e.shared() != nil
 	e.mu.Lock()
 	e.working++
 	e.mu.Unlock()
@@ -245,7 +245,7 @@ func (e *exchange) newBatch(caller *pb.Credential, passes []pass) *batch {
 }
 
 // park has a large request wait for memory, and reports whether it may. The stream goes on meanwhile, since it has other
-// tenants' requests too. A payer that has no room even for a small request is flooding, and is refused at once.
+// tenants' requests too. A quota account that has no room even for a small request is flooding, and is refused at once.
 func (e *exchange) park(caller *pb.Credential, refused pass, encoded []byte) bool {
 	if len(encoded) <= lightBytes {
 		return false
@@ -268,7 +268,7 @@ func (e *exchange) park(caller *pb.Credential, refused pass, encoded []byte) boo
 			return
 		}
 		turn := s.gate.NewTurn(e.ctx.Done())
-		if !turn.Begin(gate.Serving, p.held.Payer) {
+		if !turn.Begin(gate.Serving, p.held.Account) {
 			s.memoryOf(&p).Release(p.held)
 			return
 		}

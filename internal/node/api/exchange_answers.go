@@ -39,7 +39,7 @@ func (e *exchange) enqueue(a answer) {
 		queue = &e.bulky
 	}
 	if len(*queue) == 0 || a.size >= messageBytes || len((*queue)[len(*queue)-1].encoded) >= messageBytes {
-		*queue = append(*queue, newParcel(e.from).advise(e.server.crowd.readGap()))
+		*queue = append(*queue, newParcel(e.from).advise(e.server.activeStreams.readGap()))
 	}
 	(*queue)[len(*queue)-1].add(a)
 	e.queued++
@@ -90,7 +90,7 @@ func (e *exchange) submit(batches []*batch) {
 	}
 	arrived, onlyReads := batches[0].arrived, !slices.ContainsFunc(batches, (*batch).hasWrites)
 	if onlyReads {
-		e.server.crowd.noteBatch(&e.readBatches, arrived)
+		e.server.activeStreams.noteBatch(&e.readBatches, arrived)
 	}
 	if _, plain := e.wire.(*frameWire); plain && onlyReads {
 		e.mu.Lock()
@@ -150,7 +150,7 @@ func (e *exchange) send() {
 		case <-e.ctx.Done():
 			return
 		}
-		if wait := e.patience(); wait > 0 {
+		if wait := e.timeout(); wait > 0 {
 			gap.Reset(wait)
 			select {
 			case <-gap.C:
@@ -163,8 +163,8 @@ func (e *exchange) send() {
 	}
 }
 
-// patience returns how long to wait for more answers to join those in the queue.
-func (e *exchange) patience() time.Duration {
+// timeout returns how long to wait for more answers to join those in the queue.
+func (e *exchange) timeout() time.Duration {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	switch {

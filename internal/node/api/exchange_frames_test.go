@@ -167,11 +167,11 @@ func TestATenantPaysForAFrameThatItCutsShort(t *testing.T) {
 	c := dialFrames(t, s, tenantToken)
 	c.send(get(1, "acme"))
 	c.receive()
-	s.connections.usage.Charge(quota.PayerOf("busy", ""), time.Hour) // so that what its hello cost is forgotten
+	s.connections.usage.Charge(quota.AccountOf("busy", ""), time.Hour) // so that what its hello cost is forgotten
 	must(c.Write(frames.Wrap(make([]byte, limits.BatchBytes), false)[:3<<20]))
 	must(0, c.Conn.(*net.TCPConn).CloseWrite())
 	c.expectEnd(t, pb.Code_CODE_UNAVAILABLE)
-	if !s.connections.usage.Less(quota.PayerOf("another", ""), quota.PayerOf("shop", "")) {
+	if !s.connections.usage.Less(quota.AccountOf("another", ""), quota.AccountOf("shop", "")) {
 		t.Error("3 MiB were received for nothing, and the tenant's next stream would go as early as anybody's")
 	}
 }
@@ -213,10 +213,10 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 		{streams: 1000, batches: busyBatches, gap: longestGap},
 		{streams: 1000, batches: busyBatches - 1},
 	} {
-		c, streams := &crowd{processors: 2}, make([]periodCount, test.streams)
+		c, streams := &activeStreams{processors: 2}, make([]periodCount, test.streams)
 		for period := range 2 {
 			for i := range test.streams * test.batches {
-				c.noteBatch(&streams[i%test.streams], machine.Instant(period)*machine.Instant(crowdPeriod))
+				c.noteBatch(&streams[i%test.streams], machine.Instant(period)*machine.Instant(activeStreamsPeriod))
 			}
 		}
 		if c.readGap() != test.gap {
@@ -225,7 +225,7 @@ func TestTheGapGrowsWithBusyStreamsAndNotWithBatches(t *testing.T) {
 	}
 }
 
-func TestAPayersUnfinishedFramesWaitTheirTurn(t *testing.T) {
+func TestAQuotaAccountsUnfinishedFramesWaitTheirTurn(t *testing.T) {
 	for hoarder, neighbour := range map[string]string{tenantToken: adminToken, adminToken: tenantToken} {
 		s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
 		frame := frames.Wrap(make([]byte, limits.BatchBytes), false)

@@ -18,9 +18,9 @@ type parcel struct {
 	encoded []byte // behind room for a frame's header
 	body    []byte // encoded without that room
 	answers int
-	// held is what the answers' payers are charged, until the parcel is handed over.
+	// held is what the answers' quota accounts are charged, until the parcel is handed over.
 	held []quota.Holding
-	// unpaid is what the connection is charged: at first for refusals, which have no payer, and then for it all.
+	// unpaid is what the connection is charged: at first for refusals, which have no quota account, and then for it all.
 	unpaid int
 	to     *connection
 }
@@ -71,7 +71,7 @@ func (p *parcel) charge(bytes int) {
 }
 
 // handOver readies the parcel for its wire, which calls Put once it is sent, or never if the connection closes
-// first. So from here on the connection is charged for it, and not its payers.
+// first. So from here on the connection is charged for it, and not its quota accounts.
 func (p *parcel) handOver(memory *quota.Memory) *parcel {
 	p.charge(cap(p.encoded))
 	memory.Release(p.held...)

@@ -145,7 +145,7 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 			return nil, err
 		}
 		size, turn := len(body), from.raw.newTurn()
-		if !turn.Begin(from.raw.payer()) {
+		if !turn.Begin(from.raw.account()) {
 			return nil, statusOf(errGone)
 		}
 		defer turn.End()

@@ -163,9 +163,9 @@ func (l *lobby) check() bool {
 
 // listenTo returns the newcomers that have spoken, in the order in which they may enter. It closes those that have been silent for too long.
 func (l *lobby) listenTo(waiting []*newcomer) (ready []*newcomer, closed map[*newcomer]bool) {
-	patience := longestSilence
+	timeout := longestSilence
 	if len(waiting) >= l.most {
-		patience = longStall
+		timeout = longStall
 	}
 	closed = map[*newcomer]bool{}
 	places, ahead := map[*newcomer]int{}, map[string]int{}
@@ -175,7 +175,7 @@ func (l *lobby) listenTo(waiting []*newcomer) (ready []*newcomer, closed map[*ne
 			n.stalls++
 		}
 		switch {
-		case isClosed(n.listener.closed) || !n.spoke && n.stalls > patience:
+		case isClosed(n.listener.closed) || !n.spoke && n.stalls > timeout:
 			_ = n.Close()
 			closed[n] = true
 		case n.spoke:
@@ -203,9 +203,9 @@ func (t *connections) evictStalled(needed, urgent int) {
 	var worst []*connection
 	excess := -int(t.strangers.limit / 2)
 	for _, o := range owners {
-		patience := shortStall
+		timeout := shortStall
 		if o.held < most/2 { // A flood from another address does not hurry a caller who is far away.
-			patience = longStall
+			timeout = longStall
 		}
 		for _, c := range o.connections {
 			if !c.stalling() {
@@ -213,7 +213,7 @@ func (t *connections) evictStalled(needed, urgent int) {
 			}
 			excess += c.bytes
 			// One that has not said a word came in while the pool was nearly empty. In the lobby it would have been left alone too.
-			if c.stalls++; c.stalls >= patience && c.heard.Load() {
+			if c.stalls++; c.stalls >= timeout && c.heard.Load() {
 				worst = append(worst, c.connection)
 			}
 		}

@@ -123,9 +123,9 @@ func TestAStrangersDeadlineDoesNotRunWhileTheNodeIsLate(t *testing.T) {
 
 func TestAConnectionWhoseAnswersCannotBeSentIsClosed(t *testing.T) {
 	table, _ := opener()
-	near, far := net.Pipe()
+	near, distant := net.Pipe()
 	c := table.open(remote{near, "192.0.2.1"})
-	far.Close()
+	distant.Close()
 	if _, err := c.Write([]byte("an answer")); err == nil || !c.isClosed() {
 		t.Errorf("the write got %v, and the connection's calls may go on", err)
 	}
@@ -134,10 +134,10 @@ func TestAConnectionWhoseAnswersCannotBeSentIsClosed(t *testing.T) {
 func TestAHandshakeThatIsHalfSentIsChargedFor(t *testing.T) {
 	const sent = 64 << 10
 	table, _ := opener()
-	near, far := net.Pipe()
+	near, distant := net.Pipe()
 	c := table.open(remote{near, "192.0.2.1"})
 	defer c.Close()
-	go far.Write(make([]byte, sent))
+	go distant.Write(make([]byte, sent))
 	must(io.ReadFull(c, make([]byte, sent)))
 	if held := table.strangers.held.Load(); held < connectionBytes+sent {
 		t.Errorf("it is charged for %d bytes", held)

@@ -36,11 +36,11 @@ type journey int
 
 const (
 	near    journey = iota
-	far             // a write or a get that may have had to wait for the other region
+	distant         // a write or a get that may have had to wait for the other region
 	refused         // any error, which does not say how far it went
 )
 
-var journeyNames = [...]string{near: "near", far: "far", refused: "refused"}
+var journeyNames = [...]string{near: "near", distant: "far", refused: "refused"}
 
 // journeyOf judges an answered request in the given region.
 func journeyOf(p *pass, response *pb.Response, here pb.Region) journey {
@@ -50,11 +50,11 @@ func journeyOf(p *pass, response *pb.Response, here pb.Region) journey {
 		return refused
 	case *pb.Response_Commit:
 		if p.both || elsewhere(body.Commit.Epoch) {
-			return far
+			return distant
 		}
 	case *pb.Response_Get:
 		if p.hasToken && elsewhere(body.Get.Epoch) {
-			return far
+			return distant
 		}
 	}
 	return near

@@ -28,7 +28,7 @@ func TestSilentStrangersDoNotKeepAPeerOut(t *testing.T) {
 	const strangers = 3500
 	dialler, besieged := startPeer(t, "east-0"), startPeer(t, "east-1")
 	var heard atomic.Bool
-	besieged.Call(func() { besieged.Handle(machine.TopicPulse, func(machine.Sender, []byte) { heard.Store(true) }) })
+	besieged.Call(func() { besieged.Handle(machine.TopicHeartbeat, func(machine.Sender, []byte) { heard.Store(true) }) })
 
 	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
 	var flood sync.WaitGroup
@@ -53,6 +53,6 @@ func TestSilentStrangersDoNotKeepAPeerOut(t *testing.T) {
 		if ctx.Err() != nil {
 			t.Fatal("the peer was never let in")
 		}
-		dialler.Call(func() { dialler.Send(besieged.Self().Peer, machine.TopicPulse, nil) })
+		dialler.Call(func() { dialler.Send(besieged.Self().Peer, machine.TopicHeartbeat, nil) })
 	}
 }

@@ -69,7 +69,7 @@ func (c *connection) hadItsChance() {
 func (c *connection) onProbation() bool { return !c.judged.Load() && c.received.Load() <= 2*usualBytes }
 
 func (c *connection) isStranger() bool {
-	kind, _ := c.payer()
+	kind, _ := c.account()
 	return kind == gate.Stranger
 }
 

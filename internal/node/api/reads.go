@@ -13,8 +13,8 @@ import (
 const (
 	// turnTime is how long a task reads before it gives up its slot. A read is never cut short.
 	turnTime = time.Millisecond
-	// In an overload a read waits for shortPatience, so that those which are served have not waited long.
-	shortPatience = 100 * time.Millisecond
+	// In an overload a read waits for shortTimeout, so that those which are served have not waited long.
+	shortTimeout = 100 * time.Millisecond
 	// taskBytes is the stack of a goroutine that waits for its turn.
 	taskBytes = 8 << 10
 )
@@ -27,9 +27,9 @@ const (
 // would hold up its batch for milliseconds.
 type task struct {
 	*batch
-	payer  quota.Payer
-	passes []*pass // of the batch, where each must stay in its place
-	apart  bool    // it has one tenant's reads
+	account quota.Account
+	passes  []*pass // of the batch, where each must stay in its place
+	apart   bool    // it has one tenant's reads
 	// bulky is the size of the last answer, if that was bulky.
 	bulky atomic.Int64
 }
@@ -37,16 +37,16 @@ type task struct {
 // startReads makes a batch's first reads in its caller's turn, if there is one and no other reads wait.
 // The reads of many tenants are paid for by their connection, in an account apart from that for receiving, so that neither starves the other.
 func (b *batch) startReads(turn *gate.Turn, passes []pass) {
-	t := &task{batch: b, payer: b.held.Part(^b.connection), passes: make([]*pass, 0, len(passes))}
+	t := &task{batch: b, account: b.held.Part(^b.connection), passes: make([]*pass, 0, len(passes))}
 	for i := range passes {
 		if p := &passes[i]; p.long {
-			(&task{batch: b, payer: p.held.Payer, passes: []*pass{p}, apart: true}).start(func() {})
+			(&task{batch: b, account: p.held.Account, passes: []*pass{p}, apart: true}).start(func() {})
 		} else {
 			t.passes = append(t.passes, p)
 		}
 	}
-	if len(t.passes) > 0 && !slices.ContainsFunc(t.passes, func(p *pass) bool { return p.held.Payer != t.passes[0].held.Payer }) {
-		t.payer = t.passes[0].held.Payer
+	if len(t.passes) > 0 && !slices.ContainsFunc(t.passes, func(p *pass) bool { return p.held.Account != t.passes[0].held.Account }) {
+		t.account = t.passes[0].held.Account
 	}
 	served := b.served
 	if len(t.passes) == 0 || turn != nil && turn.TryReading() {
@@ -57,15 +57,15 @@ func (b *batch) startReads(turn *gate.Turn, passes []pass) {
 	t.start(served)
 }
 
-// split makes a task of the reads that one payer has left. Its last answer had so many bytes, if it was bulky.
-func (t *task) split(payer quota.Payer, bulky int64) {
-	other := &task{batch: t.batch, payer: payer, apart: true}
+// split makes a task of the reads that one quota account has left. Its last answer had so many bytes, if it was bulky.
+func (t *task) split(account quota.Account, bulky int64) {
+	other := &task{batch: t.batch, account: account, apart: true}
 	other.bulky.Store(bulky)
 	t.passes = slices.DeleteFunc(t.passes, func(p *pass) bool {
-		if p.held.Payer == payer {
+		if p.held.Account == account {
 			other.passes = append(other.passes, p)
 		}
-		return p.held.Payer == payer
+		return p.held.Account == account
 	})
 	other.start(func() {})
 }
@@ -75,16 +75,16 @@ func (t *task) start(then func()) {
 	if len(t.passes) == 0 {
 		return
 	}
-	s, held := t.server, quota.Holding{Payer: t.payer, Bytes: taskBytes}
+	s, held := t.server, quota.Holding{Account: t.account, Bytes: taskBytes}
 	s.memory.Charge(held)
 	go func() {
 		defer s.memory.Release(held)
 		for turn := s.gate.NewTurn(t.gone); len(t.passes) > 0; then = func() {} {
 			// The next answer is likely to be as large as the last, and is not made until there is room for it.
-			if next := (quota.Holding{Payer: t.payer, Bytes: t.copies * int(t.bulky.Load())}); next.Bytes > 0 {
-				s.await(t.gone, t.payer, t.arrived.Add(quota.BurstPatience), func() bool { return s.memory.Fits(next) })
+			if next := (quota.Holding{Account: t.account, Bytes: t.copies * int(t.bulky.Load())}); next.Bytes > 0 {
+				s.await(t.gone, t.account, t.arrived.Add(quota.BurstTimeout), func() bool { return s.memory.Fits(next) })
 			}
-			turn.Begin(gate.Reading, t.payer) // If the caller has gone, the reads are only refused.
+			turn.Begin(gate.Reading, t.account) // If the caller has gone, the reads are only refused.
 			t.read()
 			turn.End()
 			then()
@@ -113,7 +113,7 @@ func (t *task) read() {
 		now := t.server.now()
 		for until, more := now.Add(turnTime), true; more && len(t.passes) > 0 && now < until; {
 			first, began := t.passes[0], now
-			request, payer := first.request, first.held.Payer
+			request, account := first.request, first.held.Account
 			if t.passes = t.passes[1:]; request.Expired(now.Sub(t.arrived)) {
 				t.refuse(first, errGone)
 				continue
@@ -125,7 +125,7 @@ func (t *task) read() {
 			case t.apart:
 				more = more && bulky == 0
 			case bulky > 0 || now.Sub(began) > turnTime/2:
-				t.split(payer, t.bulky.Swap(0))
+				t.split(account, t.bulky.Swap(0))
 			}
 		}
 	}, t.reply)
@@ -144,7 +144,7 @@ func (t *task) obstacle() *pb.Error {
 		return errGone
 	case t.frozen():
 		return errFrozen
-	case waited > quota.BurstPatience || waited > shortPatience && t.server.gate.Overloaded(t.payer):
+	case waited > quota.BurstTimeout || waited > shortTimeout && t.server.gate.Overloaded(t.account):
 		return errNoTime
 	}
 	return nil

@@ -125,7 +125,7 @@ func TestOneTenantsLargeReadsDoNotHoldUpItsBatch(t *testing.T) {
 
 func TestASmallReadIsNotRefusedForWantOfRoomForALargeOne(t *testing.T) {
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
-	s.memory.Charge(quota.Holding{Payer: quota.PayerOf("another", ""), Bytes: memoryBytes - limits.RecordBytes})
+	s.memory.Charge(quota.Holding{Account: quota.AccountOf("another", ""), Bytes: memoryBytes - limits.RecordBytes})
 	if answer := must(exchangeOn(t, s, tenantToken, get(1, "acme")).Recv()).Responses[0]; answer.GetGet() == nil {
 		t.Errorf("got %v", answer)
 	}

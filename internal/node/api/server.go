@@ -15,7 +15,7 @@
 //     authorized, valid and within the node's means. One that is refused there was never applied.
 //   - A document is checked and never re-encoded: the bytes that come in are the bytes that go out.
 //   - The backend's replies never block, and all the memory that a caller can make a node hold is charged
-//     to a payer or to a connection.
+//     to a quota account or to a connection.
 //   - A new connection is never closed for time that the node took to hear it.
 //   - No token is logged, and a node keeps none other than as a hash.
 package api
@@ -86,13 +86,13 @@ type Config struct {
 
 // Server serves one node's clients.
 type Server struct {
-	config    Config
-	keyring   *auth.Keyring
-	meter     *meter
-	thaw      thaw
-	crowd     crowd
-	started   time.Time
-	tokenless atomic.Int64 // open gRPC calls that needed no token
+	config        Config
+	keyring       *auth.Keyring
+	meter         *meter
+	thaw          thaw
+	activeStreams activeStreams
+	started       time.Time
+	tokenless     atomic.Int64 // open gRPC calls that needed no token
 
 	// Operators have memory of their own, so that no flood of data stops them.
 	memory, operatorMemory *quota.Memory
@@ -137,7 +137,7 @@ func New(config Config) *Server {
 	s.connections = newConnections(s.gate, usage, config.MemoryBytes+max(0, config.MemoryBytes-smallMemoryBytes)/2)
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
-	s.crowd.processors = processors
+	s.activeStreams.processors = processors
 	s.thaw.start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
 	s.registerQuotas(config.Registry)

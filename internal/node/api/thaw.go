@@ -24,30 +24,30 @@ const (
 // A call of its own ends when its caller gives up, which shows within a moment. A stream stays open,
 // and nothing in it tells the old requests from the new. So no stream outlives a freeze.
 type thaw struct {
-	alive, thawed atomic.Int64
-	spell         atomic.Pointer[spell]
+	alive, thawed  atomic.Int64
+	unfrozenPeriod atomic.Pointer[unfrozenPeriod]
 }
 
-// spell is a time for which the process has run without a freeze. It is cancelled after the next.
-type spell struct {
+// unfrozenPeriod is a time for which the process has run without a freeze. It is cancelled after the next.
+type unfrozenPeriod struct {
 	context.Context
 	end context.CancelFunc
 }
 
-func newSpell() *spell {
+func newUnfrozenPeriod() *unfrozenPeriod {
 	ctx, end := context.WithCancel(context.Background())
-	return &spell{ctx, end}
+	return &unfrozenPeriod{ctx, end}
 }
 
 func (t *thaw) start(ctx context.Context) {
-	t.spell.Store(newSpell())
+	t.unfrozenPeriod.Store(newUnfrozenPeriod())
 	t.alive.Store(int64(clock.Now()))
 	go func() {
 		for clock.Sleep(ctx, alivePeriod) {
 			now := clock.Now()
 			if t.frozen(now) {
 				t.thawed.Store(int64(now))
-				t.spell.Swap(newSpell()).end()
+				t.unfrozenPeriod.Swap(newUnfrozenPeriod()).end()
 			}
 			t.alive.Store(int64(now))
 		}
@@ -60,8 +60,8 @@ func (t *thaw) frozen(now machine.Instant) bool {
 	return alive != 0 && now.Sub(alive) > frozenAfter
 }
 
-// over reports whether a spell has ended, even if the watch has not yet woken to say so.
-func (t *thaw) over(s *spell) bool { return t.frozen(clock.Now()) || s.Err() != nil }
+// over reports whether an unfrozen period has ended, even if the watch has not yet woken to say so.
+func (t *thaw) over(s *unfrozenPeriod) bool { return t.frozen(clock.Now()) || s.Err() != nil }
 
 // recent reports whether a freeze has only just ended. A call must then wait for hangUpWait to see whether its caller has hung up.
 func (t *thaw) recent() bool {

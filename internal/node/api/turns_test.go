@@ -184,7 +184,7 @@ func TestATenantThatWaitsForMemoryHoldsUpNobodyOnItsStream(t *testing.T) {
 		op := &pb.Op{Key: "k", Value: []byte(`"` + strings.Repeat("x", 1_000_000) + `"`)}
 		return &pb.Request{Id: id, Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: []*pb.Op{op}}}}
 	}
-	hoard := quota.Holding{Payer: quota.PayerOf(auth.Bootstrap, "hog"), Bytes: memoryBytes / 2}
+	hoard := quota.Holding{Account: quota.AccountOf(auth.Bootstrap, "hog"), Bytes: memoryBytes / 2}
 	s.memory.Charge(hoard)
 	c := dialFrames(t, s, adminToken)
 	c.send(large(1, "hog"), large(2, "acme"))
@@ -203,7 +203,7 @@ func TestATenantThatWaitsForMemoryHoldsUpNobodyOnItsStream(t *testing.T) {
 func TestAClosedConnectionsCallsStopWaitingForTheirTurns(t *testing.T) {
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
 	for s.gate.Waiting(gate.Reading) == 0 { // These reads are stuck on the disk for good.
-		go s.gate.NewTurn(t.Context().Done()).Begin(gate.Reading, quota.Payer{})
+		go s.gate.NewTurn(t.Context().Done()).Begin(gate.Reading, quota.Account{})
 		time.Sleep(time.Millisecond)
 	}
 	conn, stuck := dial(t, s), s.gate.Waiting(gate.Reading)
@@ -220,7 +220,7 @@ func TestAClosedConnectionsCallsStopWaitingForTheirTurns(t *testing.T) {
 func TestACallWhoseAnswerDoesNotFitWaitsForRoom(t *testing.T) {
 	backend, held := holding()
 	s, _ := start(t, backend)
-	hoard, large := quota.Holding{Payer: quota.PayerOf(auth.Bootstrap, "acme"), Bytes: memoryBytes/2 - 1<<20}, make([]byte, 1<<20)
+	hoard, large := quota.Holding{Account: quota.AccountOf(auth.Bootstrap, "acme"), Bytes: memoryBytes/2 - 1<<20}, make([]byte, 1<<20)
 	s.memory.Charge(hoard)
 	homeport, failed := pb.NewHomeportClient(dial(t, s)), make(chan error)
 	go func() {

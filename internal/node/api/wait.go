@@ -11,11 +11,11 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// memoryPoll is how often the first of a payer's requests that wait for memory looks again. Memory is released
+// memoryPoll is how often the first of a quota account's requests that wait for memory looks again. Memory is released
 // hundreds of thousands of times a second and is seldom waited for, so releasing it wakes nobody.
 const memoryPoll = 4 * time.Millisecond
 
-// memoryLines keeps each payer's requests in order while they wait. Payers that share a line share only their waiting.
+// memoryLines keeps each quota account's requests in order while they wait. Quota accounts that share a line share only their waiting.
 type memoryLines struct {
 	seed  maphash.Seed
 	lines [256]chan struct{}
@@ -30,8 +30,8 @@ func newMemoryLines() *memoryLines {
 }
 
 // await waits until try succeeds, the caller has gone, or the deadline has passed.
-func (s *Server) await(gone <-chan struct{}, payer quota.Payer, deadline machine.Instant, try func() bool) {
-	line := s.memoryLines.lines[maphash.Comparable(s.memoryLines.seed, payer)%uint64(len(s.memoryLines.lines))]
+func (s *Server) await(gone <-chan struct{}, account quota.Account, deadline machine.Instant, try func() bool) {
+	line := s.memoryLines.lines[maphash.Comparable(s.memoryLines.seed, account)%uint64(len(s.memoryLines.lines))]
 	tooLate := time.NewTimer(deadline.Sub(s.now()))
 	defer tooLate.Stop()
 	select {
@@ -55,16 +55,16 @@ func (s *Server) await(gone <-chan struct{}, payer quota.Payer, deadline machine
 
 // awaitRoom reserves memory for an answer, and reports whether there was room in time.
 func (s *Server) awaitRoom(gone <-chan struct{}, h quota.Holding) (reserved bool) {
-	s.await(gone, h.Payer, s.now().Add(patienceFor(h)), func() bool {
+	s.await(gone, h.Account, s.now().Add(timeoutFor(h)), func() bool {
 		reserved = s.memory.Reserve(h)
 		return reserved
 	})
 	return reserved
 }
 
-// patienceFor is how long a request may wait for memory. Those ahead of a large one are large too, and may take as long as it would.
-func patienceFor(h quota.Holding) time.Duration {
-	return quota.BurstPatience + limits.TimeForSize(h.Bytes/loneCopies)
+// timeoutFor is how long a request may wait for memory. Those ahead of a large one are large too, and may take as long as it would.
+func timeoutFor(h quota.Holding) time.Duration {
+	return quota.BurstTimeout + limits.TimeForSize(h.Bytes/loneCopies)
 }
 
 // admitLater goes on trying to admit a request that was refused for want of memory, and has been parked. It is called
@@ -72,8 +72,8 @@ func patienceFor(h quota.Holding) time.Duration {
 func (s *Server) admitLater(gone <-chan struct{}, refused pass, admit func() (pass, *pb.Error)) (p pass, refusal *pb.Error) {
 	p, refusal = refused, errNoMemory
 	began, turn := s.now(), s.gate.NewTurn(gone)
-	s.await(gone, refused.held.Payer, began.Add(patienceFor(refused.held)), func() bool {
-		if s.memoryOf(&refused).Fits(refused.held) && turn.Begin(gate.Serving, refused.held.Payer) {
+	s.await(gone, refused.held.Account, began.Add(timeoutFor(refused.held)), func() bool {
+		if s.memoryOf(&refused).Fits(refused.held) && turn.Begin(gate.Serving, refused.held.Account) {
 			p, refusal = admit()
 			turn.End()
 		}

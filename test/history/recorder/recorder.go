@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// patience is how long a call waits. It is above the time that a node takes to give up by itself.
-	patience = 6 * time.Second
+	// timeout is how long a call waits. It is above the time that a node takes to give up by itself.
+	timeout  = 6 * time.Second
 	promptly = 300 * time.Millisecond
 	// inFlightPerNode bounds the load on a node, so that a frozen one does not use up the rest's.
 	inFlightPerNode = 48
@@ -50,7 +50,7 @@ func New(layout *clusterfile.Layout) (*Recorder, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport := &http.Transport{TLSClientConfig: tls, MaxIdleConnsPerHost: inFlightPerNode, IdleConnTimeout: patience}
+	transport := &http.Transport{TLSClientConfig: tls, MaxIdleConnsPerHost: inFlightPerNode, IdleConnTimeout: timeout}
 	return &Recorder{
 		layout: layout, client: &http.Client{Transport: transport}, began: time.Now(),
 		refusing: map[string]bool{}, silent: map[string]time.Duration{},
@@ -188,7 +188,7 @@ func (r *Recorder) send(region pb.Region, node clusterfile.Node, request *pb.Req
 }
 
 func (r *Recorder) exchange(node clusterfile.Node, route *route) (*http.Response, []byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	request, err := route.request(ctx, node.HTTP, r.layout.Token)
 	if err != nil {

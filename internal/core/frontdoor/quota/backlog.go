@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// BurstPatience is how long work may wait its turn, unless there is an overload.
-	BurstPatience = 2500 * time.Millisecond
+	// BurstTimeout is how long work may wait its turn, unless there is an overload.
+	BurstTimeout = 2500 * time.Millisecond
 	// A burst has all arrived within burstTime. The Go client spreads its retries over a second and a half.
 	burstTime    = 2 * time.Second
 	samplePeriod = 500 * time.Millisecond

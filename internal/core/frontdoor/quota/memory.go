@@ -7,9 +7,9 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Memory shares some bytes between payers. It is safe from any goroutine.
+// Memory shares some bytes between quota accounts. It is safe from any goroutine.
 //
-// The more a payer holds, the more it must leave free. So one tenant alone gets half of the bytes, and one
+// The more a quota account holds, the more it must leave free. So one tenant alone gets half of the bytes, and one
 // credential three quarters, however many tenants it names. Ten that flood get a little under a tenth
 // each, and what they cannot have is there for the next who asks. Nobody needs to know how many there are.
 type Memory struct {
@@ -23,19 +23,19 @@ type Memory struct {
 // NewMemory returns so many bytes to share.
 func NewMemory(limit int) *Memory { return &Memory{limit: limit} }
 
-// Holding is some bytes that a payer holds.
+// Holding is some bytes that a quota account holds.
 type Holding struct {
-	Payer
+	Account
 	Bytes int
 }
 
-// Reserve charges a payer for bytes that it is about to hold, or reports that they are more than its share.
+// Reserve charges a quota account for bytes that it is about to hold, or reports that they are more than its share.
 func (m *Memory) Reserve(h Holding) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	fits := m.fits(h)
 	if fits {
-		m.add(h.Payer, h.Bytes)
+		m.add(h.Account, h.Bytes)
 	}
 	return fits
 }
@@ -51,7 +51,7 @@ func (m *Memory) Fits(h Holding) bool {
 func (m *Memory) Charge(h Holding) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.add(h.Payer, h.Bytes)
+	m.add(h.Account, h.Bytes)
 }
 
 // Release gives back what was reserved or charged.
@@ -59,14 +59,14 @@ func (m *Memory) Release(holdings ...Holding) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, h := range holdings {
-		m.add(h.Payer, -h.Bytes)
+		m.add(h.Account, -h.Bytes)
 	}
 	if m.held < 0 {
 		panic(fmt.Sprintf("quota: %d more bytes were released than were held", -m.held))
 	}
 }
 
-// Held returns the bytes that all payers hold.
+// Held returns the bytes that all quota accounts hold.
 func (m *Memory) Held() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -81,7 +81,7 @@ func (m *Memory) fits(h Holding) bool {
 	return 2*(tenant+h.Bytes)+credential+h.Bytes <= 3*(m.limit-m.held-h.Bytes)
 }
 
-func (m *Memory) add(p Payer, bytes int) {
+func (m *Memory) add(p Account, bytes int) {
 	a, b := m.tenants.cellsOf(p.tenant)
 	c, d := m.credentials.cellsOf(p.credential)
 	m.held, *a, *b, *c, *d = m.held+bytes, *a+bytes, *b+bytes, *c+bytes, *d+bytes

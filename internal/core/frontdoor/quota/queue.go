@@ -7,14 +7,14 @@ import (
 
 // Queue serves first the credential that has lately used least, and within that the tenant that has. So a tenant
 // that floods does not delay the others who share its credential, and a credential gains nothing by naming many
-// tenants. Equals take turns, and one payer's items leave in the order in which they came. The zero value is empty.
+// tenants. Equals take turns, and one quota account's items leave in the order in which they came. The zero value is empty.
 type Queue[T any] struct {
-	// Usage may be nil, and then all payers are equals.
+	// Usage may be nil, and then all quota accounts are equals.
 	Usage *Usage
 
 	turns       turns // of credentials
 	credentials map[uint64]*credentialLine
-	payers      map[Payer]*payerLine[T]
+	accounts    map[Account]*accountLine[T]
 	arrivals    uint64
 }
 
@@ -23,7 +23,7 @@ type credentialLine struct {
 	turns turns // of its tenants
 }
 
-type payerLine[T any] struct {
+type accountLine[T any] struct {
 	turn
 	// ring is a place with no item, between the last item and the first.
 	ring Place[T]
@@ -32,62 +32,62 @@ type payerLine[T any] struct {
 // Place is an item's place in a queue.
 type Place[T any] struct {
 	item           T
-	line           *payerLine[T] // nil once it has left
+	line           *accountLine[T] // nil once it has left
 	previous, next *Place[T]
 }
 
 // Empty reports whether nothing waits.
 func (q *Queue[T]) Empty() bool { return len(q.turns) == 0 }
 
-// Has reports whether a payer has an item waiting.
-func (q *Queue[T]) Has(p Payer) bool { return q.payers[p] != nil }
+// Has reports whether a quota account has an item waiting.
+func (q *Queue[T]) Has(p Account) bool { return q.accounts[p] != nil }
 
-// Push adds an item behind its payer's others.
-func (q *Queue[T]) Push(p Payer, item T) *Place[T] {
+// Push adds an item behind its quota account's others.
+func (q *Queue[T]) Push(p Account, item T) *Place[T] {
 	line := q.lineOf(p)
 	return line.insert(item, line.ring.previous)
 }
 
 // PushFront puts back an item whose turn ended before its work did.
-func (q *Queue[T]) PushFront(p Payer, item T) *Place[T] {
+func (q *Queue[T]) PushFront(p Account, item T) *Place[T] {
 	line := q.lineOf(p)
 	return line.insert(item, &line.ring)
 }
 
-func (l *payerLine[T]) insert(item T, after *Place[T]) *Place[T] {
+func (l *accountLine[T]) insert(item T, after *Place[T]) *Place[T] {
 	place := &Place[T]{item: item, line: l, previous: after, next: after.next}
 	after.next.previous, after.next = place, place
 	return place
 }
 
-func (q *Queue[T]) lineOf(p Payer) *payerLine[T] {
-	if line := q.payers[p]; line != nil {
+func (q *Queue[T]) lineOf(p Account) *accountLine[T] {
+	if line := q.accounts[p]; line != nil {
 		return line
 	}
-	if q.payers == nil {
-		q.payers, q.credentials = map[Payer]*payerLine[T]{}, map[uint64]*credentialLine{}
+	if q.accounts == nil {
+		q.accounts, q.credentials = map[Account]*accountLine[T]{}, map[uint64]*credentialLine{}
 	}
-	ranks, c, line := q.Usage.rank(p), q.credentials[p.credential], &payerLine[T]{}
+	ranks, c, line := q.Usage.rank(p), q.credentials[p.credential], &accountLine[T]{}
 	line.ring.previous, line.ring.next = &line.ring, &line.ring
 	q.arrivals++
 	if c == nil {
-		c = &credentialLine{turn: turn{payer: p, rank: max(ranks.credential, ranks.unused), arrival: q.arrivals}}
+		c = &credentialLine{turn: turn{account: p, rank: max(ranks.credential, ranks.unused), arrival: q.arrivals}}
 		q.credentials[p.credential] = c
 		heap.Push(&q.turns, &c.turn)
 	}
-	line.turn, q.payers[p] = turn{payer: p, rank: max(ranks.tenant, ranks.unused), arrival: q.arrivals}, line
+	line.turn, q.accounts[p] = turn{account: p, rank: max(ranks.tenant, ranks.unused), arrival: q.arrivals}, line
 	heap.Push(&c.turns, &line.turn)
 	return line
 }
 
-// Peek returns the payer whose turn it is. The queue must not be empty.
-func (q *Queue[T]) Peek() Payer {
-	credential := q.turns.first(func(p Payer) float64 { return q.Usage.rank(p).credential }).credential
-	return q.credentials[credential].turns.first(func(p Payer) float64 { return q.Usage.rank(p).tenant })
+// Peek returns the quota account whose turn it is. The queue must not be empty.
+func (q *Queue[T]) Peek() Account {
+	credential := q.turns.first(func(p Account) float64 { return q.Usage.rank(p).credential }).credential
+	return q.credentials[credential].turns.first(func(p Account) float64 { return q.Usage.rank(p).tenant })
 }
 
-// Next is Peek, and also sends the payer behind its equals.
-func (q *Queue[T]) Next() Payer {
+// Next is Peek, and also sends the quota account behind its equals.
+func (q *Queue[T]) Next() Account {
 	p := q.Peek()
 	unused := q.Usage.rank(p).unused
 	q.arrivals++
@@ -99,9 +99,9 @@ func (q *Queue[T]) Next() Payer {
 	return p
 }
 
-// Pop takes a payer's first item, if it has any.
-func (q *Queue[T]) Pop(p Payer) (item T, found bool) {
-	line := q.payers[p]
+// Pop takes a quota account's first item, if it has any.
+func (q *Queue[T]) Pop(p Account) (item T, found bool) {
+	line := q.accounts[p]
 	if line == nil {
 		return item, false
 	}
@@ -119,9 +119,9 @@ func (q *Queue[T]) Remove(place *Place[T]) {
 	line := place.line
 	place.previous.next, place.next.previous = place.next, place.previous
 	if *place = (Place[T]{}); line.ring.next == &line.ring {
-		p := line.payer
+		p := line.account
 		c := q.credentials[p.credential]
-		delete(q.payers, p)
+		delete(q.accounts, p)
 		if heap.Remove(&c.turns, line.index); len(c.turns) == 0 {
 			delete(q.credentials, p.credential)
 			heap.Remove(&q.turns, c.index)
@@ -131,7 +131,7 @@ func (q *Queue[T]) Remove(place *Place[T]) {
 
 // turn is a credential's or a tenant's place in a heap.
 type turn struct {
-	payer   Payer
+	account Account
 	rank    float64 // as it was when last looked up
 	arrival uint64
 	index   int
@@ -139,20 +139,20 @@ type turn struct {
 
 type turns []*turn
 
-// first returns the payer of the lowest rank. Ranks only rise, so only those that come to the top need be looked up.
+// first returns the quota account of the lowest rank. Ranks only rise, so only those that come to the top need be looked up.
 //
 // After mostLooks it settles for one whose rank may have risen. A caller who names 30,000 tenants has them all share
 // the account's cells, so their ranks keep rising together, and to look them all up each time would take the whole node.
-func (h *turns) first(rankOf func(Payer) float64) Payer {
+func (h *turns) first(rankOf func(Account) float64) Account {
 	const mostLooks = 8
 	for range min(len(*h)-1, mostLooks) {
 		top := (*h)[0]
-		top.rank = max(top.rank, rankOf(top.payer))
+		top.rank = max(top.rank, rankOf(top.account))
 		if heap.Fix(h, 0); top.index == 0 {
 			break
 		}
 	}
-	return (*h)[0].payer
+	return (*h)[0].account
 }
 
 func (h *turns) Len() int { return len(*h) }

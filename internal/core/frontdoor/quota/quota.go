@@ -1,16 +1,16 @@
 // Package quota charges callers for the memory and the time that their requests take, so that none can
 // take a node from the rest.
 //
-// Work is done for a [Payer], which is one tenant under one credential. Whatever does work for callers needs
+// Work is done for a [Account], which is one tenant under one credential. Whatever does work for callers needs
 // up to four things, in this order:
 //
-//   - [Memory.Reserve] before it holds bytes for a payer, and [Memory.Release] when it lets go of them.
+//   - [Memory.Reserve] before it holds bytes for a quota account, and [Memory.Release] when it lets go of them.
 //   - A [Queue], if the work may have to wait, so that whoever has used least goes first.
 //   - A [Backlog], to tell a burst that is worth waiting out from an overload that is not.
 //   - [Usage.Charge] once the work is done, for the time that it really took.
 //
-// Memory and Usage keep nothing for each payer, so a caller who names a million tenants costs them nothing.
-// They count in a fixed table, where a payer has two cells and is judged by the lesser. A payer is taken
+// Memory and Usage keep nothing for each quota account, so a caller who names a million tenants costs them nothing.
+// They count in a fixed table, where a quota account has two cells and is judged by the lesser. A quota account is taken
 // for another only if it shares both cells with it, which happens to one pair in sixteen million.
 //
 // Nothing here bears on what is right, only on whether and when it happens.
@@ -25,35 +25,35 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Payer is whoever is charged for some work.
-type Payer struct{ credential, tenant uint64 }
+// Account is whoever is charged for some work.
+type Account struct{ credential, tenant uint64 }
 
-// PayerOf returns the payer for a tenant's work under a credential. The tenant may be empty.
-func PayerOf(credential, tenant string) Payer {
+// AccountOf returns the quota account for a tenant's work under a credential. The tenant may be empty.
+func AccountOf(credential, tenant string) Account {
 	hash := xxh3.HashString(credential)
-	return Payer{hash, xxh3.HashStringSeed(tenant, hash)}
+	return Account{hash, xxh3.HashStringSeed(tenant, hash)}
 }
 
-// PayerFor returns the payer of a request. Each kind of request that names no tenant is a payer of its
+// AccountFor returns the quota account of a request. Each kind of request that names no tenant is a quota account of its
 // own, so that a credential's flood of one kind leaves room for its requests of the others.
 //
-// So are creations, since each names another tenant. Each would otherwise be a payer that has used nothing.
-func PayerFor(credential string, request *pb.Request) Payer {
+// So are creations, since each names another tenant. Each would otherwise be a quota account that has used nothing.
+func AccountFor(credential string, request *pb.Request) Account {
 	if tenant := request.Tenant(); tenant != "" && request.GetCreateTenant() == nil || request.Body == nil {
-		return PayerOf(credential, tenant)
+		return AccountOf(credential, tenant)
 	}
-	return PayerOf(credential, reflect.TypeOf(request.Body).String())
+	return AccountOf(credential, reflect.TypeOf(request.Body).String())
 }
 
-// Part returns a payer of its own for one part of a payer's work, such as one of its connections.
-func (p Payer) Part(number uint64) Payer {
+// Part returns a quota account of its own for one part of a quota account's work, such as one of its connections.
+func (p Account) Part(number uint64) Account {
 	const odd = 0x9e3779b97f4a7c15 // spreads consecutive numbers over both halves of the hash
-	return Payer{p.credential, p.tenant + (number+1)*odd}
+	return Account{p.credential, p.tenant + (number+1)*odd}
 }
 
 const cells = 4096
 
-// table has a number for each payer, or for each credential.
+// table has a number for each quota account, or for each credential.
 type table[T any] [2 * cells]T
 
 func least[T cmp.Ordered](first, second *T) T { return min(*first, *second) }

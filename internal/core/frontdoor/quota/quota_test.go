@@ -17,7 +17,7 @@ func flood(m *Memory, credential string, tenants int) (held []Holding) {
 	for before := -1; before < len(held); {
 		before = len(held)
 		for i := range tenants {
-			if h := (Holding{PayerOf(credential, fmt.Sprint("hog-", i)), 1 << 10}); m.Reserve(h) {
+			if h := (Holding{AccountOf(credential, fmt.Sprint("hog-", i)), 1 << 10}); m.Reserve(h) {
 				held = append(held, h)
 			}
 		}
@@ -32,7 +32,7 @@ func TestFloodsLeaveMemoryForTheRest(t *testing.T) {
 		if m.Held() < c.leastMiB*mib || m.Held() > c.mostMiB*mib {
 			t.Errorf("%d tenants hold %d bytes", c.tenants, m.Held())
 		}
-		if !m.Fits(Holding{PayerOf("shop", "neighbour"), 8 << 10}) || !m.Fits(Holding{PayerOf("other", "hog-0"), 4 * mib}) {
+		if !m.Fits(Holding{AccountOf("shop", "neighbour"), 8 << 10}) || !m.Fits(Holding{AccountOf("other", "hog-0"), 4 * mib}) {
 			t.Errorf("%d tenants left no room for the rest", c.tenants)
 		}
 		if m.Release(held...); m.Held() != 0 || len(flood(m, "shop", c.tenants)) != len(held) {
@@ -54,29 +54,29 @@ func TestMemoryIsBoundedHoweverManyCredentialsCome(t *testing.T) {
 func TestNoTenantIsTakenForAHog(t *testing.T) {
 	m, spent := NewMemory(64*mib), &Usage{}
 	flood(m, "shop", 1)
-	spent.Charge(PayerOf("shop", "hog-0"), time.Second)
+	spent.Charge(AccountOf("shop", "hog-0"), time.Second)
 	for i := range 40_000 {
-		if p := PayerOf("shop", fmt.Sprint("tenant-", i)); !m.Fits(Holding{p, mib}) || !spent.Less(p, PayerOf("shop", "hog-0")) {
+		if p := AccountOf("shop", fmt.Sprint("tenant-", i)); !m.Fits(Holding{p, mib}) || !spent.Less(p, AccountOf("shop", "hog-0")) {
 			t.Errorf("tenant %d pays for the hog", i)
 		}
 	}
 }
 
-// Each payer always has work waiting. The hog's takes a hundred times as long, and the shop names a hundred tenants.
-func TestPayersThatWaitGetEqualTimeAndNotEqualTurns(t *testing.T) {
+// Each quota account always has work waiting. The hog's takes a hundred times as long, and the shop names a hundred tenants.
+func TestQuotaAccountsThatWaitGetEqualTimeAndNotEqualTurns(t *testing.T) {
 	q := Queue[string]{Usage: &Usage{}}
-	q.Push(PayerOf("hog", ""), "hog")
-	q.Push(PayerOf("modest", ""), "modest")
+	q.Push(AccountOf("hog", ""), "hog")
+	q.Push(AccountOf("modest", ""), "modest")
 	for i := range 100 {
-		q.Push(PayerOf("shop", fmt.Sprint(i)), "shop")
+		q.Push(AccountOf("shop", fmt.Sprint(i)), "shop")
 	}
 	got := map[string]time.Duration{}
 	for range 100_000 {
-		payer := q.Next()
-		name, _ := q.Pop(payer)
+		account := q.Next()
+		name, _ := q.Pop(account)
 		took := map[string]time.Duration{"hog": 5 * time.Millisecond, "modest": 50 * time.Microsecond, "shop": 200 * time.Microsecond}[name]
-		q.Push(payer, name)
-		q.Usage.Charge(payer, took)
+		q.Push(account, name)
+		q.Usage.Charge(account, took)
 		got[name] += took
 	}
 	if shares := slices.Sorted(maps.Values(got)); len(shares) != 3 || shares[2] > shares[0]*11/10 {
@@ -86,12 +86,12 @@ func TestPayersThatWaitGetEqualTimeAndNotEqualTurns(t *testing.T) {
 
 func TestUseIsForgottenAsOthersWork(t *testing.T) {
 	var u Usage
-	hog, idle := PayerOf("hog", ""), PayerOf("idle", "")
+	hog, idle := AccountOf("hog", ""), AccountOf("idle", "")
 	if u.Charge(hog, time.Minute); !u.Less(idle, hog) {
 		t.Error("the hog does not pay")
 	}
 	for range 2000 {
-		u.Charge(PayerOf("shop", ""), time.Millisecond)
+		u.Charge(AccountOf("shop", ""), time.Millisecond)
 	}
 	if u.Less(idle, hog) {
 		t.Error("the hog still pays after two seconds of others' work")
@@ -108,11 +108,11 @@ func TestCredentialsTakeTurnsAndSoDoTheirTenants(t *testing.T) {
 		return order
 	}
 	for _, item := range []string{"Aa1", "Aa2", "Aa3", "Ab1", "Ac1", "Bd1", "Bd2", "Ce1"} {
-		q.Push(PayerOf(item[:1], item[1:2]), item)
+		q.Push(AccountOf(item[:1], item[1:2]), item)
 	}
-	q.PushFront(PayerOf("B", "d"), "Bd0")
-	if got := drain(); !slices.Equal(got, []string{"Aa1", "Bd0", "Ce1", "Ab1", "Bd1", "Ac1", "Bd2", "Aa2", "Aa3"}) || len(q.payers)+len(q.credentials) > 0 {
-		t.Errorf("the order is %v, and %d payers are remembered", got, len(q.payers))
+	q.PushFront(AccountOf("B", "d"), "Bd0")
+	if got := drain(); !slices.Equal(got, []string{"Aa1", "Bd0", "Ce1", "Ab1", "Bd1", "Ac1", "Bd2", "Aa2", "Aa3"}) || len(q.accounts)+len(q.credentials) > 0 {
+		t.Errorf("the order is %v, and %d quota accounts are remembered", got, len(q.accounts))
 	}
 }
 
@@ -141,14 +141,14 @@ func TestABacklogIsAnOverloadOnlyIfItKeepsGrowing(t *testing.T) {
 	}
 }
 
-// Payers share the account's cells. So when there are very many, each charge raises the ranks of others that wait.
-func TestFindingWhoseTurnItIsDoesNotLookAtEveryPayer(t *testing.T) {
+// Quota accounts share the account's cells. So when there are very many, each charge raises the ranks of others that wait.
+func TestFindingWhoseTurnItIsDoesNotLookAtEveryQuotaAccount(t *testing.T) {
 	var waiting turns
 	for i := range 10_000 {
 		waiting.Push(&turn{arrival: uint64(i)})
 	}
 	looks := 0
-	waiting.first(func(Payer) float64 {
+	waiting.first(func(Account) float64 {
 		looks++
 		return 1
 	})
@@ -159,7 +159,7 @@ func TestFindingWhoseTurnItIsDoesNotLookAtEveryPayer(t *testing.T) {
 
 func TestAnItemThatIsRemovedLeavesNothingBehind(t *testing.T) {
 	var q Queue[int]
-	a, b := PayerOf("hog", "a"), PayerOf("hog", "b")
+	a, b := AccountOf("hog", "a"), AccountOf("hog", "b")
 	first, second, _, other := q.Push(a, 1), q.Push(a, 2), q.Push(a, 3), q.Push(b, 4)
 	q.Remove(second)
 	q.Remove(other)
@@ -169,7 +169,7 @@ func TestAnItemThatIsRemovedLeavesNothingBehind(t *testing.T) {
 		}
 		q.Remove(first) // which has left already
 	}
-	if !q.Empty() || len(q.payers)+len(q.credentials) > 0 {
-		t.Errorf("an empty queue remembers %d payers", len(q.payers))
+	if !q.Empty() || len(q.accounts)+len(q.credentials) > 0 {
+		t.Errorf("an empty queue remembers %d quota accounts", len(q.accounts))
 	}
 }

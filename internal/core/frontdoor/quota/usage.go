@@ -7,28 +7,28 @@ import (
 )
 
 const (
-	// halfLife is how much work, by all payers together, it takes for half of an earlier charge to be forgotten.
+	// halfLife is how much work, by all quota accounts together, it takes for half of an earlier charge to be forgotten.
 	halfLife = 100 * time.Millisecond
-	// Payers that have lately used much less than negligible are equals, and are served in the order in which they came.
+	// Quota accounts that have lately used much less than negligible are equals, and are served in the order in which they came.
 	negligible = time.Millisecond
 )
 
 // Usage is the one account of time: how much of a node's recent work each credential and each tenant has caused.
 // Its zero value is ready, and it is safe from any goroutine.
 //
-// It sets no rate and refuses nothing. It only says who goes first when work has to wait, so a payer may have all
+// It sets no rate and refuses nothing. It only says who goes first when work has to wait, so a quota account may have all
 // of a node that nobody else wants. For the same reason it needs no clock, and forgets as further work is done.
 //
-// A payer's rank is the reading that the work counter will have when the payer's use has been forgotten. A rank
-// therefore changes only when its payer is charged, and a [Queue] can keep its payers in a heap.
+// A quota account's rank is the reading that the work counter will have when the quota account's use has been forgotten. A rank
+// therefore changes only when its quota account is charged, and a [Queue] can keep its quota accounts in a heap.
 type Usage struct {
 	mu                   sync.Mutex
 	work                 float64 // all that was ever charged, in half-lives
 	credentials, tenants table[float64]
 }
 
-// Charge counts some work against a payer.
-func (u *Usage) Charge(p Payer, took time.Duration) {
+// Charge counts some work against a quota account.
+func (u *Usage) Charge(p Account, took time.Duration) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.work += float64(took) / float64(halfLife)
@@ -43,9 +43,9 @@ func (u *Usage) add(ranks *table[float64], hash uint64, took time.Duration) {
 	*first, *second = max(*first, rank), max(*second, rank)
 }
 
-// Less reports whether one payer has lately used less than another. Credentials are compared first, so a
+// Less reports whether one quota account has lately used less than another. Credentials are compared first, so a
 // credential gains nothing by naming many tenants.
-func (u *Usage) Less(a, b Payer) bool {
+func (u *Usage) Less(a, b Account) bool {
 	rankA, rankB := u.rank(a), u.rank(b)
 	if a.credential != b.credential {
 		return max(rankA.credential, rankA.unused) < max(rankB.credential, rankA.unused)
@@ -53,11 +53,11 @@ func (u *Usage) Less(a, b Payer) bool {
 	return max(rankA.tenant, rankA.unused) < max(rankB.tenant, rankA.unused)
 }
 
-// ranks has a payer's two ranks, and the rank of a payer that has used nothing.
+// ranks has a quota account's two ranks, and the rank of a quota account that has used nothing.
 type ranks struct{ credential, tenant, unused float64 }
 
-// rank finds all payers equal if there is no account.
-func (u *Usage) rank(p Payer) ranks {
+// rank finds all quota accounts equal if no usage is recorded.
+func (u *Usage) rank(p Account) ranks {
 	if u == nil {
 		return ranks{}
 	}

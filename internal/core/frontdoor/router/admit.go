@@ -36,7 +36,7 @@ func (w *writer) admit(j *job, s *shard.Shard) {
 }
 
 // Admit checks again, since the lease may have lapsed meanwhile. For the same reason it runs once more after a worker
-// has packed the commit.
+// has compressed the commit.
 func (c *candidate) Admit(pass admission.Pass) {
 	w, j := c.writer, c.job
 	c.admitted = true
@@ -47,14 +47,14 @@ func (c *candidate) Admit(pass admission.Pass) {
 		pass.End(false)
 		return
 	}
-	if !w.pack(j, c.shard, func() { c.Admit(pass) }) {
+	if !w.compress(j, c.shard, func() { c.Admit(pass) }) {
 		return
 	}
 	w.m.Observe(machine.StageAdmission, w.m.Now().Sub(j.began))
 	tookRoom := w.takeRoom(j.GetRequest(), c.mayRead)
 	w.propose(j, c.shard, func(result shard.Result) {
 		tookRoom(result)
-		w.usage.Charge(j.payer, result.Took)
+		w.usage.Charge(j.account, result.Took)
 		if result.WrittenBytes > 0 { // A repeat has the offset of the first attempt, and adds nothing.
 			w.mirror.Committed(c.shard.ID, result.Offset, pass)
 		}
@@ -80,7 +80,7 @@ func errShed() *pb.Error {
 // admitMove proposes a move when there is capacity to spare. Its tenants pause from when this region
 // applies it until the other has, so it must not queue, in either, behind the moves of other shards.
 func (w *writer) admitMove(j *job, s *shard.Shard) {
-	move, lane := j.GetMove(), w.admission.Spare
+	move, turns := j.GetMove(), w.admission.Spare
 	cost := admission.Cost(len(move.Tenants))
 	if move.Failback {
 		cost = admission.Cost(s.Report().TenantsAway)
@@ -90,10 +90,10 @@ func (w *writer) admitMove(j *job, s *shard.Shard) {
 	case move.DryRun:
 		w.propose(j, s, func(shard.Result) {})
 	default:
-		lane.Await(func() {
+		turns.Await(func() {
 			if !j.answered() && w.mayMove(j, s) {
-				lane.Begin(cost)
-				w.propose(j, s, func(shard.Result) { lane.End(cost) })
+				turns.Begin(cost)
+				w.propose(j, s, func(shard.Result) { turns.End(cost) })
 			}
 		})
 	}

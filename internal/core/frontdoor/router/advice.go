@@ -52,7 +52,7 @@ func (a *advice) reviewAdvice() {
 // restarted during a cut.
 func (a *advice) showsNothing() (nothing bool) {
 	for s := range a.local.all {
-		if s.Account().Readable() {
+		if s.ShardState().Readable() {
 			return false
 		}
 		nothing = nothing || !s.MovedAway()
@@ -65,7 +65,7 @@ func (a *advice) showsNothing() (nothing bool) {
 func (a *advice) withholdsAsDeposed() bool {
 	deposed := a.lease.Standing().Deposed == a.region
 	for s := range a.local.all {
-		if account := s.Account(); (deposed || account.CatchingUp()) && (!account.Readable() || account.Regaining()) && !s.MovedAway() {
+		if account := s.ShardState(); (deposed || account.CatchingUp()) && (!account.Readable() || account.Regaining()) && !s.MovedAway() {
 			return true
 		}
 	}

@@ -18,7 +18,7 @@ import (
 // This file has the ways in: from a client, from another node, and from the other region.
 
 // Submit answers requests that are valid and authorized, each once and within its time limit. Reads
-// that a local copy can serve are answered before it returns, and never touch the loop. Safe from
+// that a local replica can serve are answered before it returns, and never touch the loop. Safe from
 // any goroutine; reply must not block, and must clone a response that it keeps.
 func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
 	var reads, rest []*pb.Request
@@ -70,10 +70,10 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 	r.m.Post(func() {
 		now := r.m.Now()
 		for _, a := range arrivals {
-			if r.jobs.intake.enter() {
+			if r.jobs.stepQueue.enter() {
 				r.begin(actor, a, now.Sub(posted), reply)
 			} else {
-				r.jobs.intake.wait(quota.PayerFor(actor, a.request), func() { r.begin(actor, a, r.m.Now().Sub(posted), reply) })
+				r.jobs.stepQueue.wait(quota.AccountFor(actor, a.request), func() { r.begin(actor, a, r.m.Now().Sub(posted), reply) })
 			}
 		}
 	})
@@ -93,10 +93,10 @@ func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func
 	switch {
 	case request.Writes() && waited >= limits.WriteWait || request.Expired(waited):
 		answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())
-	case a.packed != nil:
+	case a.compressed != nil:
 		j := clientJob(r.local.shardOf(request.Tenant()), actor, request, answer)
-		j.packed = a.packed
-		r.jobs.start(j, j.patience())
+		j.compressed = a.compressed
+		r.jobs.start(j, j.maxWait())
 	default:
 		r.Do(actor, request, answer)
 	}
@@ -105,7 +105,7 @@ func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func
 // Do answers one request.
 func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response)) {
 	if request.Far {
-		r.farView.askFar(actor, request, reply)
+		r.remoteView.askOtherRegion(actor, request, reply)
 		return
 	}
 	switch body := request.Body.(type) {
@@ -158,28 +158,28 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 	case q.Body != nil && (int(q.Group) < len(r.local.shards) || q.Group == directoryGroup):
 		if j := (&job{Question: q, source: nearNode, reply: answer}); !j.changes() {
 			j.asker = asker{r.peers.line, from.Peer}
-			r.jobs.start(j, patienceOf(q))
+			r.jobs.start(j, timeoutOf(q))
 		} else if !r.peers.refuseIfLate(q, answer) {
 			r.jobs.start(j, machine.Instant(q.Expiry).Sub(r.m.Now()))
 		}
 	}
 }
 
-// serveFar answers a write that the other region has forwarded.
-func (r *Router) serveFar(w mirror.FarWrite, answer func(mirror.FarOutcome)) {
+// serveRemote answers a write that the other region has forwarded.
+func (r *Router) serveRemote(w mirror.RemoteWrite, answer func(mirror.RemoteOutcome)) {
 	tenant, ok := tenantOf(w.Request)
 	if !ok || w.Request.GetCommit() == nil && w.Request.GetCreateTenant() == nil && w.Request.GetResolve() == nil && w.Request.GetSetQuota() == nil {
-		answer(mirror.FarOutcome{Response: pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response()})
+		answer(mirror.RemoteOutcome{Response: pb.Errorf(pb.Code_CODE_INVALID, "only a tenant's writes cross the link").Response()})
 		return
 	}
 	r.jobs.start(&job{
 		Question: &routerpb.Question{Actor: w.Actor, Group: r.local.shardOf(tenant), Body: &routerpb.Question_Request{Request: w.Request}},
-		source:   farRegion, farEpoch: w.Epoch,
+		source:   remoteRegion, remoteEpoch: w.Epoch,
 		reply: func(a *routerpb.Answer) {
 			if a.Declined {
-				answer(mirror.FarOutcome{Queued: a.Response.GetError().GetCode() == pb.Code_CODE_OVERLOADED})
+				answer(mirror.RemoteOutcome{Queued: a.Response.GetError().GetCode() == pb.Code_CODE_OVERLOADED})
 			} else {
-				answer(mirror.FarOutcome{Response: a.Response})
+				answer(mirror.RemoteOutcome{Response: a.Response})
 			}
 		},
 	}, w.Deadline.Sub(r.m.Now()))
@@ -191,31 +191,31 @@ func (r *Router) serveRemoteRead(from machine.Sender, q *routerpb.Question, answ
 		answer(&routerpb.Answer{Declined: true})
 		return
 	}
-	r.jobs.start(&job{Question: q, source: farRegion, asker: asker{r.remote.line, from.Peer}, reply: answer}, min(patienceOf(q), remotePatience))
+	r.jobs.start(&job{Question: q, source: remoteRegion, asker: asker{r.remote.line, from.Peer}, reply: answer}, min(timeoutOf(q), remoteTimeout))
 }
 
-func (r *Router) showFar(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
+func (r *Router) showRemote(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	request := q.GetRequest()
 	if request == nil || !request.MayAskFar() && request.GetGetTenant() == nil {
 		answer(&routerpb.Answer{Response: pb.Errorf(pb.Code_CODE_INVALID, "that request does not cross the link").Response()})
 		return
 	}
 	request.Far = false
-	held := quota.Holding{Payer: quota.PayerFor(q.Actor, request), Bytes: quota.Weight(request, request.SizeVT())}
+	held := quota.Holding{Account: quota.AccountFor(q.Actor, request), Bytes: quota.Weight(request, request.SizeVT())}
 	if !r.jobs.passedMemory.Reserve(held) {
 		answer(&routerpb.Answer{Response: r.jobs.errNoMemory().Response()})
 		return
 	}
-	deadline := r.m.Now().Add(farViewWait)
+	deadline := r.m.Now().Add(remoteViewWait)
 	do := func() {
 		r.Do(q.Actor, request, func(response *pb.Response) {
-			r.jobs.answerRead(asker{r.farView.line, from.Peer}, held, deadline, &routerpb.Answer{Response: response}, answer)
+			r.jobs.answerRead(asker{r.remoteView.line, from.Peer}, held, deadline, &routerpb.Answer{Response: response}, answer)
 		})
 	}
-	if r.jobs.intake.enter() {
+	if r.jobs.stepQueue.enter() {
 		do()
 	} else {
-		r.jobs.intake.wait(held.Payer, do)
+		r.jobs.stepQueue.wait(held.Account, do)
 	}
 }
 

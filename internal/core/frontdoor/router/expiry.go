@@ -12,8 +12,8 @@ import (
 // A write or an order may be held up on its way to its leader for any time, as on the link, and must
 // not start once its asker has given up. So it expires, on the clock of the process that receives it.
 
-// transit is the longest that a change may be on its way. It leaves a far write time to cross the link.
-const transit = limits.FarWriteWait / 2
+// transit is the longest that a change may be on its way. It leaves a remote write time to cross the link.
+const transit = limits.RemoteWriteWait / 2
 
 // peers is the line to the other routers of the region, with what is known of their clocks.
 type peers struct {
@@ -41,11 +41,11 @@ func (p *peers) askExpiring(to machine.Peer, q *routerpb.Question, deadline mach
 		clock = &machine.PeerClock{}
 		p.clocks[to] = clock
 	}
-	q.PatienceMs = uint32(deadline.Sub(p.m.Now()).Milliseconds())
-	q.Life, q.Expiry = clock.Life, int64(clock.AtLeast(deadline))
+	q.TimeoutMs = uint32(deadline.Sub(p.m.Now()).Milliseconds())
+	q.BootId, q.Expiry = clock.BootID, int64(clock.AtLeast(deadline))
 	p.line.Ask(to, q, deadline.Add(grace), func(a *routerpb.Answer) {
-		if a.GetLife() != 0 {
-			clock.Observe(a.Life, machine.Instant(a.Clock), p.m.Now())
+		if a.GetBootId() != 0 {
+			clock.Observe(a.BootId, machine.Instant(a.Clock), p.m.Now())
 		}
 		done(a)
 	})
@@ -53,16 +53,16 @@ func (p *peers) askExpiring(to machine.Peer, q *routerpb.Question, deadline mach
 
 // askedAt returns the earliest that a change can have been asked for, on its receiver's clock.
 func askedAt(q *routerpb.Question) machine.Instant {
-	return machine.Instant(q.Expiry).Add(-patienceOf(q))
+	return machine.Instant(q.Expiry).Add(-timeoutOf(q))
 }
 
-func patienceOf(q *routerpb.Question) time.Duration {
-	return time.Duration(q.PatienceMs) * time.Millisecond
+func timeoutOf(q *routerpb.Question) time.Duration {
+	return time.Duration(q.TimeoutMs) * time.Millisecond
 }
 
 // refuseIfLate answers a change that may have been on its way for too long, and reports whether it did.
 func (p *peers) refuseIfLate(q *routerpb.Question, answer func(*routerpb.Answer)) bool {
-	if q.Life == p.m.Self().Life && p.m.Now().Sub(askedAt(q)) < min(transit, patienceOf(q)/2) {
+	if q.BootId == p.m.Self().BootID && p.m.Now().Sub(askedAt(q)) < min(transit, timeoutOf(q)/2) {
 		return false
 	}
 	why := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "it took too long to reach node %s; try again", p.m.Self().Name)
@@ -71,7 +71,7 @@ func (p *peers) refuseIfLate(q *routerpb.Question, answer func(*routerpb.Answer)
 }
 
 func (p *peers) clocked(a *routerpb.Answer) *routerpb.Answer {
-	a.Life, a.Clock = p.m.Self().Life, int64(p.m.Now())
+	a.BootId, a.Clock = p.m.Self().BootID, int64(p.m.Now())
 	return a
 }
 

@@ -39,18 +39,18 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 	standing := w.lease.Standing()
 	request := j.GetRequest()
 	needsLink := request.GetCommit().GetBoth()
-	if create := request.GetCreateTenant(); create != nil && create.Home != w.region && standing.Deposed != create.Home && !s.Account().CutOpen() {
+	if create := request.GetCreateTenant(); create != nil && create.Home != w.region && standing.Deposed != create.Home && !s.ShardState().ForkOpen() {
 		_, epoch, _ := s.Owner(create.Tenant)
 		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
 	}
 	switch {
-	case !w.fence.leaseCovers(s, standing) || s.Account().Outbox.Doubts < standing.Doubts:
+	case !w.fence.leaseCovers(s, standing) || s.ShardState().Outbox.EpochBumps < standing.EpochBumps:
 		w.hesitate(j, w.fence.errFenced(), standing.Deposed != w.region)
 	case !w.hasRoom(j):
 	case needsLink && !w.mirror.Linked(s.ID):
 		w.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", w.region.Other().Name()), standing.LinkUp)
 	case w.m.Now() >= j.deadline:
-		w.jobs.expire(j) // a far write, above all, is never proposed late
+		w.jobs.expire(j) // a remote write, above all, is never proposed late
 	default:
 		return true
 	}
@@ -62,7 +62,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 // Even a refusal is withheld, since it was judged on records that another region may since have changed.
 //
 // The lease must also be the one that the write was proposed under. A takeover in between would raise the term that Holds
-// demands, but only if some directory still remembers it, and the ruler may have lost its disks.
+// demands, but only if some directory still remembers it, and the survivor may have lost its disks.
 func (w *writer) acknowledge(j *job, result shard.Result) {
 	if result.Term != 0 && (!w.lease.Holds(result.Term.Tolerates(w.region)) || w.lease.Lapses() != j.lapses) {
 		e := w.fence.errFenced()
@@ -82,7 +82,7 @@ type fence struct {
 
 // leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
 func (f *fence) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
-	a := s.Account()
+	a := s.ShardState()
 	return f.lease.Holds(ownership.Term(a.Term).Tolerates(f.region)) && !standing.Skip.Fences(a.TakeoverId)
 }
 
@@ -95,7 +95,7 @@ func (f *fence) unconfirmed() bool { return !f.lease.Holds(f.lease.Standing().Te
 // soonConfirmed reports whether a shard is only waiting for a word that is on its way.
 func (f *fence) soonConfirmed(s *shard.Shard) bool {
 	standing := f.lease.Standing()
-	return s.Account().Waiting && standing.Deposed != f.region && (standing.LinkUp || standing.Term == 0)
+	return s.ShardState().Waiting && standing.Deposed != f.region && (standing.LinkUp || standing.Term == 0)
 }
 
 // ledgerSettled reports whether the region knows of no takeover that its shards may have yet to hear of.

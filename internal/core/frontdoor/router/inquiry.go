@@ -7,7 +7,7 @@ import (
 )
 
 // inquire finds out whether a waiting read's token is of an incarnation that is yet to arrive, or of
-// one that old disks have forgotten. To a copy they look alike. Only the leader in the token's own
+// one that old disks have forgotten. To a replica they look alike. Only the leader in the token's own
 // region can tell: after a barrier it has all that its region has, and while the link flows, all
 // that the other has of its log. The read goes on waiting meanwhile.
 func (r *reader) inquire(j *job, s *shard.Shard) {
@@ -24,7 +24,7 @@ func (r *reader) inquire(j *job, s *shard.Shard) {
 	}
 	switch leader, known := r.directory.Resolve(s.Status().Leader); {
 	case origin != r.region:
-		r.farView.askFar(j.Actor, probe, heed)
+		r.remoteView.askOtherRegion(j.Actor, probe, heed)
 	case s.Status().Leading:
 		s.Barrier(func(err error) {
 			if _, strange := s.StrangeToken(request); err == nil && strange && r.mirror.Linked(s.ID) {
@@ -33,9 +33,9 @@ func (r *reader) inquire(j *job, s *shard.Shard) {
 		})
 	case known && !j.Latest:
 		q := &routerpb.Question{
-			Actor: j.Actor, Group: j.Group, Latest: true, PatienceMs: uint32(hopPatience.Milliseconds()), Body: &routerpb.Question_Request{Request: probe},
+			Actor: j.Actor, Group: j.Group, Latest: true, TimeoutMs: uint32(hopTimeout.Milliseconds()), Body: &routerpb.Question_Request{Request: probe},
 		}
-		r.peers.line.AskInTurn(leader, j.payer, q, r.m.Now().Add(hopPatience), func(a *routerpb.Answer) { heed(a.GetResponse()) })
+		r.peers.line.AskInTurn(leader, j.account, q, r.m.Now().Add(hopTimeout), func(a *routerpb.Answer) { heed(a.GetResponse()) })
 	}
 }
 
@@ -47,7 +47,7 @@ func (r *reader) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 	case origin != r.region && r.mirror.Lag(s.ID) > tokenWait(j.GetRequest()) && r.remote.passRemote(j, notYet):
 		// The key may be in the backlog, if the other region has restarted since this one last heard it.
 	case origin != r.region:
-		r.farView.askFar(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
+		r.remoteView.askOtherRegion(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
 			if response.GetError().GetCode() != pb.Code_CODE_LOST {
 				response = notYet
 			}

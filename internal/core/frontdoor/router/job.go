@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// hopPatience is how long one node is given before a request that is safe to repeat goes to another.
-	hopPatience = 700 * time.Millisecond
-	readWait    = 2 * time.Second
-	orderWait   = 15 * time.Second
-	digestWait  = 10 * time.Minute
+	// hopTimeout is how long one node is given before a request that is safe to repeat goes to another.
+	hopTimeout = 700 * time.Millisecond
+	readWait   = 2 * time.Second
+	orderWait  = 15 * time.Second
+	digestWait = 10 * time.Minute
 )
 
 // directoryGroup is where operators' orders go. Every other group is a shard.
@@ -31,7 +31,7 @@ type source int
 const (
 	client source = iota
 	nearNode
-	farRegion
+	remoteRegion
 )
 
 // job is a question on its way to the group that serves it.
@@ -39,7 +39,7 @@ type job struct {
 	*routerpb.Question // nil once answered
 	source             source
 	asker              asker // of a read from another node
-	payer              quota.Payer
+	account            quota.Account
 	began, deadline    machine.Instant
 	reply              func(*routerpb.Answer)
 	timeout            *machine.Deadline
@@ -48,10 +48,10 @@ type job struct {
 	reading   *quota.Place[reading]
 	readingIn *quota.Queue[reading]
 
-	// packed is a commit as it will be proposed, once some goroutine has made that (pack.go).
-	packed *shard.PackedCommit
-	// farEpoch is the tenant's epoch in the region that forwarded the write.
-	farEpoch uint64
+	// compressed is a commit as it will be proposed, once some goroutine has made that (compress.go).
+	compressed *shard.CompressedCommit
+	// remoteEpoch is the tenant's epoch in the region that forwarded the write.
+	remoteEpoch uint64
 	// hops counts the attempts in this region, and remoteHops those of a read in the other.
 	hops, remoteHops int
 	// remoteReplica is which of the other region's replicas to ask next, and needsRemoteLeader says that one has declined.
@@ -98,7 +98,7 @@ func tokenWait(request *pb.Request) time.Duration {
 	return min(time.Duration(ms)*time.Millisecond, limits.LongestWait)
 }
 
-func (j *job) patience() time.Duration {
+func (j *job) maxWait() time.Duration {
 	switch request := j.GetRequest(); {
 	case request == nil || j.isOrder():
 		return orderWait
@@ -107,7 +107,7 @@ func (j *job) patience() time.Duration {
 	case request.Writes():
 		return limits.WriteWait
 	default:
-		return max(readWait, tokenWait(request)+hopPatience)
+		return max(readWait, tokenWait(request)+hopTimeout)
 	}
 }
 
@@ -137,7 +137,7 @@ type dispatcher struct {
 	writer      *writer
 	orderRunner *orderRunner
 
-	intake       intake
+	stepQueue    stepQueue
 	pauses       map[uint32]*pause // by group
 	passedMemory *quota.Memory     // of the requests that other nodes have passed on
 }
@@ -152,7 +152,7 @@ func (d *dispatcher) askShard(actor string, id uint32, request *pb.Request, repl
 
 func (d *dispatcher) askGroup(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) {
 	j := clientJob(group, actor, request, reply)
-	d.start(j, j.patience())
+	d.start(j, j.maxWait())
 }
 
 func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) *job {
@@ -162,11 +162,11 @@ func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.R
 	}
 }
 
-func (d *dispatcher) start(j *job, patience time.Duration) {
+func (d *dispatcher) start(j *job, maxWait time.Duration) {
 	j.began = d.m.Now()
-	j.deadline = j.began.Add(patience)
+	j.deadline = j.began.Add(maxWait)
 	if request := j.GetRequest(); request != nil {
-		j.payer = quota.PayerFor(j.Actor, request)
+		j.account = quota.AccountFor(j.Actor, request)
 	}
 	if j.source == client {
 		d.advance(j)
@@ -254,9 +254,9 @@ func (d *dispatcher) finish(j *job, a *routerpb.Answer) {
 	}
 	a.Floor = j.confirmed
 	reply := j.reply
-	j.Question, j.reply, j.fallback, j.packed = nil, nil, nil, nil // a queue may keep the job for a while
+	j.Question, j.reply, j.fallback, j.compressed = nil, nil, nil, nil // a queue may keep the job for a while
 	j.timeout.Cancel()
-	d.intake.waiting.Remove(j.step)
+	d.stepQueue.waiting.Remove(j.step)
 	j.readingIn.Remove(j.reading)
 	reply(a)
 }

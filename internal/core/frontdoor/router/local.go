@@ -12,8 +12,8 @@ import (
 type localReplicas struct {
 	host *replica.Host
 
-	shards  []atomic.Pointer[shard.Shard] // by number; nil where this node has no copy
-	leaders []string                      // by shard, as its copy here last knew
+	shards  []atomic.Pointer[shard.Shard] // by number; nil where this node has no replica
+	leaders []string                      // by shard, as its replica here last knew
 }
 
 func (l *localReplicas) shardOf(tenant string) uint32 { return pb.ShardOf(tenant, len(l.shards)) }

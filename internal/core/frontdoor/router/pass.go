@@ -28,7 +28,7 @@ type relay struct {
 }
 
 // pass hands a job that this node cannot serve to one that may: the leader if this node knows it,
-// and otherwise each of the group's copies in turn.
+// and otherwise each of the group's replicas in turn.
 func (r *relay) pass(j *job, local *shard.Shard, why *pb.Response) {
 	if j.source != client {
 		r.jobs.decline(j, why)
@@ -47,7 +47,7 @@ func (r *relay) pass(j *job, local *shard.Shard, why *pb.Response) {
 		r.ask(j, local, to)
 		return
 	}
-	r.peers.line.Await(to, j.payer, call.By(min(j.deadline, r.m.Now().Add(hopPatience))), func(room bool) {
+	r.peers.line.Await(to, j.account, call.By(min(j.deadline, r.m.Now().Add(hopTimeout))), func(room bool) {
 		if room && !j.answered() {
 			r.ask(j, local, to)
 		} else {
@@ -73,7 +73,7 @@ func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 		}
 		r.peers.askInTime(to, j.Question, deadline, grace, passed)
 	} else {
-		j.PatienceMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
+		j.TimeoutMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
 		r.peers.line.Ask(to, j.Question, deadline, passed)
 	}
 }
@@ -84,9 +84,9 @@ func (j *job) hopDeadline(now machine.Instant) (_ machine.Instant, grace time.Du
 	switch request := j.GetRequest(); {
 	case request == nil || request.GetDigest() != nil || j.isOrder() || !j.repeatable():
 	case !request.Writes():
-		return min(j.deadline, max(now, j.began.Add(tokenWait(request))).Add(hopPatience)), 0
-	case request.SizeVT() <= limits.SmallWriteBytes && j.deadline.Sub(now) >= 2*limits.FarWriteWait:
-		return now.Add(limits.FarWriteWait), hopPatience / 4
+		return min(j.deadline, max(now, j.began.Add(tokenWait(request))).Add(hopTimeout)), 0
+	case request.SizeVT() <= limits.SmallWriteBytes && j.deadline.Sub(now) >= 2*limits.RemoteWriteWait:
+		return now.Add(limits.RemoteWriteWait), hopTimeout / 4
 	}
 	return j.deadline, j.grace()
 }
@@ -119,7 +119,7 @@ func (r *relay) passed(j *job, to machine.Peer, a *routerpb.Answer) {
 	}
 }
 
-// declined finds a job another node. A copy here says who leads now, or will be the first to hear.
+// declined finds a job another node. A replica here says who leads now, or will be the first to hear.
 func (r *relay) declined(j *job, by machine.Peer) {
 	if j.isOrder() || !j.changes() || r.local.shards[j.Group].Load() == nil {
 		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.jobs.inTurn(j, r.jobs.advance) })
@@ -137,13 +137,13 @@ func (r *relay) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 	if local != nil && local.Status().Leader != "" && (j.changes() || j.hops == 0) {
 		return r.directory.Resolve(local.Status().Leader)
 	}
-	atlas := r.directory.Near()
-	if atlas == nil || local != nil && local.Status().Ready && j.changes() {
+	topology := r.directory.Near()
+	if topology == nil || local != nil && local.Status().Ready && j.changes() {
 		return machine.Peer{}, false // an election is under way, and this node will hear of its end first
 	}
-	copies := atlas.Shards[j.Group]
-	for i := range copies {
-		if m := atlas.Members[copies[(j.hops+i)%len(copies)]]; !m.Down && !r.leaderWatch.replaced(m.Peer) && m.Name != r.m.Self().Name {
+	replicas := topology.Shards[j.Group]
+	for i := range replicas {
+		if m := topology.Members[replicas[(j.hops+i)%len(replicas)]]; !m.Down && !r.leaderWatch.replaced(m.Peer) && m.Name != r.m.Self().Name {
 			return m.Peer, true
 		}
 	}

@@ -17,14 +17,14 @@ type reader struct {
 	directory *directory.Service
 	mirror    *mirror.Mirror
 
-	local   *localReplicas
-	fence   *fence
-	peers   *peers
-	reads   *readQueue
-	farView *farView
-	jobs    *dispatcher
-	relay   *relay
-	remote  *remoteReads
+	local      *localReplicas
+	fence      *fence
+	peers      *peers
+	reads      *readQueue
+	remoteView *remoteView
+	jobs       *dispatcher
+	relay      *relay
+	remote     *remoteReads
 
 	early map[uint32][]*parked // reads that wait for an entry, by shard
 }
@@ -33,7 +33,7 @@ func (r *reader) read(j *job) {
 	switch s := r.local.shards[j.Group].Load(); {
 	case s == nil:
 		// A restarted node never shows less than before, and cannot know what that was. So its first
-		// read of a shard that it has no copy of is a quorum read, which sets a floor for the rest.
+		// read of a shard that it has no replica of is a quorum read, which sets a floor for the rest.
 		j.Floor = r.relay.floors[j.Group]
 		j.Latest = j.Latest || j.Floor == 0
 		r.relay.pass(j, nil, errNotHere(j))
@@ -63,7 +63,7 @@ func (r *reader) readHere(j *job, s *shard.Shard) {
 		r.passFromBehind(j, s)
 		return
 	}
-	if j.source == farRegion {
+	if j.source == remoteRegion {
 		tenant := j.GetRequest().Tenant()
 		owner, _, cached := s.Owner(tenant)
 		if !cached && s.Status().Ready {
@@ -97,7 +97,7 @@ func (r *reader) passFromBehind(j *job, s *shard.Shard) {
 func (r *reader) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {
 	doubtful := answer == shard.Doubtful || answer == shard.Provisional && !s.Status().Leading
 	switch {
-	case answer == shard.Early && j.source == farRegion && j.confirmed == 0:
+	case answer == shard.Early && j.source == remoteRegion && j.confirmed == 0:
 		r.jobs.decline(j, response) // A busy follower is a moment behind, and the asker has done its waiting. It turns to the leader.
 	case answer == shard.Early:
 		r.considerEarly(j, s, response)
@@ -108,7 +108,7 @@ func (r *reader) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 			r.region.Name(), r.region.Other().Name()))
 	case answer == shard.Damaged:
 		r.considerDamaged(j, s, response)
-	case j.source == farRegion && (doubtful && j.confirmed == 0 || answer == shard.Unfit):
+	case j.source == remoteRegion && (doubtful && j.confirmed == 0 || answer == shard.Unfit):
 		r.jobs.decline(j, response)
 	case doubtful && j.hops == 0 && j.source == client && s.Status().Leader != "":
 		r.relay.pass(j, s, response)
@@ -145,10 +145,10 @@ func (r *reader) considerUnfit(j *job, s *shard.Shard, refusal *pb.Response) {
 		// A restarted node never shows less than before, and another follower may be behind that.
 		j.Latest = true
 		r.relay.pass(j, s, refusal)
-	case s.Account().Readable() || r.fence.soonConfirmed(s):
+	case s.ShardState().Readable() || r.fence.soonConfirmed(s):
 		r.jobs.readAgain(j, refusal)
 	default:
-		r.jobs.respond(j, refusal) // no other copy knows better
+		r.jobs.respond(j, refusal) // no other replica knows better
 	}
 }
 

@@ -34,10 +34,10 @@ type readQueue struct {
 	lastWait time.Duration
 }
 
-// flow is one payer's reads from one node.
+// flow is one quota account's reads from one node.
 type flow struct {
-	asker asker
-	payer quota.Payer
+	asker   asker
+	account quota.Account
 }
 
 // stall is a flow whose answers wait for the network. Once they are bulky, its further reads are held until they have all left.
@@ -66,9 +66,9 @@ func (q *readQueue) lookUp(j *job, question func() bool, done func(yes bool)) {
 	}})
 }
 
-// enqueue has a worker make a read, in its payer's turn.
+// enqueue has a worker make a read, in its quota account's turn.
 func (q *readQueue) enqueue(read reading) {
-	read.job.readingIn, read.job.reading = &q.waiting, q.waiting.Push(read.job.payer, read)
+	read.job.readingIn, read.job.reading = &q.waiting, q.waiting.Push(read.job.account, read)
 	if !q.due {
 		q.due = true
 		q.m.Soon(q.startReads)
@@ -92,8 +92,8 @@ func (q *readQueue) startReads() {
 func (q *readQueue) nextRun() (run []reading) {
 	for len(run) < readsPerWorker && !q.waiting.Empty() {
 		read, _ := q.waiting.Pop(q.waiting.Next())
-		if j, s := read.job, q.stalls[flow{read.job.asker, read.job.payer}]; s != nil && s.bytes >= bulkyAnswer {
-			j.readingIn, j.reading = &s.held, s.held.Push(j.payer, read)
+		if j, s := read.job, q.stalls[flow{read.job.asker, read.job.account}]; s != nil && s.bytes >= bulkyAnswer {
+			j.readingIn, j.reading = &s.held, s.held.Push(j.account, read)
 		} else {
 			run = append(run, read)
 		}
@@ -112,7 +112,7 @@ func (q *readQueue) holdReads(f flow, bytes int) (left func()) {
 	return func() {
 		if s.bytes -= bytes; s.bytes == 0 {
 			delete(q.stalls, f)
-			for read, found := s.held.Pop(f.payer); found; read, found = s.held.Pop(f.payer) {
+			for read, found := s.held.Pop(f.account); found; read, found = s.held.Pop(f.account) {
 				q.enqueue(read)
 			}
 		}
@@ -122,7 +122,7 @@ func (q *readQueue) holdReads(f flow, bytes int) (left func()) {
 func (q *readQueue) putBack(reads []reading) {
 	for _, read := range slices.Backward(reads) {
 		if j := read.job; !j.answered() {
-			j.readingIn, j.reading = &q.waiting, q.waiting.PushFront(j.payer, read)
+			j.readingIn, j.reading = &q.waiting, q.waiting.PushFront(j.account, read)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func (q *readQueue) runReads(run []reading, ended func()) {
 		q.lastWait = q.m.Now().Sub(handedOver)
 		for _, read := range run[:made] {
 			q.lastWait -= read.took
-			if q.usage.Charge(read.job.payer, read.took); !read.job.answered() {
+			if q.usage.Charge(read.job.account, read.took); !read.job.answered() {
 				read.done()
 			}
 		}

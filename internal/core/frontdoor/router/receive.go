@@ -25,7 +25,7 @@ func (d *dispatcher) receive(j *job) {
 		d.advance(j)
 		return
 	}
-	held := quota.Holding{Payer: j.payer, Bytes: quota.Weight(request, request.SizeVT())}
+	held := quota.Holding{Account: j.account, Bytes: quota.Weight(request, request.SizeVT())}
 	if request.MayAskEveryShard() {
 		held.Bytes = 0 // The node where it entered holds memory for all the shards' answers.
 	}
@@ -45,19 +45,19 @@ func (d *dispatcher) receive(j *job) {
 	d.inTurn(j, d.advance)
 }
 
-// answerRead sends another node the answer to its read, in the payer's turn, and gives back the job's memory once it has left.
-// An answer that would have to wait, and that its payer has no memory for, is replaced by a refusal.
+// answerRead sends another node the answer to its read, in the quota account's turn, and gives back the job's memory once it has left.
+// An answer that would have to wait, and that its quota account has no memory for, is replaced by a refusal.
 func (d *dispatcher) answerRead(to asker, held quota.Holding, deadline machine.Instant, a *routerpb.Answer, reply func(*routerpb.Answer)) {
 	size := a.SizeVT()
 	line, left := to.line.ForAnswer(size), func() {}
-	if more := (quota.Holding{Payer: held.Payer, Bytes: size - held.Bytes}); more.Bytes > 0 && !line.HasRoom(to.peer) {
+	if more := (quota.Holding{Account: held.Account, Bytes: size - held.Bytes}); more.Bytes > 0 && !line.HasRoom(to.peer) {
 		if d.passedMemory.Reserve(more) {
-			held.Bytes, left = size, d.reads.holdReads(flow{to, held.Payer}, size)
+			held.Bytes, left = size, d.reads.holdReads(flow{to, held.Account}, size)
 		} else {
 			line, a = to.line, &routerpb.Answer{Response: d.errNoMemory().Response()}
 		}
 	}
-	line.Await(to.peer, held.Payer, call.By(deadline), func(room bool) {
+	line.Await(to.peer, held.Account, call.By(deadline), func(room bool) {
 		if d.passedMemory.Release(held); room {
 			reply(a)
 		}

@@ -17,8 +17,8 @@ import (
 // The answer is then the other region's own, and says so.
 
 const (
-	// remotePatience is how long one replica of the other region is given.
-	remotePatience = 500 * time.Millisecond
+	// remoteTimeout is how long one replica of the other region is given.
+	remoteTimeout = 500 * time.Millisecond
 	// remoteAttempts is enough to find the leader among three replicas after a follower has declined.
 	remoteAttempts = 4
 	// mostRemoteWeight bounds what a node has out on the link. It is shared out as memory is, and one credential's three quarters
@@ -109,8 +109,8 @@ func (r *remoteReads) soughtFloor(group uint32, actor string, a *routerpb.Answer
 
 // askRemote makes one attempt, if it may, and calls ended after that has been dealt with.
 func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.Answer)) bool {
-	weight := quota.Holding{Payer: j.payer, Bytes: remoteWeight(j.GetRequest())}
-	if weight.Bytes == 0 || j.source == farRegion || j.remoteHops >= remoteAttempts || !r.out.Fits(weight) {
+	weight := quota.Holding{Account: j.account, Bytes: remoteWeight(j.GetRequest())}
+	if weight.Bytes == 0 || j.source == remoteRegion || j.remoteHops >= remoteAttempts || !r.out.Fits(weight) {
 		return false
 	}
 	// A replica that is not ready may hold an older term than this node has shown writes of.
@@ -119,7 +119,7 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 		return false
 	}
 	q := &routerpb.Question{
-		Actor: j.Actor, Group: j.Group, Body: j.Body, Floor: j.RemoteFloor, AskerTerm: s.Account().Term, PatienceMs: uint32(remotePatience.Milliseconds()),
+		Actor: j.Actor, Group: j.Group, Body: j.Body, Floor: j.RemoteFloor, AskerTerm: s.ShardState().Term, TimeoutMs: uint32(remoteTimeout.Milliseconds()),
 	}
 	if j.source == client {
 		q.Floor = r.floors[j.Group]
@@ -134,7 +134,7 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 	j.fallback = why
 	j.remoteHops++
 	r.out.Charge(weight)
-	r.line.AskInTurn(to, j.payer, q, r.m.Now().Add(remotePatience), func(a *routerpb.Answer) {
+	r.line.AskInTurn(to, j.account, q, r.m.Now().Add(remoteTimeout), func(a *routerpb.Answer) {
 		r.out.Release(weight)
 		r.passedRemote(j, latest, a)
 		ended(a)
@@ -176,7 +176,7 @@ func (r *remoteReads) passedRemote(j *job, latest bool, a *routerpb.Answer) {
 // Nor will a later term here do: until the asker's shard has accepted it and given up its writes past the
 // cut, a word can still make that shard take over with them.
 func (r *remoteReads) refuseRemoteRead(j *job, s *shard.Shard, owner pb.Region) *routerpb.Answer {
-	switch term := s.Account().Term; {
+	switch term := s.ShardState().Term; {
 	case term < j.AskerTerm || !r.speaksFor(owner, s):
 		// A follower may only be behind, so the asker gives up on the leader's word alone.
 		return &routerpb.Answer{Declined: true, NotOwner: j.confirmed != 0}
@@ -193,5 +193,5 @@ func (r *remoteReads) refuseRemoteRead(j *job, s *shard.Shard, owner pb.Region) 
 // Say East writes its own tenant, shows the write, and restarts before it has crossed the link. West's
 // replica lacks it, and so would a deposed West that has not yet heard of East's takeover.
 func (r *remoteReads) speaksFor(owner pb.Region, s *shard.Shard) bool {
-	return owner == r.region && s.Account().Writable() && r.fence.leaseCovers(s, r.lease.Standing())
+	return owner == r.region && s.ShardState().Writable() && r.fence.leaseCovers(s, r.lease.Standing())
 }

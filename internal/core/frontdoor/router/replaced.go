@@ -83,11 +83,11 @@ func (w *leaderWatch) checkDelegate(d *delegate) {
 
 // inquireAbout asks the shard's other replicas, one at a time, whether they have replaced a node.
 func (w *leaderWatch) inquireAbout(d *delegate) {
-	atlas := w.directory.Near()
+	topology := w.directory.Near()
 	question := &routerpb.Question{Group: d.group}
 	var others []machine.Peer
-	for _, i := range atlas.Shards[d.group] {
-		if m := atlas.Members[i]; m.Peer == d.peer {
+	for _, i := range topology.Shards[d.group] {
+		if m := topology.Members[i]; m.Peer == d.peer {
 			question.Body = &routerpb.Question_Replaced{Replaced: m.Name}
 		} else {
 			others = append(others, m.Peer)

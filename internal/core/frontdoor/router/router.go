@@ -1,4 +1,4 @@
-// Package router takes each request to where it is served: a read to any copy of its shard, a write
+// Package router takes each request to where it is served: a read to any replica of its shard, a write
 // to the shard's leader, either of them perhaps over the link, an operator's order to the directory's
 // leader, and a question about the whole region to every shard.
 //
@@ -87,7 +87,7 @@ type Router struct {
 	// The parts that take a job, or a question, elsewhere.
 	relay       relay
 	leaderWatch leaderWatch
-	farView     farView
+	remoteView  remoteView
 	remote      remoteReads
 
 	// The parts that speak of the whole region.
@@ -113,7 +113,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.jobs = dispatcher{
 		m: m, deadlines: deadlines, lease: r.Lease,
 		local: &r.local, fence: &r.fence, peers: &r.peers, reads: &r.reads, reader: &r.reader, writer: &r.writer, orderRunner: &r.orderRunner,
-		intake: intake{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, pauses: map[uint32]*pause{}, passedMemory: quota.NewMemory(passedBytes),
+		stepQueue: stepQueue{m: m, waiting: quota.Queue[func()]{Usage: r.Usage}}, pauses: map[uint32]*pause{}, passedMemory: quota.NewMemory(passedBytes),
 	}
 	r.writer = writer{
 		m: m, region: r.region, admission: r.Admission, lease: r.Lease, mirror: r.Mirror, usage: r.Usage, handoverBytes: r.HandoverBytes,
@@ -121,7 +121,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	}
 	r.reader = reader{
 		m: m, region: r.region, deadlines: deadlines, directory: r.Directory, mirror: r.Mirror,
-		local: &r.local, fence: &r.fence, peers: &r.peers, reads: &r.reads, farView: &r.farView, jobs: &r.jobs, relay: &r.relay, remote: &r.remote,
+		local: &r.local, fence: &r.fence, peers: &r.peers, reads: &r.reads, remoteView: &r.remoteView, jobs: &r.jobs, relay: &r.relay, remote: &r.remote,
 		early: map[uint32][]*parked{},
 	}
 	r.reads = readQueue{
@@ -140,17 +140,17 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		peers:     &r.peers,
 		delegates: map[machine.Peer]*delegate{},
 	}
-	r.farView = farView{
+	r.remoteView = remoteView{
 		m: m, region: r.region, directory: r.Directory, lease: r.Lease,
-		line: call.NewLine(m, machine.TopicFarView, r.showFar),
+		line: call.NewLine(m, machine.TopicRemoteView, r.showRemote),
 	}
 	r.remote = remoteReads{
 		m: m, region: r.region, lease: r.Lease, mirror: r.Mirror,
 		local: &r.local, fence: &r.fence, jobs: &r.jobs,
-		line: call.NewLine(m, machine.TopicFarRead, r.serveRemoteRead), floors: make([]uint64, shards),
+		line: call.NewLine(m, machine.TopicRemoteRead, r.serveRemoteRead), floors: make([]uint64, shards),
 		seeking: map[uint32][]*job{}, out: quota.NewMemory(mostRemoteWeight),
 	}
-	r.remote.line.SendLargeAnswersBy(machine.TopicFarPage)
+	r.remote.line.SendLargeAnswersBy(machine.TopicRemotePage)
 
 	r.gatherer = gatherer{lease: r.Lease, local: &r.local, fence: &r.fence, jobs: &r.jobs, surveys: &r.surveys}
 	r.surveys = surveys{
@@ -164,7 +164,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.advice = advice{m: m, region: r.region, lease: r.Lease, mirror: r.Mirror, local: &r.local, surveys: &r.surveys}
 
 	machine.Every(m, advicePeriod, r.advice.reviewAdvice)
-	r.Mirror.ServeFar, r.Mirror.Met = r.serveFar, r.jobs.resume
+	r.Mirror.ServeRemote, r.Mirror.Reconciled = r.serveRemote, r.jobs.resume
 	return r
 }
 
@@ -174,7 +174,7 @@ func (r *Router) Start(host *replica.Host, orders Orders) {
 	r.orderRunner.orders = orders
 }
 
-// NewShard returns the state machine for a new copy of a shard.
+// NewShard returns the state machine for a new replica of a shard.
 func (r *Router) NewShard(g *replica.Group) replica.StateMachine {
 	s := shard.New(r.m, g, r, &r.library, &r.tenantMemory)
 	s.DefaultMaxBytes = r.DefaultMaxBytes
@@ -218,17 +218,17 @@ func tenantOf(request *pb.Request) (string, bool) {
 }
 
 func (r *Router) routes() *pb.Response {
-	atlas := r.Directory.Near()
-	if atlas == nil {
+	topology := r.Directory.Near()
+	if topology == nil {
 		return errStarting().Response()
 	}
 	routes := &pb.RoutesResponse{Region: r.region, CatchingUp: r.Avoided() || r.Lease.Standing().Deposed == r.region}
-	for _, m := range atlas.Members {
+	for _, m := range topology.Members {
 		routes.Nodes = append(routes.Nodes, &pb.RouteNode{Name: m.Name, Grpc: m.GRPC, Http: m.HTTP, Down: m.Down})
 	}
-	for _, copies := range atlas.Shards {
+	for _, replicas := range topology.Shards {
 		route := &pb.Route{}
-		for _, member := range copies {
+		for _, member := range replicas {
 			route.Copies = append(route.Copies, uint32(member))
 		}
 		routes.Shards = append(routes.Shards, route)
@@ -265,5 +265,5 @@ func (r *Router) Survey(done func([]*pb.ShardStatus)) {
 	})
 }
 
-// Copies visits this node's copies of shards, in order.
-func (r *Router) Copies(visit func(*shard.Shard) bool) { r.local.all(visit) }
+// Replicas visits this node's replicas of shards, in order.
+func (r *Router) Replicas(visit func(*shard.Shard) bool) { r.local.all(visit) }

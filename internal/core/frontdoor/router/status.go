@@ -31,7 +31,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			Region: r.region, Term: standing.Term, Deposed: standing.Deposed, Witness: standing.Witness,
 			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.local.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
-		status.StrandedComplete, status.CopiesBehind = r.fence.ledgerSettled(), s.copiesBehind
+		status.StrandedComplete, status.CopiesBehind = r.fence.ledgerSettled(), s.replicasBehind
 		states := map[string]int{}
 		for _, report := range s.shards {
 			states[report.GetState()]++
@@ -54,18 +54,18 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 	})
 }
 
-// silentNodes names the members that neither reported nor pulse. A survey passes over those that the
+// silentNodes names the members that neither reported nor send heartbeats. A survey passes over those that the
 // directory has as down, and a directory with no leader cannot note that one is back.
 func (r *statusReporter) silentNodes(s *survey) (names []string) {
-	atlas := r.directory.Near()
-	if atlas == nil || r.traffic == nil {
+	topology := r.directory.Near()
+	if topology == nil || r.traffic == nil {
 		return nil
 	}
 	heard := map[string]bool{}
 	for _, traffic := range s.traffic {
 		heard[traffic.GetNode()] = true
 	}
-	for _, m := range atlas.Members {
+	for _, m := range topology.Members {
 		if !heard[m.Name] && !r.host.Up(m.Name) {
 			names = append(names, m.Name)
 		}
@@ -97,7 +97,7 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 	}
 }
 
-// state sums a region up in a word, from how many shards are in each state. No copy is ready of those with none.
+// state sums a region up in a word, from how many shards are in each state. No replica is ready of those with none.
 func (r *statusReporter) state(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) string {
 	switch {
 	case standing.Deposed == r.region && standing.LinkUp || shards["rejoining"]+shards["reseeding"] > 0:
@@ -135,7 +135,7 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 			"both regions may write the same tenants until they meet", here, other)
 	raise(standing.Skip.WasAbsent && !standing.LinkUp,
 		"%s had been down before it took over; if %s had taken over first, %[1]s may write under lower epochs than %[2]s did until they meet", here, other)
-	raise(standing.Vouched && !standing.FarDirectoryUp,
+	raise(standing.Vouched && !standing.RemoteDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
 	raise(!standing.LinkUp, "%s cannot be reached", other)
 	raise(status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+

@@ -40,18 +40,18 @@ type surveys struct {
 
 // survey is what the region's nodes say of themselves.
 type survey struct {
-	// shards has each shard's leader's report or else a follower's; nil if no copy is ready.
-	shards       []*pb.ShardStatus
-	traffic      []*pb.NodeTraffic
-	alarms       []string
-	copiesBehind uint32
+	// shards has each shard's leader's report or else a follower's; nil if no replica is ready.
+	shards         []*pb.ShardStatus
+	traffic        []*pb.NodeTraffic
+	alarms         []string
+	replicasBehind uint32
 }
 
 // askAll puts a question to every node, or to those that are not known to be down.
 func (v *surveys) askAll(q *routerpb.Question, evenDown bool, done func([]*routerpb.Answer)) {
 	peers := []machine.Peer{v.m.Self().Peer}
-	if atlas := v.directory.Near(); atlas != nil {
-		for _, m := range atlas.Members {
+	if topology := v.directory.Near(); topology != nil {
+		for _, m := range topology.Members {
 			if m.Name != v.m.Self().Name && (evenDown || !m.Down) {
 				peers = append(peers, m.Peer)
 			}
@@ -81,9 +81,9 @@ func (v *surveys) report() *routerpb.Answer {
 			a.Shards = append(a.Shards, v.mirror.Report(s))
 		}
 	}
-	for _, c := range v.host.Copies() {
+	for _, c := range v.host.Replicas() {
 		if c.Behind {
-			a.CopiesBehind++
+			a.ReplicasBehind++
 		}
 		a.Alarms = append(a.Alarms, v.damageAlarms(c)...)
 	}
@@ -109,7 +109,7 @@ func (v *surveys) report() *routerpb.Answer {
 const mostNamedLosses = 10
 
 // damageAlarms names what a replica cannot read and cannot get. The words leave out the node, so that each is listed once.
-func (v *surveys) damageAlarms(c replica.CopyReport) (alarms []string) {
+func (v *surveys) damageAlarms(c replica.ReplicaReport) (alarms []string) {
 	group, describe := "the directory", func(*engine.Damage) string { return "part of the directory" }
 	if c.ID != replica.DirectoryGroup {
 		group, describe = fmt.Sprint("shard ", c.ID), v.local.shards[c.ID].Load().Describe
@@ -146,9 +146,9 @@ func (v *surveys) survey(done func(*survey)) {
 
 // surveyor returns a node that holds the directory, and is not its busy leader if that can be helped.
 func (v *surveys) surveyor() (machine.Peer, bool) {
-	if atlas := v.directory.Near(); atlas != nil && len(atlas.Members) > meshNodes {
-		for _, i := range slices.Backward(atlas.Directory) {
-			if m := atlas.Members[i]; !m.Down {
+	if topology := v.directory.Near(); topology != nil && len(topology.Members) > meshNodes {
+		for _, i := range slices.Backward(topology.Directory) {
+			if m := topology.Members[i]; !m.Down {
 				return m.Peer, m.Name != v.m.Self().Name
 			}
 		}
@@ -160,7 +160,7 @@ func (v *surveys) surveyor() (machine.Peer, bool) {
 func (v *surveys) surveyFor(answer func(*routerpb.Answer)) {
 	v.surveyHere(func(s *survey) {
 		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
-		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms, CopiesBehind: s.copiesBehind})
+		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind})
 	})
 }
 
@@ -201,7 +201,7 @@ func (s *survey) add(a *routerpb.Answer) {
 		}
 	}
 	s.traffic = append(s.traffic, a.GetTraffic()...)
-	s.copiesBehind += a.GetCopiesBehind()
+	s.replicasBehind += a.GetReplicasBehind()
 	for _, alarm := range a.GetAlarms() {
 		if !slices.Contains(s.alarms, alarm) {
 			s.alarms = append(s.alarms, alarm)
@@ -209,7 +209,7 @@ func (s *survey) add(a *routerpb.Answer) {
 	}
 }
 
-// merge keeps the report of the later leader, with the lesser lag: what one copy has, the region has.
+// merge keeps the report of the later leader, with the lesser lag: what one replica has, the region has.
 func merge(best, report *pb.ShardStatus) *pb.ShardStatus {
 	if best == nil {
 		return report

@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	// fencePatience is how long a write waits for a lease or a link that may be a moment away.
-	fencePatience = 500 * time.Millisecond
-	// officePatience is how long it waits at a leader that is elected and has yet to commit its first entry.
-	officePatience = 100 * time.Millisecond
+	// fenceTimeout is how long a write waits for a lease or a link that may be a moment away.
+	fenceTimeout = 500 * time.Millisecond
+	// officeTimeout is how long it waits at a leader that is elected and has yet to commit its first entry.
+	officeTimeout = 100 * time.Millisecond
 	// A planned move pauses its tenants until the target has the shard's whole backlog.
 	longestMoveBacklog = 10_000
 )
@@ -48,7 +48,7 @@ type writer struct {
 // write takes a write or a move to the shard's leader, and there decides where it goes.
 func (w *writer) write(j *job) {
 	s := w.local.shards[j.Group].Load()
-	if s != nil && !s.Status().Leading && s.Status().Leader == w.m.Self().Name && w.m.Now().Sub(j.began) < officePatience {
+	if s != nil && !s.Status().Leading && s.Status().Leader == w.m.Self().Name && w.m.Now().Sub(j.began) < officeTimeout {
 		w.jobs.later(j, errNotHere(j).GetError())
 		return
 	}
@@ -56,7 +56,7 @@ func (w *writer) write(j *job) {
 		w.relay.pass(j, s, errNotHere(j))
 		return
 	}
-	if e := shard.Unwritable(s.Account()); e != nil {
+	if e := shard.Unwritable(s.ShardState()); e != nil {
 		w.hesitate(j, e, w.fence.soonConfirmed(s))
 		return
 	}
@@ -75,9 +75,9 @@ func (w *writer) write(j *job) {
 		w.jobs.fetchTenant(j, s, tenant)
 	case owner == w.region || epoch != 0 && request.GetCreateTenant() != nil:
 		w.admit(j, s)
-	case j.source != farRegion:
+	case j.source != remoteRegion:
 		w.forward(j, s, epoch, false)
-	case j.farEpoch > epoch:
+	case j.remoteEpoch > epoch:
 		// The move that makes this region the owner is on its way here.
 		w.jobs.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant is moving; try again"))
 	default:
@@ -87,7 +87,7 @@ func (w *writer) write(j *job) {
 
 // hesitate refuses a job, after waiting a little if there is hope.
 func (w *writer) hesitate(j *job, why *pb.Error, hope bool) {
-	if hope && w.m.Now().Sub(j.began) < fencePatience {
+	if hope && w.m.Now().Sub(j.began) < fenceTimeout {
 		w.jobs.later(j, why)
 	} else {
 		w.jobs.refuse(j, why)
@@ -117,12 +117,12 @@ func (w *writer) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 // cross makes one attempt to send a write over the link.
 func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 	request := j.GetRequest()
-	write := mirror.FarWrite{Request: request, Actor: j.Actor, Epoch: epoch, Began: j.entered(), Deadline: j.deadline, AnswerBy: j.deadline.Add(j.grace())}
+	write := mirror.RemoteWrite{Request: request, Actor: j.Actor, Epoch: epoch, Began: j.entered(), Deadline: j.deadline, AnswerBy: j.deadline.Add(j.grace())}
 	if extra := limits.TimeForSize(request.SizeVT()); extra > 0 {
-		write.Deadline = write.Deadline.Add(extra - limits.FarWriteWait)
+		write.Deadline = write.Deadline.Add(extra - limits.RemoteWriteWait)
 	}
 	j.out = true
-	w.mirror.Forward(s.ID, write, func(o mirror.FarOutcome) {
+	w.mirror.Forward(s.ID, write, func(o mirror.RemoteOutcome) {
 		switch j.out = false; {
 		case o.Response != nil:
 			w.jobs.respond(j, o.Response)
@@ -188,8 +188,8 @@ func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 		ended(result)
 		w.applied(j, s, result)
 	}
-	if j.packed != nil {
-		s.ProposeCommit(j.packed, done)
+	if j.compressed != nil {
+		s.ProposeCommit(j.compressed, done)
 	} else {
 		s.Propose(w.command(j), done)
 	}

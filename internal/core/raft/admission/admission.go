@@ -1,8 +1,8 @@
 // Package admission decides when a node's leaders may propose, so that Raft's queues stay short.
 //
 // Whatever has been proposed is first come, first served, on three machines, and shares their loops
-// and syncs with pulses and leases. So work waits here instead, where it can still be put in a fair
-// order, or refused. There are five lanes, each with a window of what it may have under way:
+// and syncs with heartbeats and leases. So work waits here instead, where it can still be put in a fair
+// order, or refused. There are five turn queues, each with a window of what it may have under way:
 //
 //   - Clients' writes, within each tenant's allowance. Credentials take turns, and within each its tenants (writes.go).
 //   - The small writes that a tenant sends beyond its allowance.
@@ -11,12 +11,12 @@
 //   - What can wait: catch-up, re-seeds, undo and moves.
 //
 // The second, the third and the last use spare capacity. The second and the third each have a pace, which follows
-// the latency of the first (comfort.go). The last has a share of every round of Raft (share.go).
-// A credential whose writes outrun their delivery to the other region waits in whichever lane it is (undelivered.go).
+// the latency of the first (latency_target.go). The last has a share of every round of Raft (share.go).
+// A credential whose writes outrun their delivery to the other region waits in whichever turn queue it is (undelivered.go).
 //
 // Invariants:
 //   - A node with room adds no waiting, and an idle one sets no timer.
-//   - No lane is ever shut to everybody for long: each may always have one piece of work under way, of any size.
+//   - No turn queue is ever shut to everybody for long: each may always have one piece of work under way, of any size.
 //   - Only clients' writes are refused, and those before they are proposed.
 //   - Nothing here bears on what is right, only on when it happens.
 package admission
@@ -51,13 +51,13 @@ const (
 // Control is one node's admission. It runs on the loop.
 type Control struct {
 	// Live is for the other region's entries as they are written, and Spare for what can wait.
-	Live, Spare *Lane
+	Live, Spare *TurnQueue
 
-	m          machine.Machine
-	conditions func() Conditions
-	writes     writes
-	comfort    comfort
-	outboxes   outboxes
+	m             machine.Machine
+	conditions    func() Conditions
+	writes        writes
+	latencyTarget latencyTarget
+	outboxes      outboxes
 
 	window    Cost
 	speed     float64       // of applying, in cost a second
@@ -81,12 +81,12 @@ type Conditions struct {
 // New returns a node's admission.
 func New(m machine.Machine, conditions func() Conditions) *Control {
 	c := &Control{m: m, conditions: conditions, window: leastWindow, reviewed: m.Now()}
-	c.comfort = comfort{usual: unnoticed, otherwise: unnoticed}
-	c.Live, c.Spare = &Lane{control: c}, &Lane{control: c, yields: true}
-	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Payer]*arrivals{}, excess: c.pacedLane()}
-	c.writes.probations, c.writes.mayReadBy = map[quota.Payer]*probation{}, map[quota.Payer]int{}
-	c.writes.bulk = c.pacedLane()
-	c.outboxes.undeliveredBy = map[quota.Payer]Cost{}
+	c.latencyTarget = latencyTarget{usual: unnoticed, otherwise: unnoticed}
+	c.Live, c.Spare = &TurnQueue{control: c}, &TurnQueue{control: c, yields: true}
+	c.writes = writes{control: c, tenants: map[queueName]*tenant{}, waitingBy: map[quota.Account]*arrivals{}, excess: c.pacedQueue()}
+	c.writes.probations, c.writes.mayReadBy = map[quota.Account]*probation{}, map[quota.Account]int{}
+	c.writes.bulk = c.pacedQueue()
+	c.outboxes.undeliveredBy = map[quota.Account]Cost{}
 	return c
 }
 
@@ -104,7 +104,7 @@ func (c *Control) finish(cost Cost) {
 	c.speed, c.applying = float64(c.finished)/max(conditions.Applying-c.applying, time.Microsecond).Seconds(), conditions.Applying
 	c.finished, c.reviewed = 0, now
 
-	factor := c.comfort.review(!c.contended && c.Spare.line.Empty() && c.writes.excess.line.Empty() && c.writes.bulk.line.Empty(), conditions.Cut)
+	factor := c.latencyTarget.review(!c.contended && c.Spare.line.Empty() && c.writes.excess.line.Empty() && c.writes.bulk.line.Empty(), conditions.Cut)
 	c.contended, c.strained = false, conditions.Strained
 	if c.strained {
 		factor = hardestBrake

@@ -115,7 +115,7 @@ func (t *traffic) p99() time.Duration {
 func TestAnOverloadIsShedEarlyAndLeavesNothingBehind(t *testing.T) {
 	n := newNode()
 	all := n.offer("t", 5000, 3*capacity, 1)
-	if n.settle(all); all.served() < capacity*95/100 || all.p99() > 2*(windowTime+shortPatience) {
+	if n.settle(all); all.served() < capacity*95/100 || all.p99() > 2*(windowTime+shortTimeout) {
 		t.Errorf("at three times its capacity the node served %d a second, with a p99 of %v", all.served(), all.p99())
 	}
 	all.perSecond = capacity / 2

@@ -40,26 +40,26 @@ func (p Pass) Settle(bytes int) {
 		return
 	}
 	rest := time.Duration(unpaid) * restPerByte
-	p.writes.rest(p.tenant.payer, rest)
+	p.writes.rest(p.tenant.account, rest)
 	p.writes.rest(p.tenant.credential, rest/2)
 }
 
-func (w *writes) rest(payer quota.Payer, rest time.Duration) {
-	state, now := w.probations[payer], w.control.m.Now()
+func (w *writes) rest(account quota.Account, rest time.Duration) {
+	state, now := w.probations[account], w.control.m.Now()
 	if state == nil {
 		state = &probation{}
-		w.probations[payer] = state
-		w.reviewProbation(payer, probationTime)
+		w.probations[account] = state
+		w.reviewProbation(account, probationTime)
 	}
 	state.restsUntil, state.ends = max(state.restsUntil, now).Add(rest), now.Add(probationTime)
 }
 
-func (w *writes) reviewProbation(payer quota.Payer, after time.Duration) {
+func (w *writes) reviewProbation(account quota.Account, after time.Duration) {
 	w.control.m.After(after, func() {
-		if left := w.probations[payer].ends.Sub(w.control.m.Now()); left > 0 {
-			w.reviewProbation(payer, left)
+		if left := w.probations[account].ends.Sub(w.control.m.Now()); left > 0 {
+			w.reviewProbation(account, left)
 		} else {
-			delete(w.probations, payer)
+			delete(w.probations, account)
 		}
 	})
 }
@@ -89,7 +89,7 @@ func (w *writes) held(t *tenant, next waiter) bool {
 	if len(w.probations) == 0 {
 		return false
 	}
-	state := w.probations[t.payer]
+	state := w.probations[t.account]
 	if state == nil {
 		return false
 	}

@@ -27,9 +27,9 @@ func (c *Control) appliedIn(d time.Duration) Cost { return max(leastShare, Cost(
 
 func (c *Control) share() Cost { return min(c.appliedIn(shareTime), mostShare) }
 
-// window is what the lane may have under way. With no client in either region to yield to, that is all that
+// window is what the turn queue may have under way. With no client in either region to yield to, that is all that
 // the node can do, but never so much that a slow one would stay silent for long enough to lose its lead.
-func (l *Lane) window() Cost {
+func (l *TurnQueue) window() Cost {
 	switch c := l.control; {
 	case l == c.Live:
 		// The other region has already accepted this work, so to hold it back only adds lag. Where rounds of Raft are slow for other
@@ -52,9 +52,9 @@ func (c *Control) remoteClientsWrite() bool {
 	return c.Live.began != 0 && c.m.Now().Sub(c.Live.began) < remoteQuiet
 }
 
-// rest holds the lane back after a piece of work that was larger than the share, such as a step of an undo.
+// rest holds the turn queue back after a piece of work that was larger than the share, such as a step of an undo.
 // Such a piece cannot be split, so one of eight shares is followed by a pause of seven times what it took.
-func (l *Lane) rest(cost Cost) {
+func (l *TurnQueue) rest(cost Cost) {
 	slowing := 1.0
 	if l.control.clientsWrite() {
 		slowing = max(1, float64(cost)/float64(l.control.share()))

@@ -32,20 +32,20 @@ func (w *writes) arrive(t *tenant, next waiter) {
 	of.waiting++
 }
 
-// patienceOf returns how long a credential's writes may wait. An overload shortens that only for the
+// timeoutOf returns how long a credential's writes may wait. An overload shortens that only for the
 // credentials that have at least an even share of what waits, so that nobody is refused for another's flood.
-func (w *writes) patienceOf(of *arrivals) time.Duration {
+func (w *writes) timeoutOf(of *arrivals) time.Duration {
 	// Just after a flood was shed, a neighbour's one write is all that waits.
 	if w.backlog.Overloaded() && w.waiting > allowance && of.waiting*len(w.waitingBy) >= w.waiting {
-		return shortPatience
+		return shortTimeout
 	}
-	return patience
+	return timeout
 }
 
 // shedLate sheds from the front, so that those who are served have not waited long either.
 func (w *writes) shedLate(t *tenant) {
 	for now := w.control.m.Now(); len(t.waiting) > 0; {
-		if next := &t.waiting[0]; now < next.deadline && now.Sub(next.asked) < w.patienceOf(w.waitingBy[t.credential]) {
+		if next := &t.waiting[0]; now < next.deadline && now.Sub(next.asked) < w.timeoutOf(w.waitingBy[t.credential]) {
 			return
 		}
 		w.take(t).Shed()
@@ -64,7 +64,7 @@ func (w *writes) sweep() {
 	now, held := w.control.m.Now(), w.onHold
 	w.onHold = nil
 	for _, of := range w.credentials {
-		for of.waiting > 0 && of.order.Len() > 0 && now.Sub(of.order.Front().asked) >= w.patienceOf(of) {
+		for of.waiting > 0 && of.order.Len() > 0 && now.Sub(of.order.Front().asked) >= w.timeoutOf(of) {
 			t := of.order.PopFront().tenant
 			w.shedLate(t)
 			w.place(t)

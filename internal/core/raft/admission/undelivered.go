@@ -26,19 +26,19 @@ const (
 // outboxes counts the writes that the node has committed and the other region does not yet have.
 type outboxes struct {
 	undelivered   Cost
-	undeliveredBy map[quota.Payer]Cost
+	undeliveredBy map[quota.Account]Cost
 	// delivered is a sum that forgets with a time constant of lagTime. It changes only at a delivery, so it outlasts a stall.
 	delivered   float64
 	deliveredAt machine.Instant
 
-	lastWriter                quota.Payer
+	lastWriter                quota.Account
 	sharedUntil, awaitedUntil machine.Instant
 }
 
 // Undelivered is a committed write that counts against its credential, until End is called.
 type Undelivered struct {
 	control    *Control
-	credential quota.Payer
+	credential quota.Account
 	cost       Cost
 }
 
@@ -49,7 +49,7 @@ func (c *Control) AwaitsDelivery() { c.outboxes.awaitedUntil = c.m.Now().Add(lat
 func (p Pass) EnterOutbox() Undelivered {
 	c, credential := p.writes.control, p.tenant.credential
 	o := &c.outboxes
-	if credential != o.lastWriter && o.lastWriter != (quota.Payer{}) {
+	if credential != o.lastWriter && o.lastWriter != (quota.Account{}) {
 		o.sharedUntil = c.m.Now().Add(lately)
 	}
 	o.lastWriter = credential
@@ -73,7 +73,7 @@ func (u Undelivered) End(delivered bool) {
 }
 
 // heldForLag reports whether a credential's writes must wait until more has been delivered.
-func (c *Control) heldForLag(credential quota.Payer) bool {
+func (c *Control) heldForLag(credential quota.Account) bool {
 	o := &c.outboxes
 	if o.undelivered <= max(leastUndelivered, Cost(o.delivered)) || c.m.Now() >= min(o.sharedUntil, o.awaitedUntil) {
 		return false

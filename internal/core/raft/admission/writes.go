@@ -11,19 +11,19 @@ const (
 	// allowance is what a tenant may have under way, for each credential, without waiting for spare capacity.
 	allowance = 48
 	// Beyond it, small writes go at assuredPace or better, until assuredWindow of them are under way.
-	// The others' comfort cannot be the only judge: they are also slowed by the tenant's reads, and by
+	// The others' latency cannot be the only judge: they are also slowed by the tenant's reads, and by
 	// its retries, and then holding back its writes helps nobody and would never end. The pace bounds
 	// what a flood can take of a fast machine, and the window what it can take of a slow one.
 	assuredPace   = 16_000
 	assuredWindow = 256
-	// Bulk commits are assured this share of the time that the node has for applying. Comfort alone cannot tell
+	// Bulk commits are assured this share of the time that the node has for applying. Latency alone cannot tell
 	// an import that hurts from one that merely runs while something else does, and would starve both.
 	assuredBulkShare = 1.0 / 8
-	// A write waits for up to patience, which rides out a stall or the burst after a takeover. But waiting
-	// does not cure an overload, and then a write waits for shortPatience.
-	patience      = quota.BurstPatience
-	shortPatience = 40 * time.Millisecond
-	sweepPeriod   = 20 * time.Millisecond
+	// A write waits for up to timeout, which rides out a stall or the burst after a takeover. But waiting
+	// does not cure an overload, and then a write waits for shortTimeout.
+	timeout      = quota.BurstTimeout
+	shortTimeout = 40 * time.Millisecond
+	sweepPeriod  = 20 * time.Millisecond
 )
 
 // Writer is a client's write. Exactly one of its methods is called, once.
@@ -43,12 +43,12 @@ type Pass struct {
 	cost    Cost
 	mayRead int
 	excess  bool
-	// asked is set if the write is one by which comfort is judged.
+	// asked is set if the write is one by which latency is judged.
 	asked machine.Instant
 }
 
-// writes is the lane of clients' writes. What waits in it is bounded by time, and by the memory that
-// the node's payers may hold.
+// writes is the turn queue of clients' writes. What waits in it is bounded by time, and by the memory that
+// the node's quota accounts may hold.
 type writes struct {
 	control *Control
 	tenants map[queueName]*tenant // with anything waiting or under way
@@ -56,14 +56,14 @@ type writes struct {
 	// 4,000 tenants would put 4,000 writes in front of each of the others'.
 	line   quota.Queue[*tenant]
 	flying Cost
-	// For the other tenants: one lane for small writes, and one for bulk commits.
-	excess, bulk *pacedLane
+	// For the other tenants: one turn queue for small writes, and one for bulk commits.
+	excess, bulk *pacedQueue
 
-	probations map[quota.Payer]*probation // of the tenants and credentials that have lately made costly writes
-	mayReadBy  map[quota.Payer]int        // each credential's risky writes that are under way
+	probations map[quota.Account]*probation // of the tenants and credentials that have lately made costly writes
+	mayReadBy  map[quota.Account]int        // each credential's risky writes that are under way
 
-	waiting   int                       // writes, of all tenants
-	waitingBy map[quota.Payer]*arrivals // the same, of each credential that has any
+	waiting   int                         // writes, of all tenants
+	waitingBy map[quota.Account]*arrivals // the same, of each credential that has any
 	// For the next sweep: those credentials, in a fixed order, and the tenants that are held.
 	credentials []*arrivals
 	onHold      []*tenant
@@ -72,18 +72,18 @@ type writes struct {
 	sweeping    bool
 }
 
-// queueName names a queue by its payer, which is one tenant under one credential. A queue is first come, first served, so two
-// credentials that shared one would share a flood. For the same reason a payer's bulk commits, which are each more than its
+// queueName names a queue by its quota account, which is one tenant under one credential. A queue is first come, first served, so two
+// credentials that shared one would share a flood. For the same reason a quota account's bulk commits, which are each more than its
 // allowance, are kept apart from its other writes: its buyers would wait for as long as its import is held back.
 type queueName struct {
-	payer quota.Payer
-	bulk  bool
+	account quota.Account
+	bulk    bool
 }
 
 // tenant is one of the two queues that a tenant has under a credential.
 type tenant struct {
 	queueName
-	credential               quota.Payer
+	credential               quota.Account
 	waiting                  []waiter
 	allowed, excess          Cost // under way
 	mayRead                  int  // by the writes under way
@@ -99,11 +99,11 @@ type waiter struct {
 // Write admits or sheds a tenant's write under a credential, perhaps at once. It admits none after its deadline.
 func (c *Control) Write(credential, name string, cost Cost, deadline machine.Instant, writer Writer) {
 	w := &c.writes
-	now, queue := c.m.Now(), queueName{quota.PayerOf(credential, name), cost > allowance}
+	now, queue := c.m.Now(), queueName{quota.AccountOf(credential, name), cost > allowance}
 	c.wrote = now
 	t := w.tenants[queue]
 	if t == nil {
-		t = &tenant{queueName: queue, credential: quota.PayerOf(credential, "")}
+		t = &tenant{queueName: queue, credential: quota.AccountOf(credential, "")}
 		w.tenants[queue] = t
 	}
 	next := waiter{writer, cost, now, deadline}
@@ -124,11 +124,11 @@ func (p Pass) End(committed bool) {
 	p.risk(-1)
 	if p.excess {
 		t.excess -= p.cost
-		w.excessLane(t).End(p.cost)
+		w.excessQueue(t).End(p.cost)
 	} else {
 		t.allowed, w.flying = t.allowed-p.cost, w.flying-p.cost
 		if committed && p.asked != 0 {
-			c.comfort.observe(c.m.Now().Sub(p.asked))
+			c.latencyTarget.observe(c.m.Now().Sub(p.asked))
 		}
 		c.finish(p.cost)
 	}
@@ -169,7 +169,7 @@ func (w *writes) place(t *tenant) {
 		}
 	case !t.inExcess:
 		t.inExcess = true
-		w.excessLane(t).awaitAs(t.credential, func() { w.serveExcess(t) })
+		w.excessQueue(t).awaitAs(t.credential, func() { w.serveExcess(t) })
 	}
 }
 
@@ -215,28 +215,28 @@ func (w *writes) serveExcess(t *tenant) {
 		pass := Pass{writes: w, tenant: t, cost: next.cost, mayRead: next.MayRead(), excess: true}
 		pass.risk(1)
 		t.excess += next.cost
-		w.excessLane(t).beginAt(w.excessPace(t), next.cost)
+		w.excessQueue(t).beginAt(w.excessPace(t), next.cost)
 		next.Admit(pass)
 	}
 	w.place(t)
 	w.serve()
 }
 
-func (w *writes) excessLane(t *tenant) *pacedLane {
+func (w *writes) excessQueue(t *tenant) *pacedQueue {
 	if t.bulk {
 		return w.bulk
 	}
 	return w.excess
 }
 
-// excessPace is the lane's own pace, or what is assured if that is more.
+// excessPace is the turn queue's own pace, or what is assured if that is more.
 func (w *writes) excessPace(t *tenant) float64 {
-	switch lane := w.excessLane(t); {
-	case w.control.strained || !t.bulk && lane.flying >= assuredWindow:
-		return lane.pace
+	switch turns := w.excessQueue(t); {
+	case w.control.strained || !t.bulk && turns.flying >= assuredWindow:
+		return turns.pace
 	case t.bulk:
-		return max(lane.pace, min(assuredBulkShare*w.control.speed, restingPace))
+		return max(turns.pace, min(assuredBulkShare*w.control.speed, restingPace))
 	default:
-		return max(lane.pace, assuredPace)
+		return max(turns.pace, assuredPace)
 	}
 }

@@ -20,7 +20,7 @@ import (
 //   - Proof. The replica has stayed up since it caught up, or the watermark proves its disk current.
 //   - An operator's standing word that disks are never replaced by older copies (Config.VouchAfter). It
 //     says nothing of emptied disks, so each log records whether its replica has caught up since it was empty.
-//   - An operator's word on this occasion, which covers any disk (era.go).
+//   - An operator's word on this occasion, which covers any disk (recovery_generation.go).
 //
 // Only proof rules a loss out. On either word the group's Restart is Lossy, and a loss window is reported.
 

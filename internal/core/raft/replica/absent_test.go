@@ -109,7 +109,7 @@ func TestProvedReplicasGoOnWithoutAVoterThatReportedAndDied(t *testing.T) {
 		return b.lists[0].group.compared && third.lists[0].group.compared
 	})
 	c.kill(a)
-	if g := b.lists[0].group; !g.log.last().before(g.floor) {
+	if g := b.lists[0].group; !g.log.last().before(g.bestLog) {
 		t.Fatal("b was to be below its floor")
 	}
 	c.write(3)
@@ -384,7 +384,7 @@ func TestARivalThatWakesIsNotCurrent(t *testing.T) {
 	})
 }
 
-// The second history is begun by a vouch, so the rival is of an earlier era.
+// The second history is begun by a vouch, so the rival is of an earlier recovery generation.
 func TestARivalHistoryThatAVouchLeftOutIsReported(t *testing.T) {
 	c, a, b, third := armed(t, 2*time.Second)
 	c.kill(c.nodes...)
@@ -401,7 +401,7 @@ func TestARivalHistoryThatAVouchLeftOutIsReported(t *testing.T) {
 	c.wantLossy(2)
 }
 
-// b and c restart on proved disks as the rival returns, and commit a Restart that reports no loss before they hear of its doubt.
+// b and c restart on proved disks as the rival returns, and commit a Restart that reports no loss before they hear of its suspected loss.
 func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
 	c, a := withRivals(t)
 	_ = c.leader(0).propose()
@@ -410,12 +410,12 @@ func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
 	c.start(c.nodes...)
 	c.await("a's doubt", time.Second, func() bool {
 		l := a.lists[0]
-		return l != nil && l.group.log.head.Forked && l.group.doubt.lossy
+		return l != nil && l.group.log.head.Forked && l.group.suspectedLoss.lossy
 	})
 	c.isolate(a)
 	c.await("b and c to settle that term", 10*time.Second, func() bool {
 		l := c.leader(0)
-		return l != nil && l.group.applied.RestartTerm >= a.lists[0].group.doubt.term
+		return l != nil && l.group.applied.RestartTerm >= a.lists[0].group.suspectedLoss.term
 	})
 	c.wantLossy(1)
 	c.heal()

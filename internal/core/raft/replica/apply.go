@@ -122,7 +122,7 @@ func (j *applyJob) run() {
 	m := j.group.host.m
 	j.began = m.Now()
 	j.applied = &replicapb.Applied{
-		Index: j.applied.Index, Term: j.applied.Term, Roster: j.applied.Roster, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
+		Index: j.applied.Index, Term: j.applied.Term, Membership: j.applied.Membership, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds, Summary: j.applied.Summary,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
@@ -145,8 +145,8 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 		return !j.diverged && yield(Entry{Reassembled: nonce})
 	} else if nonce != 0 {
 		return yield(Entry{Superseded: true})
-	} else if roster := rosterIn(e); roster != nil {
-		j.applied.Roster = roster
+	} else if membership := membershipIn(e); membership != nil {
+		j.applied.Membership = membership
 	} else if restart := restartIn(e); restart != nil {
 		j.applied.RestartTerm, j.applied.Lineage = e.GetTerm(), extendLineage(j.applied.Lineage, restart)
 		return yield(Entry{Restart: restart})
@@ -176,13 +176,13 @@ func (j *applyJob) finish() {
 		return
 	}
 	g.keepSkipped()
-	before := g.roster()
-	if lastMark(j.applied.Lineage) != lastMark(g.applied.Lineage) {
+	before := g.membership()
+	if lastRestartID(j.applied.Lineage) != lastRestartID(g.applied.Lineage) {
 		g.log.saveHeadWith(j.applied)
 	}
 	g.applied = j.applied
-	if g.roster() != before && g.node != nil {
-		g.switchRoster(before)
+	if g.membership() != before && g.node != nil {
+		g.switchMembership(before)
 	}
 	g.reportApplied()
 	if g.lead != nil {

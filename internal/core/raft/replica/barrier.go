@@ -15,7 +15,7 @@ type barrier struct {
 	done  func(error)
 }
 
-// Barrier calls done once a quorum has confirmed, after this call, that this copy leads, and all
+// Barrier calls done once a quorum has confirmed, after this call, that this replica leads, and all
 // that was committed before the call is applied. It always calls done, and never before it returns.
 func (g *Group) Barrier(done func(error)) {
 	switch l := g.lead; {

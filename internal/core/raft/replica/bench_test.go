@@ -67,7 +67,7 @@ type benchRun struct {
 	pending sync.WaitGroup
 }
 
-// start returns each group's leading copy.
+// start returns each group's leading replica.
 func (r *benchRun) start(b *testing.B) []*Group {
 	names, peers := []string{"a", "b", "c"}, map[string]machine.Peer{}
 	var processes []*process.Process

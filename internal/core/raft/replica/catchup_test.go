@@ -123,7 +123,9 @@ func TestANodeThatOnlyRestartsNeedsNoSnapshot(t *testing.T) {
 func TestAFollowerThatTakesNothingHoldsOnlySoMuchLog(t *testing.T) {
 	c := running(t, 3, 1)
 	a := c.node("a")
-	c.drop(func(to string, topic machine.Topic, _ []byte) bool { return to == "c" && topic != machine.TopicPulse })
+	c.drop(func(to string, topic machine.Topic, _ []byte) bool {
+		return to == "c" && topic != machine.TopicHeartbeat
+	})
 	c.load(20*time.Second, func() {
 		if slots := len(a.lists[0].group.log.slots); slots > 500 {
 			t.Fatalf("with %d bytes of memory, the leader keeps track of %d entries", c.memory, slots)

@@ -8,27 +8,27 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
-// What a copy applies stays in memory until a checkpoint, which saves it with the applied index. A node
-// makes one at a time, of the copy that has most to save, so that the work is spread and each is large.
+// What a replica applies stays in memory until a checkpoint, which saves it with the applied index. A node
+// makes one at a time, of the replica that has most to save, so that the work is spread and each is large.
 
 const (
 	// Past so many times its share of memory, shards apply nothing until checkpoints have caught up.
 	mostUnsavedShares = 4
-	// longestUnsaved bounds how long a quiet copy's deletions take to free the disk. A full disk cannot wait that long.
+	// longestUnsaved bounds how long a quiet replica's deletions take to free the disk. A full disk cannot wait that long.
 	longestUnsaved       = 60 * second
 	longestUnsavedIfFull = 2 * second
 )
 
-// unsavedShare is how much the copies of a node may hold in memory before one is saved.
+// unsavedShare is how much the replicas of a node may hold in memory before one is saved.
 func unsavedShare(memoryBytes int64) int { return int(min(memoryBytes/16, 64<<20)) }
 
-// checkpoint is where a copy's last one was made.
+// checkpoint is where a replica's last one was made.
 type checkpoint struct {
 	applied *replicapb.Applied
 	at      ticks
 }
 
-// sortKeys keeps the copy's newest keys in order, off the loop.
+// sortKeys keeps the replica's newest keys in order, off the loop.
 func (g *Group) sortKeys() {
 	if !g.sorting && g.keys.Unsorted() {
 		g.sorting = true
@@ -36,7 +36,7 @@ func (g *Group) sortKeys() {
 	}
 }
 
-// unsealed returns how many bytes a checkpoint of the copy would save.
+// unsealed returns how many bytes a checkpoint of the replica would save.
 func (g *Group) unsealed() int {
 	if g.installing || g.erasing || g.spoiled {
 		return 0 // its keys are being replaced
@@ -44,7 +44,7 @@ func (g *Group) unsealed() int {
 	return g.keys.Unsealed()
 }
 
-// settle makes the copy's keys say all that its state machine knows, and then calls settled on the loop, before
+// settle makes the replica's keys say all that its state machine knows, and then calls settled on the loop, before
 // anything more is applied. If damage prevents that, settled is not called.
 func (g *Group) settle(settled func()) {
 	g.whenIdle(func() {
@@ -130,7 +130,7 @@ func (h *Host) save(g *Group) {
 	})
 }
 
-// awaitSaved calls done once the checkpoints that these copies have begun are durable.
+// awaitSaved calls done once the checkpoints that these replicas have begun are durable.
 func (h *Host) awaitSaved(groups []*Group, done func()) {
 	unsealed := len(groups) + 1
 	sealed := func() {

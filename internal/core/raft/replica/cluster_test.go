@@ -23,7 +23,7 @@ import (
 var showLogs = flag.Bool("logs", false, "print what the simulated nodes log")
 
 // cluster is simulated nodes whose groups each replicate a list of strings. It checks, as they run,
-// that copies agree and that none shows less than it must.
+// that replicas agree and that none shows less than it must.
 type cluster struct {
 	*sim.World
 	t          *testing.T
@@ -34,7 +34,7 @@ type cluster struct {
 	memory     int64 // of each node, in bytes
 	jobBytes   int
 
-	history      [][]string // by group: what any copy has applied at each place
+	history      [][]string // by group: what any replica has applied at each place
 	acknowledged []int      // by group: how much of that a leader has answered for
 	// told has, by group, when each value was acknowledged, and when each Lossy Restart was first applied.
 	told      []map[string]time.Duration
@@ -221,7 +221,7 @@ func (c *cluster) isolate(n *node) {
 
 func (c *cluster) heal() { clear(c.blocked) }
 
-// leader returns the copy that leads in the highest term.
+// leader returns the replica that leads in the highest term.
 func (c *cluster) leader(id GroupID) (leader *list) {
 	for _, n := range c.nodes {
 		if l := n.lists[id]; l != nil && l.status.Leading && (leader == nil || l.status.RaftTerm > leader.status.RaftTerm) {
@@ -318,8 +318,8 @@ func (c *cluster) String() string {
 		for _, n := range c.nodes {
 			if l := n.lists[GroupID(id)]; l != nil {
 				g := l.group
-				fmt.Fprintf(&b, "  %s: %d values, %+v, log %d..%v, applied %v, compared %v, floor %v, doubt %v, era %d\n",
-					n.name, l.length, l.status, g.log.head.BaseIndex, g.log.last(), g.applied, g.compared, g.floor, g.doubt, g.era())
+				fmt.Fprintf(&b, "  %s: %d values, %+v, log %d..%v, applied %v, compared %v, best log %v, suspected loss %v, recovery generation %d\n",
+					n.name, l.length, l.status, g.log.head.BaseIndex, g.log.last(), g.applied, g.compared, g.bestLog, g.suspectedLoss, g.recoveryGeneration())
 			}
 		}
 	}

@@ -8,37 +8,37 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
-// comparison is how far a copy has come in proving that its disk can be trusted.
+// comparison is how far a replica has come in proving that its disk can be trusted.
 type comparison struct {
 	nonce        uint64
 	suspectSince ticks
 	reports      map[string]*replicapb.Report // the latest from each node
 	nextPoll     ticks
 
-	compared bool
-	outsider bool     // it is suspect and no voter, so it waits to be sent whole
-	vouched  bool     // another copy has gone on with it, on an operator's word
-	unheard  []string // the voters that it went on without
-	floor    position // the best log that any voter reported
-	doubt    doubt    // its own
-	sound    bool
-	// doubtedMark is the group's last mark when the replica raised its doubt. See rival.go.
-	doubtedMark uint32
+	compared      bool
+	outsider      bool          // it is suspect and no voter, so it waits to be sent whole
+	vouched       bool          // another replica has gone on with it, on an operator's word
+	unheard       []string      // the voters that it went on without
+	bestLog       position      // the best log that any voter reported
+	suspectedLoss suspectedLoss // its own
+	sound         bool
+	// suspectedRestartID is the group's last restart ID when the replica raised its suspected loss. See rival.go.
+	suspectedRestartID uint32
 
-	leftOutOf *replicapb.Era // a later era that began without it
+	leftOutOf *replicapb.RecoveryGeneration // a later recovery generation that began without it
 
-	owed doubt // its own, and all that other copies have told it of
+	owed suspectedLoss // its own, and all that other replicas have told it of
 }
 
-// doubt says that the group may have forgotten entries. It lasts until a Restart of at least its term
-// is applied. The zero value is no doubt.
-type doubt struct {
+// suspectedLoss says that the group may have forgotten entries. It lasts until a Restart of at least its term
+// is applied. The zero value is no suspected loss.
+type suspectedLoss struct {
 	term  uint64
 	whole bool
 	lossy bool
 }
 
-// suspect takes the copy out of Raft until it has compared logs.
+// suspect takes the replica out of Raft until it has compared logs.
 func (g *Group) suspect() {
 	g.stopRaft()
 	g.comparison = comparison{nonce: g.host.m.Random() | 1, suspectSince: g.host.now, reports: map[string]*replicapb.Report{}}
@@ -49,7 +49,7 @@ func (g *Group) suspect() {
 	g.wake()
 }
 
-// compare ends the copy's suspicion if it has heard enough. It runs again while the copy is below
+// compare ends the replica's suspicion if it has heard enough. It runs again while the replica is below
 // its floor with no leader, because the log that set the floor may itself have been lost since.
 func (g *Group) compare() {
 	if g.installing || g.compared && g.leader != nil {
@@ -62,7 +62,7 @@ func (g *Group) compare() {
 	if g.lastReplica() {
 		g.revive()
 	}
-	if g.compared && !g.log.last().before(g.floor) {
+	if g.compared && !g.log.last().before(g.bestLog) {
 		g.eraseIfLeftOut()
 		return
 	}
@@ -75,7 +75,7 @@ func (g *Group) compare() {
 		p = g.picture()
 	}
 	present, enough := g.quorumOf(p.voters)
-	if !g.holdsMark(p.mark) && g.log.last().index != 0 && (enough || p.running) {
+	if !g.holdsRestartID(p.restartID) && g.log.last().index != 0 && (enough || p.running) {
 		g.noteFork(p.main)
 		g.eraseOutdated("the group has restarted since this disk was part of it")
 		return
@@ -85,12 +85,12 @@ func (g *Group) compare() {
 		g.outsider = len(p.voters) > 0 && !voter
 		g.publish()
 	}
-	// Voters that are all empty know no term of the group, so an old Restart would settle their doubt. They wait for revive.
+	// Voters that are all empty know no term of the group, so an old Restart would settle their suspected loss. They wait for revive.
 	if !voter || !enough || g.log.last().index == 0 && !slices.ContainsFunc(present, g.hasLog) {
 		return
 	}
 	if absent := without(p.voters, present...); len(absent) > 0 && !g.vouched && !g.canSpare(absent[0], p.voters) {
-		g.beginEra(present)
+		g.beginRecoveryGeneration(present)
 	}
 	g.conclude(p, without(present, g.host.name))
 }
@@ -105,30 +105,30 @@ func (g *Group) eraseIfLeftOut() {
 	if g.sound {
 		return
 	}
-	if p := g.picture(); p.running && !g.holdsMark(p.mark) && !slices.Contains(p.voters, g.host.name) {
+	if p := g.picture(); p.running && !g.holdsRestartID(p.restartID) && !slices.Contains(p.voters, g.host.name) {
 		g.noteFork(p.main)
 		g.erase("the group has restarted without it")
 	}
 }
 
-// conclude takes on every promise that this copy might have made. A vote went to a candidate, which
+// conclude takes on every promise that this replica might have made. A vote went to a candidate, which
 // still has that term. An acknowledged entry came from a leader, and if it was committed then some
 // other voter has it. So the highest term and the best log of all the others cover them all.
 func (g *Group) conclude(p picture, others []string) {
-	term, floor, sound := g.term(), g.log.last(), 0
+	term, bestLog, sound := g.term(), g.log.last(), 0
 	for _, node := range others {
 		r := g.answer(node)
 		term = max(term, r.Term)
-		if last := lastOf(r); floor.before(last) && holdsMark(r, p.mark) {
-			floor = last
+		if last := lastOf(r); bestLog.before(last) && holdsRestartID(r, p.restartID) {
+			bestLog = last
 		}
 		if r.Sound {
 			sound++
 		}
 	}
-	g.floor, g.unheard = floor, without(without(p.voters, g.host.name), others...)
+	g.bestLog, g.unheard = bestLog, without(without(p.voters, g.host.name), others...)
 	lossy := g.mayHaveLost(p.voters) || g.log.head.Forked
-	doubtful := g.doubt.term == 0 && (sound < len(others) || sound == 0 || lossy)
+	doubtful := g.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
 	if g.compared && !doubtful {
 		return
 	}
@@ -137,10 +137,10 @@ func (g *Group) conclude(p picture, others []string) {
 		if lossy && len(g.unheard) > 0 {
 			term += g.unheardTerms(others)
 		}
-		g.doubt, g.doubtedMark = doubt{term: term, whole: sound == 0, lossy: lossy}, p.mark
-		g.owe(g.doubt)
+		g.suspectedLoss, g.suspectedRestartID = suspectedLoss{term: term, whole: sound == 0, lossy: lossy}, p.restartID
+		g.owe(g.suspectedLoss)
 	}
-	g.logger().Debug("compared logs", "term", term, "floor", floor.index, "last", g.log.last().index, "doubt", doubtful)
+	g.logger().Debug("compared logs", "term", term, "floor", bestLog.index, "last", g.log.last().index, "doubt", doubtful)
 	g.stopRaft()
 	g.compared = true
 	g.log.adoptTerm(term)
@@ -150,8 +150,8 @@ func (g *Group) conclude(p picture, others []string) {
 	}
 }
 
-// found creates the group, if every node of its placement has an empty copy and the same placement,
-// and this is the first of them. Its first entry is the roster; the others get it as they would any.
+// found creates the group, if every node of its placement has an empty replica and the same placement,
+// and this is the first of them. Its first entry is the membership; the others get it as they would any.
 func (g *Group) found() bool {
 	present, enough := g.quorumOf(g.placement)
 	if !enough || present[0] != g.host.name || g.log.last().index != 0 {
@@ -170,29 +170,29 @@ func (g *Group) found() bool {
 	g.stopRaft() // it may have compared logs with a founder that was then wiped
 	g.compared = false
 	g.log.adoptTerm(1)
-	g.log.append([]*raftpb.Entry{rosterEntry(position{1, foundingIndex}, g.placement)})
+	g.log.append([]*raftpb.Entry{membershipEntry(position{1, foundingIndex}, g.placement)})
 	g.log.head.Commit = foundingIndex
 	g.log.saveHead()
 	return true
 }
 
-// owe remembers a doubt, so that this copy commits a Restart if it comes to lead. Every Raft message
-// carries its sender's doubt, so a leader learns of it with the votes that elect it.
-func (g *Group) owe(d doubt) {
+// owe remembers a suspected loss, so that this replica commits a Restart if it comes to lead. Every Raft message
+// carries its sender's suspected loss, so a leader learns of it with the votes that elect it.
+func (g *Group) owe(d suspectedLoss) {
 	if d.term > g.applied.RestartTerm {
-		g.owed = doubt{term: max(g.owed.term, d.term), whole: g.owed.whole || d.whole, lossy: g.owed.lossy || d.lossy}
+		g.owed = suspectedLoss{term: max(g.owed.term, d.term), whole: g.owed.whole || d.whole, lossy: g.owed.lossy || d.lossy}
 	}
 }
 
 func (g *Group) checkSound() {
 	g.reportFork()
-	if g.doubt.term <= g.applied.RestartTerm {
-		g.doubt = doubt{}
+	if g.suspectedLoss.term <= g.applied.RestartTerm {
+		g.suspectedLoss = suspectedLoss{}
 	}
 	if g.owed.term <= g.applied.RestartTerm {
-		g.owed = doubt{}
+		g.owed = suspectedLoss{}
 	}
-	if g.doubt.term == 0 && !(position{g.applied.Term, g.applied.Index}).before(g.floor) {
+	if g.suspectedLoss.term == 0 && !(position{g.applied.Term, g.applied.Index}).before(g.bestLog) {
 		g.sound = true
 		g.noteCaughtUp()
 	}

@@ -38,7 +38,7 @@ func TestAGroupFormsOnlyWithAllItsNodes(t *testing.T) {
 func TestAGroupThatIsKilledAsItFormsNeedsNoPlacement(t *testing.T) {
 	c := newCluster(t, 1, 3, 1)
 	c.start(c.nodes...)
-	c.await("every copy to compare", time.Second, func() bool {
+	c.await("every replica to compare", time.Second, func() bool {
 		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.host.syncer.durable == 0 })
 	})
 	if c.node("b").lists[0].group.log.last().index != 0 {
@@ -82,7 +82,7 @@ func TestAWholeRestartIsSaidOnce(t *testing.T) {
 	c.wantRestarts(true, true)
 }
 
-func TestTwoEmptyCopiesRecoverFromTheThird(t *testing.T) {
+func TestTwoEmptyReplicasRecoverFromTheThird(t *testing.T) {
 	c := running(t, 3, 1)
 	c.write(200)
 	c.settle()
@@ -143,17 +143,17 @@ func TestVouchingGoesOnWithoutAVoterThatReportedAndDied(t *testing.T) {
 	c.write(5)
 }
 
-func TestVouchingKeepsAVoterThatJoinedWhileTheCopyWasAway(t *testing.T) {
+func TestVouchingKeepsAVoterThatJoinedWhileTheReplicaWasAway(t *testing.T) {
 	c := running(t, 4, 1)
 	c.settle()
 	a, b := c.node("a"), c.node("b")
 	c.kill(b)
 	c.place(0, "a", "b", "d")
-	c.await("the move", 10*time.Second, func() bool { return len(c.node("c").host.Copies()) == 0 })
+	c.await("the move", 10*time.Second, func() bool { return len(c.node("c").host.Replicas()) == 0 })
 	c.write(3)
 	c.kill(a)
 
-	// Only d has those writes. All that b knows is a, which is gone, and c, which has no copy.
+	// Only d has those writes. All that b knows is a, which is gone, and c, which has no replica.
 	c.placements[0] = []string{"a", "b", "c"}
 	c.start(b)
 	c.Run(2 * time.Second)
@@ -189,7 +189,7 @@ func TestADeposedLeaderCannotCommitWithAnOldDisk(t *testing.T) {
 	c.settle()
 }
 
-func TestACopyGivesNoSecondVoteInATermItMayHaveVotedIn(t *testing.T) {
+func TestAReplicaGivesNoSecondVoteInATermItMayHaveVotedIn(t *testing.T) {
 	c := running(t, 3, 1)
 	b := c.node("b")
 	c.wipe(b)
@@ -207,8 +207,8 @@ func TestACopyGivesNoSecondVoteInATermItMayHaveVotedIn(t *testing.T) {
 	}
 }
 
-// The wiped copy may have acknowledged the very entry that the candidate lacks.
-func TestACopyVotesOnlyForALogThatReachesItsFloor(t *testing.T) {
+// The wiped replica may have acknowledged the very entry that the candidate lacks.
+func TestAReplicaVotesOnlyForALogThatReachesItsFloor(t *testing.T) {
 	c := running(t, 3, 1)
 	c.write(3)
 	c.settle()
@@ -236,7 +236,7 @@ func TestACopyVotesOnlyForALogThatReachesItsFloor(t *testing.T) {
 	}
 }
 
-// A voter whose promotion is in a log may already have made a quorum with the copy that was wiped.
+// A voter whose promotion is in a log may already have made a quorum with the replica that was wiped.
 func TestAVoterThatMayHaveBeenAddedIsWaitedFor(t *testing.T) {
 	c := newCluster(t, 1, 3, 1)
 	c.placements[0] = []string{"b", "a"}
@@ -244,8 +244,8 @@ func TestAVoterThatMayHaveBeenAddedIsWaitedFor(t *testing.T) {
 	c.settle()
 	a, b := c.node("a"), c.node("b")
 	c.place(0, "b", "a", "c")
-	promoted := func(r *replicapb.Roster) bool { return len(r.Voters) == 3 }
-	if !c.RunUntil(5*time.Second, func() bool { return promoted(b.lists[0].group.roster()) }) {
+	promoted := func(r *replicapb.Membership) bool { return len(r.Voters) == 3 }
+	if !c.RunUntil(5*time.Second, func() bool { return promoted(b.lists[0].group.membership()) }) {
 		t.Fatal("c was not promoted")
 	}
 	c.isolate(a) // before it hears that the promotion is committed
@@ -266,8 +266,8 @@ func TestALearnerThatWasSentUnsyncedEntriesDoesNotStopTheElection(t *testing.T) 
 	c := running(t, 4, 1)
 	a, d := c.node("a"), c.node("d")
 	c.place(0, "a", "b", "d")
-	promoting := func(r *replicapb.Roster) bool { return len(r.Voters) == 4 }
-	if !c.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(a.lists[0].group.log.rosters, promoting) }) {
+	promoting := func(r *replicapb.Membership) bool { return len(r.Voters) == 4 }
+	if !c.RunUntil(5*time.Second, func() bool { return slices.ContainsFunc(a.lists[0].group.log.memberships, promoting) }) {
 		t.Fatal("d was not promoted")
 	}
 	c.cut(a, c.node("b"))
@@ -294,9 +294,9 @@ func TestTwoLearnersDoNotStopTheElection(t *testing.T) {
 	c.isolate(d)
 	c.place(0, "a", "d", "e")
 	c.isolate(e)
-	c.await("two learners", 5*time.Second, func() bool { return len(leader.roster().Learners) == 2 })
+	c.await("two learners", 5*time.Second, func() bool { return len(leader.membership().Learners) == 2 })
 	placement := leader.placement
-	leader.placement = nil // holds the roster still
+	leader.placement = nil // holds the membership still
 	c.heal()
 	c.await("them to catch up", 5*time.Second, func() bool { return leader.caughtUp("d") && leader.caughtUp("e") })
 	c.Run(time.Second)
@@ -308,7 +308,7 @@ func TestTwoLearnersDoNotStopTheElection(t *testing.T) {
 	c.Run(20 * time.Millisecond)
 	c.cut(a, d)
 	a.host.Place(0, placement)
-	c.await("d's promotion to be proposed", time.Second, func() bool { return len(leader.log.rosters) == 1 })
+	c.await("d's promotion to be proposed", time.Second, func() bool { return len(leader.log.memberships) == 1 })
 	c.Run(200 * time.Millisecond)
 	c.kill(c.nodes...)
 	c.heal()

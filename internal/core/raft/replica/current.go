@@ -18,7 +18,7 @@ import (
 // clock, and whoever relies on it reads the clock. So it runs out by itself, whether the node is paused,
 // is cut off, has no leader, or gets entries too slowly.
 //
-// The proof is Raft's quorum read, made all the time on pulses. Each pulse says where its sender stands in
+// The proof is Raft's quorum read, made all the time on heartbeats. Each heartbeat says where its sender stands in
 // each group, and echoes a reading of the receiver's clock, which shows that it was written after that
 // instant. If a majority was still in the leader's term after an instant, then no successor had committed
 // anything by that instant. So the commit index that the leader gave after it covers all that was committed.
@@ -42,10 +42,10 @@ type commitProof struct {
 	by    machine.Instant
 }
 
-// standings is what a peer's latest pulse said.
+// standings is what a peer's latest heartbeat said.
 type standings struct {
 	clock machine.Instant // the peer's, to be echoed
-	// after is an instant, on this node's clock, after which the pulse was written.
+	// after is an instant, on this node's clock, after which the heartbeat was written.
 	after  machine.Instant
 	groups map[GroupID]*replicapb.Standing
 }
@@ -86,7 +86,7 @@ func (g *Group) needed() bool { return !g.unplaced() && (g.placement != nil || !
 func (g *Group) dependable() bool { return int64(g.host.m.Now()) < g.dependableUntil() }
 
 func (g *Group) dependableUntil() int64 {
-	if !slices.Contains(g.roster().GetVoters(), g.host.name) {
+	if !slices.Contains(g.membership().GetVoters(), g.host.name) {
 		return 0
 	}
 	return g.currentUntil.Load()
@@ -100,7 +100,7 @@ func (g *Group) Behind() bool { return g.needed() && !g.dependable() }
 // Two followers that are cut from each other are both current, since both hear the leader. But if the leader were
 // stopped, neither could be elected. A voter that is merely dead is no broken link, or it would make its peers unready too.
 func (g *Group) brokenLinks() (nodes []string) {
-	voters := g.roster().GetVoters()
+	voters := g.membership().GetVoters()
 	for _, node := range voters {
 		findsCurrent := func(third string) bool {
 			return third != node && third != g.host.name && g.reportsCurrent(third, node)
@@ -133,7 +133,7 @@ func (g *Group) standing() *replicapb.Standing {
 	if !g.compared || g.erasing {
 		return nil
 	}
-	s := &replicapb.Standing{Group: uint32(g.id), Era: g.era(), Term: g.term(), Mark: g.newestMark(), Current: g.dependable()}
+	s := &replicapb.Standing{Group: uint32(g.id), RecoveryGeneration: g.recoveryGeneration(), Term: g.term(), RestartId: g.newestRestartID(), Current: g.dependable()}
 	if g.lead != nil && g.status.Leading && g.status.RaftTerm == g.term() {
 		s.Commit = g.log.head.Commit
 	}
@@ -142,7 +142,7 @@ func (g *Group) standing() *replicapb.Standing {
 
 func (h *Host) standingsFor(p *peer) (list []*replicapb.Standing) {
 	for _, g := range h.sorted {
-		if _, member := changeFor(g.roster(), p.name); member {
+		if _, member := changeFor(g.membership(), p.name); member {
 			if s := g.standing(); s != nil {
 				s.Missing = g.missingVoters(p.name)
 				list = append(list, s)
@@ -154,7 +154,7 @@ func (h *Host) standingsFor(p *peer) (list []*replicapb.Standing) {
 
 // missingVoters returns the voters that are not known to be current, apart from this replica and the one that is to be told.
 func (g *Group) missingVoters(told string) (nodes []string) {
-	for _, node := range g.roster().GetVoters() {
+	for _, node := range g.membership().GetVoters() {
 		if node != g.host.name && node != told && !g.knownCurrent(node) {
 			nodes = append(nodes, node)
 		}
@@ -162,13 +162,13 @@ func (g *Group) missingVoters(told string) (nodes []string) {
 	return nodes
 }
 
-func (p *peer) hearStandings(pulse *replicapb.Pulse) {
-	p.standings = standings{clock: machine.Instant(pulse.Clock)}
-	if pulse.Hears != p.host.m.Self().Life {
+func (p *peer) hearStandings(heartbeat *replicapb.NodeHeartbeat) {
+	p.standings = standings{clock: machine.Instant(heartbeat.Clock)}
+	if heartbeat.Hears != p.host.m.Self().BootID {
 		return // it may echo another process's clock
 	}
-	p.standings.after, p.standings.groups = machine.Instant(pulse.Echo), make(map[GroupID]*replicapb.Standing, len(pulse.Standings))
-	for _, s := range pulse.Standings {
+	p.standings.after, p.standings.groups = machine.Instant(heartbeat.Echo), make(map[GroupID]*replicapb.Standing, len(heartbeat.Standings))
+	for _, s := range heartbeat.Standings {
 		p.standings.groups[GroupID(s.Group)] = s
 		if g := p.host.groups[GroupID(s.Group)]; g != nil {
 			g.proveCurrent()
@@ -184,7 +184,7 @@ func (g *Group) standingOf(node string) (_ *replicapb.Standing, after machine.In
 		return g.standing(), g.host.m.Now()
 	}
 	if p := g.host.peers[raftID(node)]; p != nil {
-		if s := p.standings.groups[g.id]; s != nil && s.Era == g.era() && g.holdsMark(s.Mark) {
+		if s := p.standings.groups[g.id]; s != nil && s.RecoveryGeneration == g.recoveryGeneration() && g.holdsRestartID(s.RestartId) {
 			return s, p.standings.after
 		}
 	}
@@ -199,7 +199,7 @@ func (g *Group) knownCurrent(node string) bool {
 
 // latestCommit makes a proof from the voters' standings. It has no instant if they prove nothing.
 func (g *Group) latestCommit() (proof commitProof) {
-	voters := g.roster().GetVoters()
+	voters := g.membership().GetVoters()
 	instants := make([]machine.Instant, len(voters))
 	for i, node := range voters {
 		if s, after := g.standingOf(node); s != nil && s.Term <= g.term() {
@@ -258,7 +258,7 @@ func (g *Group) watchCommits() {
 	}
 }
 
-// reviewCurrency runs before each round of pulses.
+// reviewCurrency runs before each round of heartbeats.
 func (h *Host) reviewCurrency() {
 	for _, g := range h.sorted {
 		g.proveCurrent()

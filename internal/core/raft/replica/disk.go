@@ -12,8 +12,8 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
-// storedCopy is what the disk holds of one group.
-type storedCopy struct {
+// storedReplica is what the disk holds of one group.
+type storedReplica struct {
 	log     *raftLog
 	applied *replicapb.Applied
 	// shortened says that the store was too old for the log, whose entries therefore had to be dropped.
@@ -24,27 +24,27 @@ type storedCopy struct {
 	damage error
 }
 
-func (h *Host) emptyCopy(id GroupID) storedCopy {
-	return storedCopy{log: newRaftLog(id, h.logs), applied: &replicapb.Applied{}}
+func (h *Host) emptyReplica(id GroupID) storedReplica {
+	return storedReplica{log: newRaftLog(id, h.logs), applied: &replicapb.Applied{}}
 }
 
-// openDisk opens the data folder, and returns the copies in order of ID.
-func (h *Host) openDisk() (copies []storedCopy, err error) {
+// openDisk opens the data folder, and returns the replicas in order of ID.
+func (h *Host) openDisk() (replicas []storedReplica, err error) {
 	c := h.config
 	if h.folder, err = openFolder(c.FS, c.Dir, identityOf(h.m.Self(), c)); err != nil {
 		return nil, err
 	}
 	if h.reserve, err = releaseReserve(h.folder, c.MemoryBytes); err == nil {
-		copies, err = h.openCopies()
+		replicas, err = h.openReplicas()
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening %s: %w", c.Dir, err), h.folder.close())
 	}
-	return copies, nil
+	return replicas, nil
 }
 
-// openCopies opens the store and the log.
-func (h *Host) openCopies() ([]storedCopy, error) {
+// openReplicas opens the store and the log.
+func (h *Host) openReplicas() ([]storedReplica, error) {
 	f := h.folder
 	for _, name := range []string{storeFolder, logFolder} {
 		if err := durable.MakeFolder(f.fs, f.path(name)); err != nil {
@@ -72,30 +72,30 @@ func (h *Host) openCopies() ([]storedCopy, error) {
 	return h.pair(logs, states, damage), nil
 }
 
-// pair makes a copy of every group that has a log or a state. A crash may have left it only one.
-func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.Applied, damage map[GroupID]error) (copies []storedCopy) {
+// pair makes a replica of every group that has a log or a state. A crash may have left it only one.
+func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.Applied, damage map[GroupID]error) (replicas []storedReplica) {
 	for id := range states {
 		if logs[id] == nil {
 			logs[id] = newRaftLog(id, h.logs)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
-		c := storedCopy{log: logs[id], applied: cmp.Or(states[id], &replicapb.Applied{})}
+		c := storedReplica{log: logs[id], applied: cmp.Or(states[id], &replicapb.Applied{})}
 		if c.log.head.Abandoned {
 			c.applied = &replicapb.Applied{}
 		} else if c.damage = damage[id]; c.damage != nil {
 			// The store had reached the log's base at least. Taking it for empty would drop the log.
 			c.applied = &replicapb.Applied{Index: c.log.head.BaseIndex, Term: c.log.head.BaseTerm}
-			c.applied.Roster, c.applied.Lineage = c.log.state.GetRoster(), c.log.state.GetLineage()
+			c.applied.Membership, c.applied.Lineage = c.log.state.GetMembership(), c.log.state.GetLineage()
 		}
 		last := c.log.last().index
 		c.log.alignWith(c.applied)
 		if c.shortened = c.log.last().index < last; c.shortened {
 			c.log.noteForgotten()
 		}
-		copies = append(copies, c)
+		replicas = append(replicas, c)
 	}
-	return copies
+	return replicas
 }
 
 func (h *Host) closeDisk() error {

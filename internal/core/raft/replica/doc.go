@@ -1,4 +1,4 @@
-// Package replica hosts a node's copies of many Raft groups, on one store, one log and one fsync.
+// Package replica hosts a node's replicas of many Raft groups, on one store, one log and one fsync.
 // It knows nothing of what the groups replicate.
 //
 // # A turn
@@ -14,23 +14,23 @@
 // is applied stays in memory until a checkpoint takes it to the store (checkpoint.go): after a
 // crash a state machine loads an older state and applies again. Segments of the log are given up once
 // checkpoints have passed them (retire.go) and followers no longer need them (retain.go).
-// Snapshots are streamed into tables that replace a copy in one step, if there is room (snapshot_room.go).
-// A damaged copy is kept and mended (repair.go, hold.go, gap.go), and entries that leave
+// Snapshots are streamed into tables that replace a replica in one step, if there is room (snapshot_room.go).
+// A damaged replica is kept and mended (repair.go, hold.go, gap.go), and entries that leave
 // a log stay on the disk until it is sound (kept.go, rescue.go, salvage.go). A write that fails ends the
 // process; some room is held back, so that it can start again on a full disk (reserve.go).
 //
 // # Time
 //
-// Raft's own timers never run. Each pair of nodes that shares a group exchanges pulses (peer.go),
+// Raft's own timers never run. Each pair of nodes that shares a group exchanges heartbeats (peer.go),
 // and elections follow from their absence (silence.go, election.go). A group is looked after, once a
 // tick, only while it has something left to do (lead.go); an idle one costs nothing. One policy says which replica
 // should lead (succession.go): the one with the smallest handicap, and among equals the first of the placement.
-// A roll call (rollcall.go) tells a leader when it last certainly led. Pulses also prove to each replica
+// A roll call (rollcall.go) tells a leader when it last certainly led. Heartbeats also prove to each replica
 // that it is current, and a node is ready only while all its replicas are (current.go).
 //
 // # Old and empty disks
 //
-// Raft assumes that a disk never forgets. We do not, so a copy passes through three states
+// Raft assumes that a disk never forgets. We do not, so a replica passes through three states
 // (compare.go):
 //
 //   - Suspect, from its opening. It takes no part in Raft.
@@ -40,10 +40,10 @@
 //     once promised or acknowledged is thereby honoured, whether it remembers or not.
 //   - Sound, once it has applied up to its floor. Only now does it answer clients.
 //
-// If some other voter was not sound either, two may have forgotten the same entry. The copy is
+// If some other voter was not sound either, two may have forgotten the same entry. The replica is
 // then in doubt: it forces a new term, whose leader commits a Restart before anything else. A
 // disk that turns up later with the forgotten entries is erased (lineage.go, rival.go), as is one that the
-// group went on without, on an operator's word (era.go). The Restart says whether entries can really
+// group went on without, on an operator's word (recovery_generation.go). The Restart says whether entries can really
 // have been lost, which is ruled out if the disks were proved current (watermark.go). If only a replica
 // with no vote is left, the group goes on from that (revive.go).
 //
@@ -52,8 +52,8 @@
 //   - Nothing is acknowledged, and no vote given, before it is synced.
 //   - The loop waits for no disk and no worker. A group whose state machine is busy is held instead (busy.go).
 //   - Only committed entries are applied, and a state and its applied index change together.
-//   - A message is meant for one life of a process. No other life acts on it.
-//   - A learner's copy comes whole from the present leader, so it holds no rival history.
-//   - A replica takes only committed entries until it knows that it is a voter (roster_change.go).
+//   - A message is meant for one boot of a process. No other boot acts on it.
+//   - A learner's replica comes whole from the present leader, so it holds no rival history.
+//   - A replica takes only committed entries until it knows that it is a voter (membership_change.go).
 //   - A group has at most one voter more than its placement, and changes by one member at a time.
 package replica

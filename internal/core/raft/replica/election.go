@@ -53,7 +53,7 @@ func (g *Group) forgetLeader() {
 func (g *Group) awaitElection(wait ticks) {
 	h := g.host
 	var candidates []candidate
-	for _, node := range union(g.placement, g.roster().GetVoters()) {
+	for _, node := range union(g.placement, g.membership().GetVoters()) {
 		if p := h.peers[raftID(node)]; p != nil && p.up() {
 			candidates = append(candidates, g.candidateOn(p))
 		} else if node == h.name {
@@ -70,7 +70,7 @@ func (g *Group) awaitElection(wait ticks) {
 
 func (g *Group) maybeCampaign() {
 	h := g.host
-	if g.node == nil || g.leader != nil || h.now < g.campaignAt || g.log.last().before(g.floor) {
+	if g.node == nil || g.leader != nil || h.now < g.campaignAt || g.log.last().before(g.bestLog) {
 		return
 	}
 	// Its own vote may still be on its way to the disk.
@@ -83,7 +83,7 @@ func (g *Group) maybeCampaign() {
 }
 
 func (g *Group) quorumUp() bool {
-	voters, up := g.roster().GetVoters(), 0
+	voters, up := g.membership().GetVoters(), 0
 	for _, node := range voters {
 		if g.host.Up(node) {
 			up++

@@ -9,17 +9,17 @@ import (
 
 var errAbandoned = errors.New("the group has left its history behind")
 
-// erase gives up a copy that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go.
-// An empty copy follows it. To the other voters that is a wiped disk, and a crash half way leaves an old one; they are ready for both.
+// erase gives up a replica that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go.
+// An empty replica follows it. To the other voters that is a wiped disk, and a crash half way leaves an old one; they are ready for both.
 //
-// The empty copy still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
+// The empty replica still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
 // the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its log's
 // head says that the keys are abandoned. The old log's entries stay within reach for the same reason (kept.go),
 // and any of their writes that the group lacks go to the ledger (rescue.go). All that holds even if the group has moved away:
-// the empty copy then stays until the leader has no more use for it (hearLeader).
+// the empty replica then stays until the leader has no more use for it (hearLeader).
 func (g *Group) erase(why string) { g.giveUp(why, true, false) }
 
-// eraseKeysToo is erase for a copy whose keys are known to have nothing that the group needs.
+// eraseKeysToo is erase for a replica whose keys are known to have nothing that the group needs.
 func (g *Group) eraseKeysToo(why string) { g.giveUp(why, false, false) }
 
 // eraseOutdated is erase for a replica that lacks a committed Restart. The voters that committed it have all that this
@@ -34,7 +34,7 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	if g.erasing || g.installing {
 		return
 	}
-	g.logger().Info("erasing the copy", "because", why)
+	g.logger().Info("erasing the replica", "because", why)
 	g.erasing = true
 	h.watermark.disarm()
 	g.abortIncoming()
@@ -49,7 +49,7 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 	}
 	keepHead := forked || len(g.log.head.Kept) > 0 && (keepKeys || !g.unplaced())
 	g.log.erase(keepHead)
-	next, finish := h.emptyCopy(g.id), func() error { return g.keys.Replace(nil) }
+	next, finish := h.emptyReplica(g.id), func() error { return g.keys.Replace(nil) }
 	if keepKeys = keepKeys && (g.sealed.applied.Index != 0 || g.stateless); keepKeys {
 		next.log.head.Abandoned, next.applied.Summary, finish = true, g.applied.Summary, g.keys.Save
 	}
@@ -70,7 +70,7 @@ func (g *Group) giveUp(why string, keepKeys, caughtUp bool) {
 		g.keys.Rewind()
 		g.occupy(h.m.Go, finish, func(err error) {
 			if !isDamage(err) {
-				h.must(err, "erasing a copy")
+				h.must(err, "erasing a replica")
 			}
 			if h.remove(g); inherits {
 				h.openGroup(next)
@@ -85,7 +85,7 @@ func (g *Group) abandoned() bool { return g.log.head.Abandoned }
 // hasWholeLog reports whether a replica with abandoned keys has been sent all that its group has ever committed.
 func (g *Group) hasWholeLog() bool {
 	l := g.log
-	return g.abandoned() && g.compared && l.head.BaseIndex == 0 && !l.hasGap() && l.head.Commit >= max(g.floor.index, foundingIndex)
+	return g.abandoned() && g.compared && l.head.BaseIndex == 0 && !l.hasGap() && l.head.Commit >= max(g.bestLog.index, foundingIndex)
 }
 
 // startOver deletes the abandoned keys, and applies the log from its first entry. It is for when no replica can send a snapshot.

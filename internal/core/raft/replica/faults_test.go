@@ -205,7 +205,7 @@ func (s *storm) move(n *node) {
 }
 
 // TestRandomLosses lets any number of disks be lost or swapped for older ones, even for ones from a
-// history that the group has since forgotten. Writes may then be lost, but the copies must come to agree.
+// history that the group has since forgotten. Writes may then be lost, but the replicas must come to agree.
 func TestRandomLosses(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -107,7 +107,7 @@ func (l *raftLog) load(applied *replicapb.Applied, older *fragment) (whole bool)
 		}
 	}
 	before, unapplied := all.split(applied.Index + 1)
-	l.recent, l.rosters, l.restarts, l.voids = nil, nil, nil, nil
+	l.recent, l.memberships, l.restarts, l.voids = nil, nil, nil, nil
 	if pieces := before.readable(); len(pieces) > 0 && pieces[len(pieces)-1].last().index == applied.Index {
 		l.recent = slices.Clone(pieces[len(pieces)-1].entries)
 	}
@@ -182,20 +182,20 @@ type gapSearch struct {
 	lacking []string // nodes that have answered without it
 	scraps  [][]byte // what those sent instead
 	turn    int
-	// overheard is the newest roster that another replica has reported meanwhile.
-	overheard *replicapb.Roster
+	// overheard is the newest membership that another replica has reported meanwhile.
+	overheard *replicapb.Membership
 }
 
 // overhear takes all that a replica with a gap can use of a report, which it may not answer yet.
 func (s *gapSearch) overhear(r *replicapb.Report) {
-	if r.GetRoster().GetIndex() > s.overheard.GetIndex() {
-		s.overheard = r.Roster
+	if r.GetMembership().GetIndex() > s.overheard.GetIndex() {
+		s.overheard = r.Membership
 	}
 }
 
 // gapDonors lists the nodes to ask for a gap's entries.
 //
-// The damage may have taken every roster too. The replica cannot wait for its placement to name the others: that comes
+// The damage may have taken every membership too. The replica cannot wait for its placement to name the others: that comes
 // from the directory, which after a restart waits for this node's report if it is a voter. So it asks those that wait for it.
 func (g *Group) gapDonors() []string {
 	if known := g.fellows(); len(known) > 0 {
@@ -216,7 +216,7 @@ func (g *Group) fillGap() {
 		s.turn++
 		node := up[s.turn%len(up)]
 		request := &replicapb.GapRequest{
-			Group: uint32(g.id), Index: f.first, Term: f.slots[0].term, Commit: g.log.head.Commit, Mark: lastMark(g.applied.Lineage),
+			Group: uint32(g.id), Index: f.first, Term: f.slots[0].term, Commit: g.log.head.Commit, RestartId: lastRestartID(g.applied.Lineage),
 		}
 		request.TailIndex, request.Tail = f.tail()
 		request.TermBefore, request.TailTermBefore = f.termBefore, f.termFollowedBy(request.TailIndex)
@@ -318,7 +318,7 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
 	var found []*fragment
 	l, scraps, kept := g.log, g.log.scraps, g.log.keptEntries(fillGaps...)
-	if g.holdsMark(request.Mark) { // a rival history may have used the same terms
+	if g.holdsRestartID(request.RestartId) { // a rival history may have used the same terms
 		g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
 		found = leadingUpTo(append([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments...), request)
 	}
@@ -331,7 +331,7 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 		for k, found := range kept {
 			if len(reply.Entries) > 0 {
 				break
-			} else if ofHistory(request.Mark, k, found) {
+			} else if ofHistory(request.RestartId, k, found) {
 				supply(reply, leadingUpTo(found, request))
 			}
 		}

@@ -189,7 +189,7 @@ func TestAnEntryThatIsDamagedDifferentlyInEveryLogIsPutTogether(t *testing.T) {
 	}
 }
 
-// The damaged record is whole again with another replica's copy, but a later leader had replaced its entry.
+// The damaged record is whole again with another replica's replica, but a later leader had replaced its entry.
 func TestAnEntryThatIsPutTogetherMustBeTheOneThatIsMissing(t *testing.T) {
 	fs := memfs.New()
 	s, l := appendAtAStart(t, fs, 1, 1, 3)
@@ -239,7 +239,7 @@ func TestRandomLostEntries(t *testing.T) {
 	}
 }
 
-// loseEntry flips the same bit in every copy of one of a node's last entries, and notes the value that it hit.
+// loseEntry flips the same bit in every replica of one of a node's last entries, and notes the value that it hit.
 func (s *storm) loseEntry(n *node, damaged map[string]bool) {
 	l := n.lists[GroupID(s.Rand.IntN(len(s.placements)))]
 	if l == nil || len(l.group.log.slots) == 0 {
@@ -267,7 +267,7 @@ func (s *storm) loseEntry(n *node, damaged map[string]bool) {
 
 // After a restart no node has a placement until the directory's group is back, and that waits for every voter's report.
 // b has lost all that names the other voters, and may not report while its log has a gap.
-func TestAReplicaThatHasLostItsRosterAsksThoseThatWaitForItToFillItsGap(t *testing.T) {
+func TestAReplicaThatHasLostItsMembershipAsksThoseThatWaitForItToFillItsGap(t *testing.T) {
 	c := newCluster(t, 1, 3, 1)
 	c.memory = 1 << 20 // so that the log keeps every entry
 	c.start(c.nodes...)

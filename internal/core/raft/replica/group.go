@@ -14,7 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/core/storage"
 )
 
-// Group is this node's copy of one Raft group. Its methods run on the loop unless they say otherwise.
+// Group is this node's replica of one Raft group. Its methods run on the loop unless they say otherwise.
 type Group struct {
 	host      *Host
 	id        GroupID
@@ -25,7 +25,7 @@ type Group struct {
 	placement []string           // nil until the host is told
 	status    Status
 
-	// node is nil while the copy is suspect, installing a snapshot, or being erased.
+	// node is nil while the replica is suspect, installing a snapshot, or being erased.
 	node   *raft.RawNode
 	leader *peer       // whom it follows, if anyone
 	lead   *leadership // if it leads
@@ -34,7 +34,7 @@ type Group struct {
 
 	readBacks []*readBack // for followers, while it leads
 
-	rosterSync uint64 // the sync that records that the roster is committed
+	membershipSync uint64 // the sync that records that the membership is committed
 
 	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied
 	listed      bool              // among the host's unapplied
@@ -48,11 +48,11 @@ type Group struct {
 	sorting bool
 
 	holding
-	heldRoster *replicapb.Roster // what Raft was started with, if the replica was held then
-	promised   position          // see void.go
-	repair     repair
-	gapSearch  gapSearch
-	rescue     rescue
+	heldMembership *replicapb.Membership // what Raft was started with, if the replica was held then
+	promised       position              // see void.go
+	repair         repair
+	gapSearch      gapSearch
+	rescue         rescue
 
 	lostValues    atomic.Pointer[map[string]lostValue] // repair.lost, for readers
 	troubledSince ticks
@@ -72,7 +72,7 @@ type Group struct {
 	returnedAt ticks
 
 	incoming   *incoming
-	seededIn   uint64 // the term whose leader sent this copy whole
+	seededIn   uint64 // the term whose leader sent this replica whole
 	installing bool
 	erasing    bool
 
@@ -83,19 +83,19 @@ type Group struct {
 // ID returns the group's ID. Safe from any goroutine.
 func (g *Group) ID() GroupID { return g.id }
 
-// Status returns the copy's standing, as last told to its state machine.
+// Status returns the replica's standing, as last told to its state machine.
 func (g *Group) Status() Status { return g.status }
 
 // AppliedIndex returns the index of the last entry whose effect is in the store.
 func (g *Group) AppliedIndex() uint64 { return g.applied.GetIndex() }
 
-// Store returns the copy's keys. Safe from any goroutine.
+// Store returns the replica's keys. Safe from any goroutine.
 func (g *Group) Store() *storage.Space { return g.keys }
 
 // Pressure is the host's. Safe from any goroutine.
 func (g *Group) Pressure() Pressure { return g.host.Pressure() }
 
-func (h *Host) openGroup(c storedCopy) *Group {
+func (h *Host) openGroup(c storedReplica) *Group {
 	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
 	g.keys, g.sealed, g.saved = h.store.Space(g.id.space()), checkpoint{g.applied, h.now}, g.applied.Index
 	g.suspect()
@@ -117,22 +117,22 @@ func (h *Host) openGroup(c storedCopy) *Group {
 
 // receive takes a Raft message from a peer.
 func (g *Group) receive(from *peer, e envelope) {
-	if e.era > g.era() {
+	if e.recoveryGeneration > g.recoveryGeneration() {
 		g.poll(from)
 	}
-	if g.node == nil || e.era != g.era() {
+	if g.node == nil || e.recoveryGeneration != g.recoveryGeneration() {
 		return
 	}
 	m := e.message
 	m.From, m.To = &from.id, new(raftID(g.host.name))
-	// Only a voter's doubt concerns the group. A replica from a history that the group has lost may ask
+	// Only a voter's suspected loss concerns the group. A replica from a history that the group has lost may ask
 	// for votes in a far later term, and since the leader never writes to it, nothing would settle that.
-	if e.doubt.term != 0 && slices.Contains(g.roster().GetVoters(), from.name) {
-		g.owe(e.doubt)
+	if e.suspectedLoss.term != 0 && slices.Contains(g.membership().GetVoters(), from.name) {
+		g.owe(e.suspectedLoss)
 	}
 	if (g.lead == nil || g.hearFollower(from, e)) && g.screen(from, m) {
 		if m.GetType() == raftpb.MsgApp && m.GetTerm() >= g.term() {
-			g.owe(e.doubt) // a leader's does too, though the roster that names it may be yet to arrive
+			g.owe(e.suspectedLoss) // a leader's does too, though the membership that names it may be yet to arrive
 		}
 		g.step(m)
 	}
@@ -150,11 +150,11 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 			g.forgetLeader() // it would not be asking if it still led
 		}
 		g.checkLeader() // Raft refuses the vote while this replica knows a leader
-		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.floor) {
+		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.bestLog) {
 			return false
 		}
 	case raftpb.MsgTimeoutNow:
-		if g.log.last().before(g.floor) {
+		if g.log.last().before(g.bestLog) {
 			return false
 		}
 		g.invitedTo = m.GetTerm() + 1
@@ -172,7 +172,7 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 	case raftpb.MsgHeartbeat:
 		g.acked = position{} // the leader may have missed it
 		if m.GetCommit() > g.log.last().index {
-			m.Commit = nil // meant for a copy that has been erased since
+			m.Commit = nil // meant for a replica that has been erased since
 		}
 	}
 	return true
@@ -205,7 +205,7 @@ func (g *Group) tend() bool {
 	return g.incoming != nil
 }
 
-// publish tells the state machine and the host of any change in the copy's standing.
+// publish tells the state machine and the host of any change in the replica's standing.
 func (g *Group) publish() {
 	s := Status{Ready: g.sound && g.serving() && !g.installing && !g.erasing, RaftTerm: g.term()}
 	if g.leader != nil {
@@ -231,7 +231,9 @@ func (g *Group) wake() {
 	}
 }
 
-func (g *Group) term() uint64              { return g.log.head.Term }
-func (g *Group) era() uint64               { return g.log.head.Era.GetNumber() }
-func (g *Group) roster() *replicapb.Roster { return cmp.Or(g.heldRoster, g.applied.Roster) }
-func (g *Group) logger() *slog.Logger      { return g.host.m.Log().With("group", g.id) }
+func (g *Group) term() uint64               { return g.log.head.Term }
+func (g *Group) recoveryGeneration() uint64 { return g.log.head.RecoveryGeneration.GetNumber() }
+func (g *Group) membership() *replicapb.Membership {
+	return cmp.Or(g.heldMembership, g.applied.Membership)
+}
+func (g *Group) logger() *slog.Logger { return g.host.m.Log().With("group", g.id) }

@@ -22,7 +22,7 @@ type fitness struct {
 	commit   uint64 // at that time
 }
 
-// reviewFitness runs before each round of pulses. A replica lags if it has not applied what was committed at the round before.
+// reviewFitness runs before each round of heartbeats. A replica lags if it has not applied what was committed at the round before.
 func (h *Host) reviewFitness() {
 	for _, g := range h.sorted {
 		// The directory's leader has little to do, and a new one costs the region a lease's renewal. So it may be slow.
@@ -62,7 +62,7 @@ func (g *Group) ownHandicap() handicap {
 	return own
 }
 
-// candidateOn describes a peer's replica as its pulses do.
+// candidateOn describes a peer's replica as its heartbeats do.
 func (g *Group) candidateOn(p *peer) candidate {
 	declared := p.handicaps[g.id]
 	return candidate{
@@ -74,7 +74,7 @@ func (g *Group) candidateOn(p *peer) candidate {
 // placedVoters lists the other voters that are placed and up, in the placement's order.
 func (g *Group) placedVoters() (peers []*peer) {
 	for _, node := range g.placement {
-		if p := g.host.peers[raftID(node)]; p != nil && p.up() && slices.Contains(g.roster().GetVoters(), node) {
+		if p := g.host.peers[raftID(node)]; p != nil && p.up() && slices.Contains(g.membership().GetVoters(), node) {
 			peers = append(peers, p)
 		}
 	}

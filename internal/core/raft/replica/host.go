@@ -17,7 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/vfs"
 )
 
-// Config says where a Host keeps its copies and how it finds their peers and state machines.
+// Config says where a Host keeps its replicas and how it finds their peers and state machines.
 type Config struct {
 	FS      vfs.FS
 	Dir     string
@@ -54,7 +54,7 @@ type Config struct {
 	VouchAfter time.Duration
 }
 
-// Host holds all of a node's copies. Its methods run on the loop unless they say otherwise.
+// Host holds all of a node's replicas. Its methods run on the loop unless they say otherwise.
 type Host struct {
 	m      machine.Machine
 	config Config
@@ -117,26 +117,26 @@ const (
 	second = ticks(time.Second / tick)
 )
 
-// Open opens the data folder and every copy in it.
+// Open opens the data folder and every replica in it.
 func Open(m machine.Machine, c Config) (*Host, error) {
 	h := &Host{m: m, config: c, name: m.Self().Name, groups: map[GroupID]*Group{}, peers: map[uint64]*peer{}, now: 1}
 	h.syncer = syncer{host: h, open: 1}
 	h.rounds = machine.NewThrottle(m, shortestRound, h.round)
 	h.pressure.Store(&Pressure{})
 
-	copies, err := h.openDisk()
+	replicas, err := h.openDisk()
 	if err != nil {
 		return nil, explain(err, c.Dir)
 	}
-	current := h.openWatermark(copies)
-	for _, stored := range copies {
+	current := h.openWatermark(replicas)
+	for _, stored := range replicas {
 		stored.intact = current && stored.log.head.CaughtUp
 		h.openGroup(stored)
 	}
 
 	m.Handle(machine.TopicRaft, h.unlessClosed(h.receiveBatch))
 	m.Handle(machine.TopicLeaseRaft, h.unlessClosed(h.receiveBatch))
-	m.Handle(machine.TopicPulse, h.unlessClosed(h.receivePulse))
+	m.Handle(machine.TopicHeartbeat, h.unlessClosed(h.receiveNodeHeartbeat))
 	m.Handle(machine.TopicSnapshot, h.unlessClosed(h.receiveTransfer))
 	h.rollCalls = call.NewLine(m, machine.TopicRollCall, h.answerRoll)
 	h.repairs = call.NewLine(m, machine.TopicRepair, h.answerRepair)
@@ -147,14 +147,14 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 }
 
 // Place says where a group should be; nodes[0] should lead it. If this node is named, it gets a
-// copy. If it is not, its copy is deleted once the group's leader has let it go.
+// replica. If it is not, its replica is deleted once the group's leader has let it go.
 func (h *Host) Place(id GroupID, nodes []string) {
 	g := h.groups[id]
 	if g == nil {
 		if h.closed || !slices.Contains(nodes, h.name) {
 			return
 		}
-		g = h.openGroup(h.emptyCopy(id))
+		g = h.openGroup(h.emptyReplica(id))
 	}
 	if len(nodes) == 0 || slices.Equal(g.placement, nodes) {
 		return
@@ -166,13 +166,13 @@ func (h *Host) Place(id GroupID, nodes []string) {
 	h.reviewReadiness()
 }
 
-// CopyReport describes one copy.
-type CopyReport struct {
+// ReplicaReport describes one replica.
+type ReplicaReport struct {
 	ID     GroupID
 	Status Status
 	// Behind says that it is not current, or does not vote yet, and so keeps its node from being ready.
 	Behind bool
-	// Voters are those that this copy knows of.
+	// Voters are those that this replica knows of.
 	Voters []string
 	// Settled is set on the leader, once the voters are the placement and all have caught up.
 	Settled bool
@@ -183,14 +183,14 @@ type CopyReport struct {
 	Lost []*engine.Damage
 }
 
-// Copies describes this node's copies, in order of ID.
-func (h *Host) Copies() []CopyReport {
-	reports := make([]CopyReport, 0, len(h.sorted))
+// Replicas describes this node's replicas, in order of ID.
+func (h *Host) Replicas() []ReplicaReport {
+	reports := make([]ReplicaReport, 0, len(h.sorted))
 	for _, g := range h.sorted {
 		if !g.erasing {
-			roster, _ := g.committedRoster()
-			voters := slices.Clone(roster.GetVoters())
-			reports = append(reports, CopyReport{
+			membership, _ := g.committedMembership()
+			voters := slices.Clone(membership.GetVoters())
+			reports = append(reports, ReplicaReport{
 				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.settled(),
 				Damaged: g.repair.damaged, Held: g.held != nil && !g.abandoned(), Lost: g.LostValues(),
 			})
@@ -211,7 +211,7 @@ func (h *Host) Close() error {
 
 	for _, p := range h.peerList {
 		p.flush()
-		p.pulse()
+		p.heartbeat()
 	}
 	for len(h.sending) > 0 {
 		h.endTransfer(h.sending[0])

@@ -193,10 +193,10 @@ func (l *raftLog) keptEntries(reasons ...replicapb.Kept_Reason) iter.Seq2[*repli
 	}
 }
 
-// ofHistory reports whether kept entries are of a history that has the Restart with this mark. A rival may have used the same terms.
-func ofHistory(mark uint32, k *replicapb.Kept, found []*fragment) bool {
-	isIt := func(e *raftpb.Entry) bool { r := restartIn(e); return r != nil && r.mark() == mark }
-	return mark == 0 || slices.Contains(k.Lineage, mark) ||
+// ofHistory reports whether kept entries are of a history that has the Restart with this restart ID. A rival may have used the same terms.
+func ofHistory(restartID uint32, k *replicapb.Kept, found []*fragment) bool {
+	isIt := func(e *raftpb.Entry) bool { r := restartIn(e); return r != nil && r.restartID() == restartID }
+	return restartID == 0 || slices.Contains(k.Lineage, restartID) ||
 		slices.ContainsFunc(found, func(f *fragment) bool { return slices.ContainsFunc(f.entries, isIt) })
 }
 

@@ -13,7 +13,7 @@ import (
 
 const heartbeatEvery = 2 // ticks, while some follower lacks something
 
-// leadership is what a copy keeps for one term as leader.
+// leadership is what a replica keeps for one term as leader.
 type leadership struct {
 	began     machine.Instant
 	followers map[string]*follower
@@ -28,8 +28,8 @@ type leadership struct {
 	barriers  []barrier
 	rounds    uint64
 
-	// mark is the commit index of the tick before last. A follower that has it is caught up.
-	mark, nextMark uint64
+	// restartID is the commit index of the tick before last. A follower that has it is caught up.
+	restartID, nextRestartID uint64
 
 	// waitingSince is since when the commit index has stood at waitingAt, short of the log's end, or zero.
 	waitingSince machine.Instant
@@ -42,7 +42,7 @@ type leadership struct {
 	claims     map[string]standingClaim // by follower
 }
 
-// follower is what a leader knows of another copy, beside Raft's progress.
+// follower is what a leader knows of another replica, beside Raft's progress.
 type follower struct {
 	commit   uint64
 	sound    bool
@@ -60,7 +60,7 @@ type follower struct {
 func (g *Group) beginLeadership() {
 	g.logger().Debug("leading", "term", g.term())
 	last := g.log.last().index
-	g.lead = &leadership{began: g.host.m.Now(), followers: map[string]*follower{}, mark: last, nextMark: last, reached: map[string]uint64{}}
+	g.lead = &leadership{began: g.host.m.Now(), followers: map[string]*follower{}, restartID: last, nextRestartID: last, reached: map[string]uint64{}}
 	for _, node := range g.others() {
 		g.lead.reached[node] = g.log.head.Commit // a guess, which is right for a leader that has just stopped
 	}
@@ -98,9 +98,9 @@ func (g *Group) follower(node string) *follower {
 	return f
 }
 
-// others lists the members but for this copy.
+// others lists the members but for this replica.
 func (g *Group) others() []string {
-	return without(union(g.roster().GetVoters(), g.roster().GetLearners()), g.host.name)
+	return without(union(g.membership().GetVoters(), g.membership().GetLearners()), g.host.name)
 }
 
 func (g *Group) progress(node string) (found tracker.Progress) {
@@ -116,7 +116,7 @@ func (g *Group) progress(node string) (found tracker.Progress) {
 // unseeded reports whether the node is a learner that this leader has yet to send whole. No Raft
 // message passes between the two until then.
 func (g *Group) unseeded(node string) bool {
-	return slices.Contains(g.roster().GetLearners(), node) && !g.follower(node).seeded
+	return slices.Contains(g.membership().GetLearners(), node) && !g.follower(node).seeded
 }
 
 // hearFollower notes what a message says of its sender, and reports whether Raft should see it.
@@ -129,7 +129,7 @@ func (g *Group) hearFollower(from *peer, e envelope) bool {
 		if m.GetTerm() != g.term() {
 			return true
 		}
-		if !g.holdsMark(e.mark) {
+		if !g.holdsRestartID(e.restartID) {
 			g.ask(from) // it erases itself on a report that echoes its nonce, which its answer will give
 			return false
 		}
@@ -152,7 +152,7 @@ func (g *Group) hearReport(from *peer, r *replicapb.Report) {
 	g.remind(from.name)
 }
 
-// remind sees to it that a copy that knows no leader gets a heartbeat.
+// remind sees to it that a replica that knows no leader gets a heartbeat.
 func (g *Group) remind(node string) {
 	g.follower(node).commit = 0
 	g.wake()
@@ -166,7 +166,7 @@ func (g *Group) followerChanged(p *peer) {
 	g.remind(p.name)
 }
 
-// resetFollower forgets all that a copy has said, since it may have forgotten it too.
+// resetFollower forgets all that a replica has said, since it may have forgotten it too.
 func (g *Group) resetFollower(node string) {
 	g.abortOutgoing(g.follower(node))
 	delete(g.lead.followers, node)
@@ -176,9 +176,9 @@ func (g *Group) resetFollower(node string) {
 // resetProgress has Raft find the end of a follower's log anew. Raft never lowers what a follower has
 // matched, but it starts afresh with a member that is removed and added again. A voter that holds
 // nothing stands in meanwhile, so that no quorum is ever smaller. The members are the same after as
-// before, so the change is this copy's alone and needs no entry.
+// before, so the change is this replica's alone and needs no entry.
 func (g *Group) resetProgress(node string) {
-	if add, member := changeFor(g.roster(), node); member {
+	if add, member := changeFor(g.membership(), node); member {
 		if len(g.log.slots) == 0 {
 			_ = g.node.Propose(nil) // Raft probes with the last entry
 		}
@@ -200,12 +200,12 @@ func (g *Group) tendLeadership() bool {
 	case g.deserted():
 		g.stepDown("the other voters do not follow it")
 		return true
-	case g.relic():
+	case g.staleReplica():
 		g.stepDown("the group has moved away from all these voters")
 		return true
 	}
 	l := g.lead
-	l.mark, l.nextMark = l.nextMark, g.log.head.Commit
+	l.restartID, l.nextRestartID = l.nextRestartID, g.log.head.Commit
 	lacking := len(l.barriers) > 0
 	for _, node := range g.others() {
 		if g.host.Up(node) {
@@ -232,11 +232,11 @@ func (g *Group) tendLeadership() bool {
 }
 
 func (g *Group) caughtUp(node string) bool {
-	return node == g.host.name || g.host.Up(node) && g.follower(node).sound && g.progress(node).Match >= g.lead.mark
+	return node == g.host.name || g.host.Up(node) && g.follower(node).sound && g.progress(node).Match >= g.lead.restartID
 }
 
 func (g *Group) settled() bool {
-	if g.lead == nil || !g.status.Leading || !g.asPlaced() || g.rosterSync > g.host.syncer.durable {
+	if g.lead == nil || !g.status.Leading || !g.asPlaced() || g.membershipSync > g.host.syncer.durable {
 		return false
 	}
 	return !slices.ContainsFunc(g.placement, func(node string) bool { return !g.caughtUp(node) || !g.knownCurrent(node) })

@@ -12,38 +12,38 @@ import (
 
 // Once a group has forgotten entries, a disk from before may come back with them: a rival history,
 // under terms and indexes that have been used again. Raft cannot tell the two apart, but we can,
-// because the group went on with a Restart that the rival lacks. So a copy's lineage is the marks of
-// its Restarts, and a copy that lacks a committed one is erased. If it was only behind, that
+// because the group went on with a Restart that the rival lacks. So a replica's lineage is the restart IDs of
+// its Restarts, and a replica that lacks a committed one is erased. If it was only behind, that
 // costs a snapshot and loses nothing: all that it had acknowledged came before that Restart.
 //
-// Only a Lossy Restart leaves a mark. After any other there can be no rival, so a voter that missed it keeps its replica.
+// Only a Lossy Restart leaves a restart ID. After any other there can be no rival, so a voter that missed it keeps its replica.
 //
-// No mark is ever dropped. A voter that had been away for longer than the lineage reached would look like a rival of
-// those that continue its own history, and they might be the ones to give way. A mark costs four bytes for each power loss.
+// No restart ID is ever dropped. A voter that had been away for longer than the lineage reached would look like a rival of
+// those that continue its own history, and they might be the ones to give way. A restart ID costs four bytes for each power loss.
 
-// restartMark is a Restart in the log.
-type restartMark struct {
-	index uint64
-	mark  uint32
+// loggedRestart is a Restart in the log.
+type loggedRestart struct {
+	index     uint64
+	restartID uint32
 }
 
-func (r *Restart) mark() uint32 { return uint32(r.Nonce) }
+func (r *Restart) restartID() uint32 { return uint32(r.Nonce) }
 
 func extendLineage(lineage []uint32, r *Restart) []uint32 {
 	if !r.Lossy {
 		return lineage
 	}
-	return append(slices.Clip(lineage), r.mark())
+	return append(slices.Clip(lineage), r.restartID())
 }
 
-// lineage returns the marks that the copy knows to be committed, and those after them in its log.
+// lineage returns the restart IDs that the replica knows to be committed, and those after them in its log.
 func (g *Group) lineage() (committed, pending []uint32) {
 	committed = slices.Clip(g.applied.Lineage)
 	for _, r := range g.log.restarts {
 		if r.index <= g.log.head.Commit {
-			committed = append(committed, r.mark)
+			committed = append(committed, r.restartID)
 		} else {
-			pending = append(pending, r.mark)
+			pending = append(pending, r.restartID)
 		}
 	}
 	return committed, pending
@@ -56,46 +56,46 @@ func (g *Group) lostAllButLineage() bool {
 	return g.log.last().index == 0 && damaged && d.Lasting()
 }
 
-// newestMark returns the last mark in the log, whether or not it is committed.
-func (g *Group) newestMark() uint32 {
+// newestRestartID returns the last restart ID in the log, whether or not it is committed.
+func (g *Group) newestRestartID() uint32 {
 	if n := len(g.log.restarts); n > 0 {
-		return g.log.restarts[n-1].mark
+		return g.log.restarts[n-1].restartID
 	}
-	return lastMark(g.applied.Lineage)
+	return lastRestartID(g.applied.Lineage)
 }
 
-func lastMark(lineage []uint32) uint32 {
+func lastRestartID(lineage []uint32) uint32 {
 	if len(lineage) == 0 {
 		return 0
 	}
 	return lineage[len(lineage)-1]
 }
 
-func holdsMark(r *replicapb.Report, mark uint32) bool {
-	return mark == 0 || slices.Contains(r.Lineage, mark) || slices.Contains(r.PendingLineage, mark)
+func holdsRestartID(r *replicapb.Report, restartID uint32) bool {
+	return restartID == 0 || slices.Contains(r.Lineage, restartID) || slices.Contains(r.PendingLineage, restartID)
 }
 
-func (g *Group) holdsMark(mark uint32) bool {
+func (g *Group) holdsRestartID(restartID uint32) bool {
 	committed, pending := g.lineage()
-	return mark == 0 || slices.Contains(committed, mark) || slices.Contains(pending, mark)
+	return restartID == 0 || slices.Contains(committed, restartID) || slices.Contains(pending, restartID)
 }
 
-// mainLine returns the copy whose lineage takes in most of the others'. One that has been running
+// mainLine returns the replica whose lineage takes in most of the others'. One that has been running
 // counts for more than any number of disks that have just turned up.
-func mainLine(copies []*replicapb.Report) (main *replicapb.Report) {
+func mainLine(replicas []*replicapb.Report) (main *replicapb.Report) {
 	most := 0
-	for _, candidate := range copies {
+	for _, candidate := range replicas {
 		support := 0
-		for _, r := range copies {
-			switch mark := lastMark(r.Lineage); {
-			case mark != 0 && !slices.Contains(candidate.Lineage, mark):
+		for _, r := range replicas {
+			switch restartID := lastRestartID(r.Lineage); {
+			case restartID != 0 && !slices.Contains(candidate.Lineage, restartID):
 			case r.Suspect:
 				support++
 			default:
-				support += len(copies)
+				support += len(replicas)
 			}
 		}
-		if support > most || support == most && lastMark(candidate.Lineage) > lastMark(main.Lineage) {
+		if support > most || support == most && lastRestartID(candidate.Lineage) > lastRestartID(main.Lineage) {
 			main, most = candidate, support
 		}
 	}
@@ -116,22 +116,22 @@ func (g *Group) mayBeRival(node string) bool {
 		return false
 	}
 	committed, _ := g.lineage()
-	return !holdsMark(r, lastMark(committed))
+	return !holdsRestartID(r, lastRestartID(committed))
 }
 
 // outvoted reports whether most voters have reached a term without this replica's last Restart. A rival's word that it
 // leads does not show that, since it may only have been paused.
 func (g *Group) outvoted(term uint64) bool {
-	voters, against := g.roster().GetVoters(), 0
+	voters, against := g.membership().GetVoters(), 0
 	for _, node := range voters {
-		if r := g.answer(node); r != nil && r.Term >= term && !holdsMark(r, lastMark(g.applied.Lineage)) {
+		if r := g.answer(node); r != nil && r.Term >= term && !holdsRestartID(r, lastRestartID(g.applied.Lineage)) {
 			against++
 		}
 	}
 	return 2*against > len(voters)
 }
 
-// contradictsCommitted reports whether an append would replace an entry that this copy holds as
+// contradictsCommitted reports whether an append would replace an entry that this replica holds as
 // committed. No leader of its own lineage sends one.
 func (g *Group) contradictsCommitted(m *raftpb.Message) bool {
 	differs := func(index, term uint64) bool {

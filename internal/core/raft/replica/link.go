@@ -38,7 +38,7 @@ func (p *peer) send(e envelope) {
 	}
 	if e.group == DirectoryGroup {
 		// Each renewal of the lease needs a quorum of the directory, so its messages never queue behind shards' entries.
-		p.host.m.Send(p.address, machine.TopicLeaseRaft, appendEnvelope(binary.BigEndian.AppendUint64(nil, p.life), e))
+		p.host.m.Send(p.address, machine.TopicLeaseRaft, appendEnvelope(binary.BigEndian.AppendUint64(nil, p.bootID), e))
 		return
 	}
 	var due machine.Instant
@@ -46,7 +46,7 @@ func (p *peer) send(e envelope) {
 		due = p.host.m.Now().Add(p.host.roundTime()) // news of a commit rides with the next round, if there is one
 	}
 	if len(p.batch) == 0 {
-		p.batch = binary.BigEndian.AppendUint64(p.batch, p.life)
+		p.batch = binary.BigEndian.AppendUint64(p.batch, p.bootID)
 		p.due = due
 	}
 	p.due = min(p.due, due)
@@ -86,7 +86,7 @@ func (p *peer) flush() {
 func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 	d := decoder{rest: body}
 	p := h.peers[raftID(from.Name)]
-	if p == nil || p.life != from.Life || d.fixed() != h.m.Self().Life {
+	if p == nil || p.bootID != from.BootID || d.fixed() != h.m.Self().BootID {
 		return
 	}
 	p.hear()
@@ -96,7 +96,7 @@ func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 		case d.bad:
 			h.m.Log().Warn("dropped a malformed batch of Raft messages", "from", from.Name)
 		case g == nil:
-			h.reportNoCopy(p, e)
+			h.reportNoReplica(p, e)
 		case g.erasing:
 		case g.log.hasGap():
 			g.gapSearch.overhear(e.report)

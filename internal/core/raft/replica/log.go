@@ -17,19 +17,19 @@ func (p position) before(q position) bool {
 	return p.term < q.term || p.term == q.term && p.index < q.index
 }
 
-// raftLog is one copy's log. What is written to it can be read at once, and is durable after the
+// raftLog is one replica's log. What is written to it can be read at once, and is durable after the
 // host's next sync.
 type raftLog struct {
 	id    GroupID
 	store *logStore
 	head  *replicapb.Head
 
-	slots    []slot              // one for each entry after the base
-	recent   []*raftpb.Entry     // the last entries, at least all that are not applied or not written
-	rosters  []*replicapb.Roster // in entries that are not applied
-	restarts []restartMark       // likewise
-	voids    []void              // likewise
-	// state has the roster, the lineage and the summary that were last saved. See saveHeadWith.
+	slots       []slot                  // one for each entry after the base
+	recent      []*raftpb.Entry         // the last entries, at least all that are not applied or not written
+	memberships []*replicapb.Membership // in entries that are not applied
+	restarts    []loggedRestart         // likewise
+	voids       []void                  // likewise
+	// state has the membership, the lineage and the summary that were last saved. See saveHeadWith.
 	state *replicapb.Applied
 	// scraps are damaged records, which may have been this log's. They are kept until the replica is sound. See scraps.go.
 	scraps []scrap
@@ -74,10 +74,10 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 func (l *raftLog) remember(entries []*raftpb.Entry) {
 	l.recent = append(l.recent, entries...)
 	for _, e := range entries {
-		if r := rosterIn(e); r != nil {
-			l.rosters = append(l.rosters, r)
+		if r := membershipIn(e); r != nil {
+			l.memberships = append(l.memberships, r)
 		} else if r := restartIn(e); r != nil && r.Lossy {
-			l.restarts = append(l.restarts, restartMark{e.GetIndex(), r.mark()})
+			l.restarts = append(l.restarts, loggedRestart{e.GetIndex(), r.restartID()})
 		} else if v := voidIn(e); v != nil {
 			l.voids = append(l.voids, *v)
 		}
@@ -92,8 +92,8 @@ func (l *raftLog) cut(index uint64) {
 	keep := index - l.head.BaseIndex - 1
 	l.recent = l.recent[:max(0, len(l.recent)-len(l.slots[keep:]))]
 	l.slots = l.slots[:keep]
-	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index >= index })
-	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index >= index })
+	l.memberships = slices.DeleteFunc(l.memberships, func(r *replicapb.Membership) bool { return r.Index >= index })
+	l.restarts = slices.DeleteFunc(l.restarts, func(r loggedRestart) bool { return r.index >= index })
 	l.voids = slices.DeleteFunc(l.voids, func(v void) bool { return v.index >= index })
 }
 
@@ -102,8 +102,8 @@ func (l *raftLog) release(applied, unneeded uint64) {
 	for i := l.firstRecent(); i <= unneeded && l.store.readable(l.slot(i).at); i++ {
 		l.recent[0], l.recent = nil, l.recent[1:]
 	}
-	l.rosters = slices.DeleteFunc(l.rosters, func(r *replicapb.Roster) bool { return r.Index <= applied })
-	l.restarts = slices.DeleteFunc(l.restarts, func(r restartMark) bool { return r.index <= applied })
+	l.memberships = slices.DeleteFunc(l.memberships, func(r *replicapb.Membership) bool { return r.Index <= applied })
+	l.restarts = slices.DeleteFunc(l.restarts, func(r loggedRestart) bool { return r.index <= applied })
 	l.voids = slices.DeleteFunc(l.voids, func(v void) bool { return v.index <= applied })
 }
 
@@ -135,7 +135,7 @@ func (l *raftLog) giveUp(fragments ...*fragment) {
 }
 
 // rebase is restartAt for a log whose fragments may yet carry it on. The entries that are dropped may have been all
-// that the log had of the roster and the lineage, so those are saved in the same record as the new base.
+// that the log had of the membership and the lineage, so those are saved in the same record as the new base.
 func (l *raftLog) rebase(base *replicapb.Applied) {
 	l.cut(l.head.BaseIndex + 1)
 	l.unreadable = 0
@@ -144,7 +144,7 @@ func (l *raftLog) rebase(base *replicapb.Applied) {
 }
 
 // alignWith makes a log that was just opened fit the state. Either may be ahead: checkpoints come
-// in their own time, and a crash may fall between the steps of installing a snapshot or erasing a copy.
+// in their own time, and a crash may fall between the steps of installing a snapshot or erasing a replica.
 func (l *raftLog) alignWith(applied *replicapb.Applied) {
 	at := position{applied.Term, applied.Index}
 	l.adoptTerm(max(at.term, l.last().term))
@@ -165,7 +165,7 @@ func (l *raftLog) alignWith(applied *replicapb.Applied) {
 }
 
 // skipGapTo has the log go on from a checkpoint that lies beyond a gap. The checkpoint may be damaged too, and the entries
-// that it replaces may be the only other copy. So the log keeps those that are known to lead up to it, which a follower
+// that it replaces may be the only other replica. So the log keeps those that are known to lead up to it, which a follower
 // can then be sent, and the search of the logs (rebuild.go) takes in the rest.
 func (l *raftLog) skipGapTo(checkpoint *replicapb.Applied) {
 	base, kept := position{checkpoint.Term, checkpoint.Index}, []slot(nil)
@@ -183,11 +183,11 @@ func (l *raftLog) skipGapTo(checkpoint *replicapb.Applied) {
 	}
 	slices.Reverse(kept)
 	l.keep(replaced, append(slices.Clip(l.fragments), &fragment{slots: l.slots})...)
-	l.rebase(&replicapb.Applied{Term: base.term, Index: base.index, Roster: checkpoint.Roster, Lineage: checkpoint.Lineage})
+	l.rebase(&replicapb.Applied{Term: base.term, Index: base.index, Membership: checkpoint.Membership, Lineage: checkpoint.Lineage})
 	l.slots = kept
 }
 
-// adoptTerm raises the term to at least term. The copy may have voted in it and forgotten, so it
+// adoptTerm raises the term to at least term. The replica may have voted in it and forgotten, so it
 // gives no vote in it.
 func (l *raftLog) adoptTerm(term uint64) {
 	if term > l.head.Term || term == l.head.Term && l.head.Vote == raft.None {
@@ -205,7 +205,7 @@ func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
 	if len(summary) == 0 { // The keys cannot be read or are abandoned, and are still there.
 		summary = l.state.GetSummary()
 	}
-	l.state = &replicapb.Applied{Roster: applied.Roster, Lineage: applied.Lineage, Summary: summary}
+	l.state = &replicapb.Applied{Membership: applied.Membership, Lineage: applied.Lineage, Summary: summary}
 	l.head.State = l.state
 	l.saveHead()
 	l.store.writePadding()

@@ -26,7 +26,7 @@ const (
 	rememberedAttempts = 16
 )
 
-// merge is a replica's copy in the making.
+// merge is a replica's replica in the making.
 type merge struct {
 	group   *Group
 	applied *replicapb.Applied
@@ -152,7 +152,7 @@ func (m *merge) stillWanted() bool {
 
 var errLostEverywhere = errors.New("some keys cannot be read in any checkpoint at that index")
 
-// take copies a piece, and turns to the next donor if that ends at damage. It blocks.
+// take replicas a piece, and turns to the next donor if that ends at damage. It blocks.
 //
 // A donor always takes over right after the last key that was copied. So each key is either copied, or is known not to exist.
 func (m *merge) take(reply *replicapb.RepairReply) error {
@@ -198,7 +198,7 @@ func (m *merge) abort(cause error) {
 	g.logger().Warn("gave up merging checkpoints, for now", "error", cause)
 	g.merge = nil
 	for attempt := range g.repair.tried {
-		g.repair.tried[attempt] = g.host.now // A copy may take longer than the pause, and no reassembly begins during one.
+		g.repair.tried[attempt] = g.host.now // A replica may take longer than the pause, and no reassembly begins during one.
 	}
 	g.host.discard(m.builder)
 }

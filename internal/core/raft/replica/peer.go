@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	pulseEvery = 3 // ticks
-	// wantedFor is how long pulses go on after the last sign that either side has a use for them.
+	nodeHeartbeatEvery = 3 // ticks
+	// wantedFor is how long heartbeats go on after the last sign that either side has a use for them.
 	wantedFor = 3 * second
 )
 
@@ -21,7 +21,7 @@ type peer struct {
 	name    string
 	id      uint64
 	address machine.Peer
-	life    uint64
+	bootID  uint64
 
 	heard      bool // lately
 	hearsUs    bool
@@ -61,7 +61,7 @@ func (h *Host) peer(name string) *peer {
 	return p
 }
 
-// want keeps pulses going with a node.
+// want keeps heartbeats going with a node.
 func (h *Host) want(name string) *peer {
 	p := h.peer(name)
 	p.wantedUntil = h.now + wantedFor
@@ -69,7 +69,7 @@ func (h *Host) want(name string) *peer {
 }
 
 func (g *Group) meetPeers() {
-	for _, names := range [][]string{g.placement, g.roster().GetVoters(), g.roster().GetLearners(), {g.status.Leader}} {
+	for _, names := range [][]string{g.placement, g.membership().GetVoters(), g.membership().GetLearners(), {g.status.Leader}} {
 		for _, name := range names {
 			if name != g.host.name && name != "" {
 				g.host.want(name)
@@ -79,7 +79,7 @@ func (g *Group) meetPeers() {
 }
 
 func (h *Host) tendPeers() {
-	if h.now%pulseEvery == 0 {
+	if h.now%nodeHeartbeatEvery == 0 {
 		h.reviewFitness()
 		h.reviewCurrency()
 	}
@@ -87,8 +87,8 @@ func (h *Host) tendPeers() {
 		if p.heard && (p.overdue(h.now) || p.unused()) {
 			p.update(false, false)
 		}
-		if h.now%pulseEvery == 0 || p.life == 0 {
-			p.pulse()
+		if h.now%nodeHeartbeatEvery == 0 || p.bootID == 0 {
+			p.heartbeat()
 		}
 	}
 	h.peerList = slices.DeleteFunc(h.peerList, func(p *peer) bool {
@@ -101,7 +101,7 @@ func (h *Host) tendPeers() {
 
 func (p *peer) unused() bool { return p.host.now > max(p.wantedUntil, p.askedUntil) }
 
-func (p *peer) pulse() {
+func (p *peer) heartbeat() {
 	h := p.host
 	if !p.heard {
 		if address, ok := h.config.Resolve(p.name); ok {
@@ -111,54 +111,54 @@ func (p *peer) pulse() {
 	if p.address == (machine.Peer{}) {
 		return
 	}
-	pulse := &replicapb.Pulse{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
-	pulse.TurnaroundUs, pulse.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
-	pulse.Clock = int64(h.m.Now())
+	heartbeat := &replicapb.NodeHeartbeat{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
+	heartbeat.TurnaroundUs, heartbeat.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
+	heartbeat.Clock = int64(h.m.Now())
 	if p.heard && !p.clogged {
-		pulse.Hears, pulse.Echo, pulse.Standings = p.life, int64(p.standings.clock), h.standingsFor(p)
+		heartbeat.Hears, heartbeat.Echo, heartbeat.Standings = p.bootID, int64(p.standings.clock), h.standingsFor(p)
 	}
-	h.m.Send(p.address, machine.TopicPulse, codec.Encode(pulse))
+	h.m.Send(p.address, machine.TopicHeartbeat, codec.Encode(heartbeat))
 }
 
-func (h *Host) receivePulse(from machine.Sender, body []byte) {
-	var pulse replicapb.Pulse
-	if pulse.UnmarshalVT(body) != nil || !pulse.Wanted && h.peers[raftID(from.Name)] == nil {
+func (h *Host) receiveNodeHeartbeat(from machine.Sender, body []byte) {
+	var heartbeat replicapb.NodeHeartbeat
+	if heartbeat.UnmarshalVT(body) != nil || !heartbeat.Wanted && h.peers[raftID(from.Name)] == nil {
 		return
 	}
 	p := h.peer(from.Name)
-	if pulse.Farewell {
-		if from.Life == p.life {
+	if heartbeat.Farewell {
+		if from.BootID == p.bootID {
 			p.update(false, false)
 		}
 		return
 	}
-	if from.Life != p.life {
-		p.reborn(from.Life)
+	if from.BootID != p.bootID {
+		p.reborn(from.BootID)
 	}
-	if pulse.Wanted {
+	if heartbeat.Wanted {
 		p.askedUntil = h.now + wantedFor
 	}
-	p.turnaround = time.Duration(pulse.TurnaroundUs) * time.Microsecond
-	p.hearHandicaps(pulse.Handicaps)
-	p.hearStandings(&pulse)
-	p.address, p.stalled = from.Peer, pulse.Stalled
+	p.turnaround = time.Duration(heartbeat.TurnaroundUs) * time.Microsecond
+	p.hearHandicaps(heartbeat.Handicaps)
+	p.hearStandings(&heartbeat)
+	p.address, p.stalled = from.Peer, heartbeat.Stalled
 
 	wasSilent := !p.heard
 	p.noteMessage(h.now)
-	p.lastPulse = h.now
-	p.update(true, pulse.Hears == h.m.Self().Life)
+	p.lastNodeHeartbeat = h.now
+	p.update(true, heartbeat.Hears == h.m.Self().BootID)
 	if wasSilent {
-		p.pulse()
+		p.heartbeat()
 	}
 }
 
 // reborn notes that the peer is a new process, whose disk may hold less than the last one's did.
-func (p *peer) reborn(life uint64) {
+func (p *peer) reborn(bootID uint64) {
 	h := p.host
-	// Answers to the old life must be out of Raft, and marked as its, before the new one is known.
+	// Answers to the old boot must be out of Raft, and marked as its, before the new one is known.
 	h.turn()
 	p.update(false, false)
-	p.life, p.link, p.punctuality = life, link{}, punctuality{}
+	p.bootID, p.link, p.punctuality = bootID, link{}, punctuality{}
 	for _, g := range h.sorted {
 		delete(g.reports, p.name)
 		if g.lead != nil {
@@ -167,7 +167,7 @@ func (p *peer) reborn(life uint64) {
 	}
 }
 
-// update notes the peer's latest pulse, or that it has fallen silent.
+// update notes the peer's latest heartbeat, or that it has fallen silent.
 func (p *peer) update(heard, hearsUs bool) {
 	p.change(func() {
 		p.heard, p.hearsUs = heard, hearsUs

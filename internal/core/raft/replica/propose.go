@@ -84,7 +84,7 @@ func (g *Group) submitProposals() {
 // proposeRestart runs before a new leader can be Leading, so nothing of its own precedes the Restart.
 func (g *Group) proposeRestart() {
 	if g.lead != nil && g.owed.term > g.term() {
-		// No Restart of this term would settle the doubt. Its owner would end this term by answering
+		// No Restart of this term would settle the suspected loss. Its owner would end this term by answering
 		// a heartbeat, but it may have died, and the group would then never be led.
 		g.yieldToTerm(g.owed.term)
 		return
@@ -97,7 +97,7 @@ func (g *Group) proposeRestart() {
 	g.lead.branched = g.lead.branched || g.lead.restarted
 }
 
-// proposeBranch runs before a leader proposes anything at an index where another copy may hold
+// proposeBranch runs before a leader proposes anything at an index where another replica may hold
 // something else. Should the disks that decided between the two be lost, the other comes back to life.
 func (g *Group) proposeBranch() {
 	if l := g.lead; l != nil && !l.branched {

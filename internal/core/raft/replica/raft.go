@@ -20,20 +20,20 @@ const (
 	backlogBytes = 8 << 20
 )
 
-// startRaft has the copy take part in Raft, from what its log and state say.
+// startRaft has the replica take part in Raft, from what its log and state say.
 func (g *Group) startRaft() {
 	g.log.saveHeadWith(g.applied)
 	g.wrote = g.host.syncer.request()
 	// A replica that is held may have the best log, and then only it can be elected. Raft would not let it stand with a change
 	// of members unapplied, so it is told that all are. It is started afresh before anything is applied.
 	applied := g.applied.Index
-	if g.heldRoster = nil; g.held != nil {
+	if g.heldMembership = nil; g.held != nil {
 		applied = g.log.head.Commit
-		g.heldRoster, _ = g.committedRoster()
+		g.heldMembership, _ = g.committedMembership()
 	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      raftID(g.host.name),
-		Storage: raftStorage{g.log, g, g.roster()},
+		Storage: raftStorage{g.log, g, g.membership()},
 		Applied: applied,
 		Logger:  raftLogger{},
 
@@ -71,16 +71,16 @@ func (g *Group) step(m *raftpb.Message) {
 	g.touch()
 }
 
-// raftStorage is a log together with the roster that Raft starts from.
+// raftStorage is a log together with the membership that Raft starts from.
 type raftStorage struct {
 	*raftLog
-	group  *Group
-	roster *replicapb.Roster
+	group      *Group
+	membership *replicapb.Membership
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	hard := &raftpb.HardState{Term: new(s.head.Term), Vote: new(s.head.Vote), Commit: new(s.head.Commit)}
-	members := &raftpb.ConfState{Voters: raftIDs(s.roster.GetVoters()), Learners: raftIDs(s.roster.GetLearners()), AutoLeave: new(false)}
+	members := &raftpb.ConfState{Voters: raftIDs(s.membership.GetVoters()), Learners: raftIDs(s.membership.GetLearners()), AutoLeave: new(false)}
 	return hard, members, nil
 }
 

@@ -24,7 +24,7 @@ import (
 // That region lacks the group's last writes, so the group does not simply start empty. Its leader reassembles a state:
 //
 //  1. It copies one replica's last checkpoint. Where that cannot be read, it notes a hole and takes what the next replica has there.
-//  2. It appends a marker to the log, and replaces its own keys with the copy. The others get that as a snapshot.
+//  2. It appends a marker to the log, and replaces its own keys with the replica. The others get that as a snapshot.
 //  3. Each applies the log from the checkpoint to the marker. The state machine knows the holes, and does without them.
 //  4. The marker tells the state machine that its state is fit only to be handed over. A shard then gives way to the other
 //     region, has its unsent writes filed in the ledger, and is re-seeded (shard/reassembled.go).
@@ -34,7 +34,7 @@ import (
 // is any other replica that must.
 //
 // This drops the bytes that no replica can read, so it never begins while a disk might yet return them. Nor does it unless the
-// other region is known to have every entry that any replica has trimmed, and the copy has all the later ones that it lacks.
+// other region is known to have every entry that any replica has trimmed, and the replica has all the later ones that it lacks.
 
 const (
 	// stuckAfter is how long a replica goes without repair before it expects none. A void or a snapshot is found within a few rounds.
@@ -83,7 +83,7 @@ func (g *Group) keepSkipped() {
 	}
 	skipped := l.stretchesOf(overtaken, []*fragment{{slots: l.slots[g.applied.Index-l.head.BaseIndex : min(marker.Index, l.last().index)-l.head.BaseIndex]}})
 	for _, k := range skipped {
-		k.Lineage = []uint32{2} // No Restart has an even mark, so the entries count as being from before a loss.
+		k.Lineage = []uint32{2} // No Restart has an even restart ID, so the entries count as being from before a loss.
 	}
 	l.setKept(slices.Concat(l.head.Kept, skipped))
 }
@@ -103,12 +103,12 @@ type Summarizer interface {
 	Summary() []byte
 }
 
-// Checklist is shown the keys of a reassembled copy, and says whether they include all that must be handed over.
+// Checklist is shown the keys of a reassembled replica, and says whether they include all that must be handed over.
 type Checklist interface {
 	// See takes the keys in order. The value is nil if it is damaged, and a sound copy of that key may follow.
 	See(key, value []byte)
 	Complete() bool
-	// Entrusted describes what the copy need not have, because the other region has it. The state machine finds it in Holes.
+	// Entrusted describes what the replica need not have, because the other region has it. The state machine finds it in Holes.
 	Entrusted() []byte
 }
 
@@ -146,7 +146,7 @@ func (g *Group) stuck() bool {
 		!slices.ContainsFunc(g.keys.Damage(), mayPass)
 }
 
-// reassembly is a leader's copy in the making.
+// reassembly is a leader's replica in the making.
 type reassembly struct {
 	group *Group
 	// donors are in order of preference. The first gives the checkpoint.
@@ -216,7 +216,7 @@ func (round *repairRound) donors() []donor {
 		Saved: round.saved, Summary: g.log.state.GetSummary(), IndexDamaged: g.stateless || g.repair.indexDamaged, Abandoned: g.abandoned(),
 	}}}
 	for _, node := range g.fellows() {
-		if reply := round.replies[node]; g.holdsMark(lastMark(reply.Saved.GetLineage())) { // or else its keys are a rival's
+		if reply := round.replies[node]; g.holdsRestartID(lastRestartID(reply.Saved.GetLineage())) { // or else its keys are a rival's
 			donors = append(donors, donor{node, reply})
 		}
 	}
@@ -311,7 +311,7 @@ var (
 	errUnsentOutOfReach = errors.New("no index locates some writes that the other region lacks, so the shard keeps all that it has")
 )
 
-// take copies a piece, and notes what is left of its stretch. It blocks.
+// take replicas a piece, and notes what is left of its stretch. It blocks.
 func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
 	piece := reply.GetPiece()
 	if piece == nil || reply.Saved.GetIndex() != r.donors[s.donor].Saved.GetIndex() {
@@ -363,7 +363,7 @@ func (r *reassembly) catchUp(key []byte) {
 
 func after(key []byte) []byte { return append(slices.Clone(key), 0) }
 
-// mark appends the marker, and installs the copy once Raft has put that in the log.
+// mark appends the marker, and installs the replica once Raft has put that in the log.
 func (r *reassembly) mark(err error) {
 	g, h, marker := r.group, r.group.host, position{r.applied.Marker.Term, r.applied.Marker.Index}
 	if err != nil || !r.stillWanted() || g.node.HasReady() || g.log.last().index+1 != marker.index {

@@ -31,14 +31,14 @@ func hasChecksum(sum engine.Checksum) func([]byte) bool {
 	return func(value []byte) bool { return engine.ChecksumOf(value) == sum }
 }
 
-// combine returns the sound value that some damaged copies of one length make together, or nil.
-func combine(copies [][]byte, sound func([]byte) bool) []byte {
-	for i, a := range copies {
-		for j, b := range copies[:i] {
+// combine returns the sound value that some damaged replicas of one length make together, or nil.
+func combine(replicas [][]byte, sound func([]byte) bool) []byte {
+	for i, a := range replicas {
+		for j, b := range replicas[:i] {
 			if value := splice(a, b, sound); value != nil {
 				return value
 			}
-			for _, c := range copies[:j] {
+			for _, c := range replicas[:j] {
 				value := make([]byte, len(a))
 				for k := range value {
 					value[k] = a[k]&b[k] | b[k]&c[k] | c[k]&a[k]
@@ -56,13 +56,13 @@ func combine(copies [][]byte, sound func([]byte) bool) []byte {
 const startBytes = 64
 
 // blank reports whether remains are all zeros, as a snapshot leaves them for a value that its sender could not read. They are no
-// witness: two such copies would outvote the one real one, and make one damaged disk pass for three.
+// witness: two such replicas would outvote the one real one, and make one damaged disk pass for three.
 func blank(remains []byte) bool { return len(bytes.TrimLeft(remains, "\x00")) == 0 }
 
-// agreedStart returns the longest start, up to startBytes, that two damaged copies have in common.
-func agreedStart(copies [][]byte) (start []byte) {
-	for i, a := range copies {
-		for _, b := range copies[:i] {
+// agreedStart returns the longest start, up to startBytes, that two damaged replicas have in common.
+func agreedStart(replicas [][]byte) (start []byte) {
+	for i, a := range replicas {
+		for _, b := range replicas[:i] {
 			n := 0
 			for n < min(len(a), startBytes) && a[n] == b[n] {
 				n++
@@ -78,7 +78,7 @@ func agreedStart(copies [][]byte) (start []byte) {
 // mostSplices bounds the tries at 64, each of which has one chance in four billion of passing the checksum by accident.
 const mostSplices = 6
 
-// splice cuts two copies into stretches, at the widest gaps between the bytes in which they differ, and tries
+// splice cuts two replicas into stretches, at the widest gaps between the bytes in which they differ, and tries
 // every way of taking each stretch from one or the other.
 func splice(a, b []byte, sound func([]byte) bool) []byte {
 	type cut struct{ at, gap int }
@@ -111,7 +111,7 @@ var errMayHold = errors.New("it lacks a value that this replica may still be abl
 //
 // The replica is about to give up all that it has. Its remains may yet make the value whole, or an entry of its log may
 // write it. So unless it is empty, it refuses the snapshot until the sender has written the value off. It refuses even
-// then while its disk will not read the place where the value would be: that may be the only sound copy, on a disk that recovers.
+// then while its disk will not read the place where the value would be: that may be the only sound replica, on a disk that recovers.
 func (in *incoming) fillIn(g *Group, chunk *replicapb.Chunk) ([]byte, error) {
 	key, sum := chunk.Damaged.Key, checksumOf(chunk.Damaged)
 	if value := g.recall(key, sum); value != nil {

@@ -23,7 +23,7 @@ import (
 //     leader, quorum or order is involved: three replicas that are each damaged somewhere else mend one another.
 //     If no store has the value, it is put together from its remains (remains.go) and from the logs (rebuild.go).
 //   - Where that cannot help, because the others have overwritten the value or because the index is damaged in both
-//     its copies, the replica is held (hold.go) and sent a snapshot. A value that is damaged at the sender travels as its
+//     its replicas, the replica is held (hold.go) and sent a snapshot. A value that is damaged at the sender travels as its
 //     checksum, and the receiver fills it in from its own keys before it gives those up.
 //
 // A value that nobody has stays damaged, and is asked for again every few seconds. It costs nothing but itself: a
@@ -187,9 +187,9 @@ func sameKey(as *engine.Damage) func(*engine.Damage) bool {
 
 // fellows lists the other nodes of this region that may have a replica of the group.
 func (g *Group) fellows() []string {
-	roster, _ := g.committedRoster()
-	nodes := union(union(g.placement, roster.GetVoters()), roster.GetLearners())
-	return without(union(nodes, union(g.roster().GetVoters(), g.roster().GetLearners())), g.host.name)
+	membership, _ := g.committedMembership()
+	nodes := union(union(g.placement, membership.GetVoters()), membership.GetLearners())
+	return without(union(nodes, union(g.membership().GetVoters(), g.membership().GetLearners())), g.host.name)
 }
 
 // leavers lists the other nodes that have reported on the group and are up. One that the group has left keeps its
@@ -426,7 +426,7 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 	}
 	if p := g.voidable(); p != (proposalID{}) && p == proposalIDOf(request.Voidable) {
 		g.promise(position{request.VoidTerm, request.VoidIndex})
-		reply.Voidable, reply.Life = request.Voidable, h.m.Self().Life
+		reply.Voidable, reply.BootId = request.Voidable, h.m.Self().BootID
 	}
 	troubled := g.troubledSince != 0
 	h.offLoop(func() error {

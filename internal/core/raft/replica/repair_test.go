@@ -217,7 +217,7 @@ func TestEntriesBeyondAGapThatCannotBeFilledAreNotLost(t *testing.T) {
 		g := n.lists[0].group
 		n.m.Post(func() { n.host.save(g) })
 		c.Run(time.Second)
-		g.log.restartAt(&replicapb.Applied{Index: g.log.last().index, Term: g.log.last().term, Roster: g.applied.Roster, Lineage: g.applied.Lineage})
+		g.log.restartAt(&replicapb.Applied{Index: g.log.last().index, Term: g.log.last().term, Membership: g.applied.Membership, Lineage: g.applied.Lineage})
 	}
 	c.write(1)
 	c.settle()
@@ -570,7 +570,7 @@ func TestALogWhoseBaseMovedAtAStartStillKnowsItsHistory(t *testing.T) {
 	if !g.unread() || g.log.head.BaseIndex <= foundingIndex {
 		t.Fatal("the store was read, or the base did not move")
 	}
-	if got := g.report(); !slices.Equal(got.Lineage, want.Lineage) || !slices.Equal(got.Roster.GetVoters(), want.Roster.Voters) {
+	if got := g.report(); !slices.Equal(got.Lineage, want.Lineage) || !slices.Equal(got.Membership.GetVoters(), want.Membership.Voters) {
 		t.Fatalf("it reports %v, and before it reported %v", got, want)
 	}
 	b.unreadable = nil
@@ -654,7 +654,7 @@ func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
 				n.spoil(folder, value)
 			}
 		case folder == storeFolder && n.logs(id, value):
-			// The spared node is behind and has never had the value, so this log may have the last sound copy. A log is trimmed in
+			// The spared node is behind and has never had the value, so this log may have the last sound replica. A log is trimmed in
 			// time, and no system could save a value from damage that nobody has noticed by then. So the node reads it now.
 			n.spoil(folder, value)
 			_, _ = n.lists[id].group.keys.Get(n.lists[id].key(place))

@@ -183,7 +183,7 @@ func TestALogsLineageOutlivesAnyOneSector(t *testing.T) {
 		syncTestLog(t, s)
 		data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
 		clear(data[sector*sectorBytes:][:sectorBytes])
-		if _, l := restartTestLog(t, fs); lastMark(l.state.GetLineage()) != 7 {
+		if _, l := restartTestLog(t, fs); lastRestartID(l.state.GetLineage()) != 7 {
 			t.Fatalf("without sector %d, the lineage is %v", sector, l.state.GetLineage())
 		}
 	}

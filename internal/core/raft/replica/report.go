@@ -6,22 +6,22 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
-// pollEvery is how often a copy that knows no leader, or should be leaving, asks for reports.
+// pollEvery is how often a replica that knows no leader, or should be leaving, asks for reports.
 const pollEvery = second / 4
 
 func (g *Group) report() *replicapb.Report {
 	last := g.log.last()
-	roster, pending := g.committedRoster()
+	membership, pending := g.committedMembership()
 	lineage, pendingLineage := g.lineage()
 	if g.lostAllButLineage() {
 		lineage = nil
 	}
 	return &replicapb.Report{
-		Nonce: g.nonce, Era: g.log.head.Era, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
-		Roster: roster, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
+		Nonce: g.nonce, RecoveryGeneration: g.log.head.RecoveryGeneration, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
+		Membership: membership, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
 		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading, Intact: g.intact && !g.erasing,
 		PresumedIntact: g.host.config.VouchAfter > 0 && g.log.head.CaughtUp,
-		Elected:        g.lead != nil, RosterAnnounced: g.rosterAnnounced(), Damaged: g.repair.damaged > 0,
+		Elected:        g.lead != nil, MembershipAnnounced: g.membershipAnnounced(), Damaged: g.repair.damaged > 0,
 	}
 }
 
@@ -38,7 +38,7 @@ func (g *Group) sendReport(to *peer, ask bool) {
 
 func (g *Group) ask(p *peer) { g.sendReport(p, true) }
 
-// poll asks one peer, unless the copy has asked lately.
+// poll asks one peer, unless the replica has asked lately.
 func (g *Group) poll(p *peer) {
 	if g.host.now >= g.nextPoll {
 		g.nextPoll = g.host.now + pollEvery
@@ -75,17 +75,17 @@ func (g *Group) consulted() []string {
 	return without(union(union(g.placement, g.picture().voters), g.leftOutOf.GetHeirs()), g.host.name)
 }
 
-// reportNoCopy answers for a group that this node has no copy of. It may be a voter that was wiped.
-func (h *Host) reportNoCopy(to *peer, question envelope) {
+// reportNoReplica answers for a group that this node has no replica of. It may be a voter that was wiped.
+func (h *Host) reportNoReplica(to *peer, question envelope) {
 	if question.report.GetAsk() {
-		r := &replicapb.Report{Echo: question.report.Nonce, Era: question.report.Era, Suspect: true}
+		r := &replicapb.Report{Echo: question.report.Nonce, RecoveryGeneration: question.report.RecoveryGeneration, Suspect: true}
 		to.send(envelope{group: question.group, report: r})
 		h.turnSoon()
 	}
 }
 
 func (g *Group) receiveReport(from *peer, r *replicapb.Report) {
-	g.followEra(r.Era)
+	g.followRecoveryGeneration(r.RecoveryGeneration)
 	known := g.reports[from.name]
 	if r.Echo == g.nonce || known.GetEcho() != g.nonce || known.GetNonce() != r.Nonce {
 		g.reports[from.name] = r
@@ -96,32 +96,32 @@ func (g *Group) receiveReport(from *peer, r *replicapb.Report) {
 	switch {
 	case g.lead != nil:
 		g.hearReport(from, r)
-	case r.Leading && r.Echo == g.nonce && r.Era.GetNumber() == g.era():
+	case r.Leading && r.Echo == g.nonce && r.RecoveryGeneration.GetNumber() == g.recoveryGeneration():
 		g.hearLeader(from, r)
 	case from == g.leader && (r.Suspect || !r.Elected && r.Term >= g.term()):
 		g.forgetLeader()
 	}
 	if !g.erasing {
-		g.learnRoster(r)
+		g.learnMembership(r)
 		g.compare()
 	}
 }
 
-// hearLeader learns from a leader's report whether this copy still belongs to the group.
+// hearLeader learns from a leader's report whether this replica still belongs to the group.
 func (g *Group) hearLeader(from *peer, r *replicapb.Report) {
 	name := g.host.name
-	member := slices.Contains(r.Roster.GetVoters(), name) || slices.Contains(r.Roster.GetLearners(), name)
+	member := slices.Contains(r.Membership.GetVoters(), name) || slices.Contains(r.Membership.GetLearners(), name)
 	switch {
 	case member:
-		if g.compared && r.Term >= g.term() && !holdsMark(r, lastMark(g.applied.Lineage)) && (!g.mayBeRival(from.name) || g.outvoted(r.Term)) {
+		if g.compared && r.Term >= g.term() && !holdsRestartID(r, lastRestartID(g.applied.Lineage)) && (!g.mayBeRival(from.name) || g.outvoted(r.Term)) {
 			g.noteFork(r)
 			g.erase("its leader has another history")
 		}
-	case !r.RosterAnnounced:
+	case !r.MembershipAnnounced:
 		// The others may still need this replica, should the leader die now.
 	case g.unplaced() && g.rescued(from.name) && !r.Damaged:
 		g.eraseKeysToo("it has moved away")
-	case g.compared && r.Term >= g.term() && r.Roster.GetIndex() >= g.roster().GetIndex():
+	case g.compared && r.Term >= g.term() && r.Membership.GetIndex() >= g.membership().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.
 		g.suspect()
 		g.publish()

@@ -69,7 +69,7 @@ func inHistory(a *replicapb.Applied, p *replicapb.Position) bool {
 func (g *Group) rescued(leader string) bool {
 	r, stretches := &g.rescue, keptFor(g.log.head.Kept, needRescue...)
 	state, can := g.state.(Rescuer)
-	beforeALoss := func(k *replicapb.Kept) bool { return lastMark(k.Lineage) != lastMark(g.applied.Lineage) }
+	beforeALoss := func(k *replicapb.Kept) bool { return lastRestartID(k.Lineage) != lastRestartID(g.applied.Lineage) }
 	switch {
 	case len(stretches) == 0:
 		return true

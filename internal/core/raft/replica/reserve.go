@@ -14,7 +14,7 @@ import (
 // after. A write that then finds no room ends the process, as any failed write does. But a start has
 // to write too. So a node holds some room back in a file, gives that up at every start, and takes it
 // again once it can be spared. Until then it serves reads and says what is wrong, and leads only what
-// no other copy can.
+// no other replica can.
 
 const (
 	mostReserveBytes = 256 << 20

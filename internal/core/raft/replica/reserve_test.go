@@ -54,7 +54,7 @@ func TestANodeOnItsReserveLeadsOnlyIfNoOtherCan(t *testing.T) {
 	expect(true, true)
 }
 
-// The only copy is started with room for one write more each time, and then with room for all.
+// The only replica is started with room for one write more each time, and then with room for all.
 // A start's own writes vary too much for the room to run out in each of a checkpoint's, so those are also counted alone.
 func TestAFullDiskLosesNothing(t *testing.T) {
 	t.Run("from the start", func(t *testing.T) { runOutOfRoom(t, false, "syncing the log") })

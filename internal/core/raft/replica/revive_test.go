@@ -19,8 +19,8 @@ func TestAReplicaThatDoesNotVoteRevivesAGroupWhoseVotersAreEmpty(t *testing.T) {
 				if l == nil || l.length < len(want) {
 					return false
 				}
-				roster, _ := l.group.committedRoster()
-				return !slices.Contains(roster.Voters, last)
+				membership, _ := l.group.committedMembership()
+				return !slices.Contains(membership.Voters, last)
 			})
 			others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == survivor })
 			c.wipe(others...)
@@ -99,7 +99,7 @@ func TestRandomLossesWithTwoReplicasLeft(t *testing.T) {
 func (c *cluster) leaveBehind(n *node, placement ...string) {
 	c.t.Helper()
 	c.place(0, placement...)
-	c.RunUntil(10*time.Second, func() bool { return !slices.Contains(n.lists[0].group.roster().GetVoters(), n.name) })
+	c.RunUntil(10*time.Second, func() bool { return !slices.Contains(n.lists[0].group.membership().GetVoters(), n.name) })
 	c.isolate(n)
 	c.Run(time.Second)
 	c.kill(n)
@@ -108,8 +108,7 @@ func (c *cluster) leaveBehind(n *node, placement ...string) {
 	c.settle()
 }
 
-// The empty voters hear of the group from c, which cannot revive it yet. If they compared logs among themselves, their
-// doubt would be of term 1, and the first Restart of c's history would settle it. They might then go on with a part
+// The empty voters hear of the group from c, which cannot revive it yet. If they compared logs among themselves, their suspected loss would be of term 1, and the first Restart of c's history would settle it. They might then go on with a part
 // of that history, and report nothing.
 func TestEmptyVotersWaitForTheReplicaThatRevivesTheGroup(t *testing.T) {
 	c := running(t, 4, 1)
@@ -124,8 +123,8 @@ func TestEmptyVotersWaitForTheReplicaThatRevivesTheGroup(t *testing.T) {
 	c.start(voters[2])
 	c.Run(time.Second)
 	for _, n := range voters {
-		if g := n.lists[0].group; g.compared && g.doubt.term <= lastRestart {
-			t.Fatalf("%s has a doubt that an old Restart would settle\n%s", n.name, c)
+		if g := n.lists[0].group; g.compared && g.suspectedLoss.term <= lastRestart {
+			t.Fatalf("%s has a suspected loss that an old Restart would settle\n%s", n.name, c)
 		}
 	}
 	c.heal()

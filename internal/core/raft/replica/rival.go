@@ -15,25 +15,25 @@ import (
 // A Restart that is not known to be committed does not count. No write is proposed before it is applied, and the
 // commit index is saved with every append, so the replica holds no write that came after it.
 func (g *Group) noteFork(winner *replicapb.Report) {
-	if committed, _ := g.lineage(); !g.erasing && (winner == nil || !holdsMark(winner, lastMark(committed))) {
+	if committed, _ := g.lineage(); !g.erasing && (winner == nil || !holdsRestartID(winner, lastRestartID(committed))) {
 		g.log.head.Forked = true
 		g.log.saveHead()
 	}
 }
 
-// reportFork keeps a voter that is Forked in doubt until a Lossy Restart follows. The doubt that it raised on comparing
+// reportFork keeps a voter that is Forked in doubt until a Lossy Restart follows. The suspected loss that it raised on comparing
 // logs is not always enough: the others may commit a Restart of their own in that term, before they hear of it.
 // And a replica that came back as a learner has compared no logs.
 func (g *Group) reportFork() {
-	if !g.log.head.Forked || g.doubt.term > g.applied.RestartTerm || !slices.Contains(g.roster().GetVoters(), g.host.name) {
+	if !g.log.head.Forked || g.suspectedLoss.term > g.applied.RestartTerm || !slices.Contains(g.membership().GetVoters(), g.host.name) {
 		return
 	}
-	mark := lastMark(g.applied.Lineage)
-	if g.doubt.lossy && mark != g.doubtedMark {
+	restartID := lastRestartID(g.applied.Lineage)
+	if g.suspectedLoss.lossy && restartID != g.suspectedRestartID {
 		g.log.head.Forked = false
 		g.log.saveHead()
 		return
 	}
-	g.doubt, g.doubtedMark = doubt{term: g.term() + 1, lossy: true}, mark
-	g.owe(g.doubt)
+	g.suspectedLoss, g.suspectedRestartID = suspectedLoss{term: g.term() + 1, lossy: true}, restartID
+	g.owe(g.suspectedLoss)
 }

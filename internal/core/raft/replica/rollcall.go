@@ -18,7 +18,7 @@ import (
 // asked, nobody had succeeded it before then. That rests on no timeout and on no clock's rate.
 //
 // A roll call travels by the same connection as entries do, so it also shows when that one is stuck
-// while pulses still arrive by theirs. Such a peer counts as down, and is told so. Otherwise a leader
+// while heartbeats still arrive by theirs. Such a peer counts as down, and is told so. Otherwise a leader
 // that can commit nothing would keep its followers for ever, and what it had proposed would take
 // effect whenever the connection recovered, long after the client had given up.
 //
@@ -34,7 +34,7 @@ func (h *Host) CallRoll() {
 		return
 	}
 	for _, p := range h.peerList {
-		follows := func(g *Group) bool { return g.lead != nil && slices.Contains(g.roster().GetVoters(), p.name) }
+		follows := func(g *Group) bool { return g.lead != nil && slices.Contains(g.membership().GetVoters(), p.name) }
 		if p.heard && p.hearsUs && (p.unansweredSince != 0 || slices.ContainsFunc(h.sorted, follows)) {
 			p.callRoll()
 		}
@@ -45,7 +45,7 @@ func (p *peer) callRoll() {
 	h, asked := p.host, p.host.m.Now()
 	p.unansweredSince = cmp.Or(p.unansweredSince, h.now)
 	if !p.clogged && h.now-p.unansweredSince > cloggedAfter {
-		h.m.Log().Warn("a node sends pulses but does not answer where entries go; treating it as down", "peer", p.name)
+		h.m.Log().Warn("a node sends heartbeats but does not answer where entries go; treating it as down", "peer", p.name)
 		p.change(func() { p.clogged = true })
 	}
 	h.rollCalls.Ask(p.address, &replicapb.RollCall{}, asked.Add(time.Duration(cloggedAfter)*tick), func(a *replicapb.RollAnswer) {
@@ -57,12 +57,12 @@ func (p *peer) callRoll() {
 }
 
 func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer func(*replicapb.RollAnswer)) {
-	if p := h.peers[raftID(from.Name)]; p != nil && p.life == from.Life {
+	if p := h.peers[raftID(from.Name)]; p != nil && p.bootID == from.BootID {
 		p.hear()
 	}
 	a := &replicapb.RollAnswer{}
 	for _, g := range h.sorted {
-		if g.leader != nil && g.leader.name == from.Name && g.leader.life == from.Life {
+		if g.leader != nil && g.leader.name == from.Name && g.leader.bootID == from.BootID {
 			a.Groups, a.Terms = append(a.Groups, uint32(g.id)), append(a.Terms, g.term())
 		}
 	}
@@ -77,7 +77,7 @@ func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 		}
 	}
 	for _, g := range p.host.sorted {
-		if g.lead != nil && slices.Contains(g.roster().GetVoters(), p.name) {
+		if g.lead != nil && slices.Contains(g.membership().GetVoters(), p.name) {
 			f := g.follower(p.name)
 			if f.askedAt = max(f.askedAt, asked); g.strays(f) {
 				g.wake()
@@ -94,7 +94,7 @@ func (g *Group) strays(f *follower) bool {
 
 // deserted reports whether so many voters stray that the rest are no majority.
 func (g *Group) deserted() bool {
-	voters, straying := g.roster().GetVoters(), 0
+	voters, straying := g.membership().GetVoters(), 0
 	for _, node := range voters {
 		if f := g.lead.followers[node]; f != nil && g.strays(f) {
 			straying++
@@ -110,7 +110,7 @@ func (g *Group) LedAt() machine.Instant {
 		return 0
 	}
 	instants := make([]machine.Instant, 0, 4)
-	for _, node := range g.roster().GetVoters() {
+	for _, node := range g.membership().GetVoters() {
 		if node == g.host.name {
 			instants = append(instants, g.host.m.Now())
 		} else {

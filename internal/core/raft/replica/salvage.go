@@ -12,7 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
-// An entry holds a whole round's proposals, and damage to one must not cost the others, even if it hits every copy. So:
+// An entry holds a whole round's proposals, and damage to one must not cost the others, even if it hits every replica. So:
 //
 //	A stretch of the log that cannot be read is kept (kept.go), and the rescue searches its bytes for proposals.
 //
@@ -175,7 +175,7 @@ func (r *replay) noteUnreadable(seg *segment, data []byte) {
 // withUnreadable adds a place to some stretches. A segment needs only one, so a head stays short however much is damaged.
 func withUnreadable(stretches []*replicapb.Kept, at location, lineage []uint32) []*replicapb.Kept {
 	i := slices.IndexFunc(stretches, func(k *replicapb.Kept) bool {
-		return locationAt(k.From).segment == at.segment && lastMark(k.Lineage) == lastMark(lineage)
+		return locationAt(k.From).segment == at.segment && lastRestartID(k.Lineage) == lastRestartID(lineage)
 	})
 	if i < 0 {
 		i, stretches = len(stretches), append(stretches, &replicapb.Kept{Reason: unreadable, From: at.position(), Lineage: lineage})

@@ -71,8 +71,8 @@ func (g *Group) combineScraps(from string, f *fragment) {
 func entryAmong(own []scrap, others [][]byte, id GroupID, want position) *fragment {
 	for _, s := range own {
 		body := s.body()
-		copies := slices.DeleteFunc(append([][]byte{body}, others...), func(b []byte) bool { return len(b) != len(body) })
-		d := decoder{rest: combine(copies, s.matches)}
+		replicas := slices.DeleteFunc(append([][]byte{body}, others...), func(b []byte) bool { return len(b) != len(body) })
+		d := decoder{rest: combine(replicas, s.matches)}
 		kind, group, e, termBefore := d.number(), GroupID(d.number()), d.storedEntry(), d.number()
 		if !d.bad && kind == recordEntry && group == id && want == (position{e.GetTerm(), e.GetIndex()}) {
 			return &fragment{want.index, []slot{{want.term, location{size: uint32(len(body))}}}, []*raftpb.Entry{e}, termBefore}

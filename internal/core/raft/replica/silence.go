@@ -8,19 +8,19 @@ const (
 	steadyDownAfter   = 8  // ticks of silence
 	unsteadyDownAfter = 15 // likewise
 	// A peer is unsteady, for unsteadyFor, once it has broken a silence from shortestHiccup to
-	// longestHiccup. Pulses alone leave shorter ones, and a longer one was an outage.
-	shortestHiccup = pulseEvery + 2
+	// longestHiccup. Heartbeats alone leave shorter ones, and a longer one was an outage.
+	shortestHiccup = nodeHeartbeatEvery + 2
 	longestHiccup  = 2 * second
 	unsteadyFor    = 300 * second
 
-	longestWithoutPulse = 3 * second / 2
+	longestWithoutHeartbeat = 3 * second / 2
 )
 
 // punctuality is a peer's record.
 type punctuality struct {
-	lastHeard     ticks
-	lastPulse     ticks
-	unsteadyUntil ticks
+	lastHeard         ticks
+	lastNodeHeartbeat ticks
+	unsteadyUntil     ticks
 }
 
 func (r *punctuality) noteMessage(now ticks) {
@@ -37,12 +37,12 @@ func (r *punctuality) overdue(now ticks) bool {
 	return now-r.lastHeard > steadyDownAfter
 }
 
-// hear notes a message other than a pulse. That keeps a peer up for a while, but only a pulse can bring it up.
+// hear notes a message other than a heartbeat. That keeps a peer up for a while, but only a heartbeat can bring it up.
 //
-// Pulses share their connection with the lease and with the directory's Raft messages. If that one is stuck while
+// Heartbeats share their connection with the lease and with the directory's Raft messages. If that one is stuck while
 // entries still arrive by theirs, the peer must count as down soon enough for another to renew the lease.
 func (p *peer) hear() {
-	if p.heard && p.host.now-p.lastPulse <= longestWithoutPulse {
+	if p.heard && p.host.now-p.lastNodeHeartbeat <= longestWithoutHeartbeat {
 		p.noteMessage(p.host.now)
 	}
 }

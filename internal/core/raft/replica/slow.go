@@ -22,7 +22,7 @@ const (
 	slowSyncTime = 1500 * time.Microsecond
 	slowFactor   = 2.5
 	// A handover costs the group's writes more than a slow moment does, so slowness must last.
-	slowPatience = 2 * second
+	slowTimeout = 2 * second
 	// A node looks faster once it leads nothing, so only leading again can show whether it has recovered. Under load
 	// each try costs two handovers a group, so it comes after minutes, and four times later after each relapse.
 	shortestRest = 4 * 60 * second
@@ -89,7 +89,7 @@ func (r *respite) extend() {
 
 func (h *Host) resting() bool { return h.respite.left > 0 }
 
-func (h *Host) slow() bool { return h.resting() || h.respite.slowFor >= slowPatience }
+func (h *Host) slow() bool { return h.resting() || h.respite.slowFor >= slowTimeout }
 
 // noteHandOver notes that a peer has handed this node the group.
 func (g *Group) noteHandOver(from *peer) {

@@ -13,7 +13,7 @@ import (
 // strainedRest holds a transfer back, after each chunk, while compaction is behind.
 const strainedRest = 100 * time.Millisecond
 
-// incoming is a snapshot being written beside the store. The copy goes on as it was until
+// incoming is a snapshot being written beside the store. The replica goes on as it was until
 // the last chunk; then the snapshot replaces its space of the store in one step.
 type incoming struct {
 	id       uint64
@@ -32,7 +32,7 @@ type incoming struct {
 
 func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
 	t, p := &replicapb.Transfer{}, h.peers[raftID(from.Name)]
-	if t.UnmarshalVT(body) != nil || p == nil || p.life != from.Life || t.ToLife != h.m.Self().Life {
+	if t.UnmarshalVT(body) != nil || p == nil || p.bootID != from.BootID || t.ToBootId != h.m.Self().BootID {
 		return
 	}
 	switch g := h.groups[GroupID(t.Group)]; {
@@ -40,7 +40,7 @@ func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
 		if t.GetReply() == nil {
 			p.transfer(&replicapb.Transfer{Group: t.Group, Id: t.Id, Step: &replicapb.Transfer_Reply{Reply: &replicapb.Reply{}}})
 		}
-	case t.GetOffer().GetApplied().GetRoster() != nil:
+	case t.GetOffer().GetApplied().GetMembership() != nil:
 		g.receiveOffer(p, t.Id, t.GetOffer())
 	case t.GetChunk() != nil:
 		g.receiveChunk(p, t.Id, t.GetChunk())
@@ -57,7 +57,7 @@ func (g *Group) sendReply(to *peer, id uint64, verdict replicapb.Reply_Verdict) 
 // judge decides on an offer, when it arrives and again just before it is installed.
 func (g *Group) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
 	switch {
-	case g.installing || o.Term < g.term() || o.Era.GetNumber() != g.era():
+	case g.installing || o.Term < g.term() || o.RecoveryGeneration.GetNumber() != g.recoveryGeneration():
 		return replicapb.Reply_REFUSED
 	case o.Seed && g.votesUnderAnother(from):
 		// Either the group has moved here, and the sender and its quorum are back from disks older
@@ -71,19 +71,19 @@ func (g *Group) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
 	case g.wantsSnapshot() && o.Applied.Index >= g.applied.Index:
 		return replicapb.Reply_MORE
 	case o.Applied.Index <= g.log.head.Commit || g.log.holds(position{o.Applied.Term, o.Applied.Index}):
-		// To install it would drop the entries after it, which this copy may have acknowledged.
+		// To install it would drop the entries after it, which this replica may have acknowledged.
 		return replicapb.Reply_DONE
 	}
 	return replicapb.Reply_MORE
 }
 
 func (g *Group) votesUnderAnother(than *peer) bool {
-	return slices.Contains(g.roster().GetVoters(), g.host.name) && (g.lead != nil || g.leader != nil && g.leader != than)
+	return slices.Contains(g.membership().GetVoters(), g.host.name) && (g.lead != nil || g.leader != nil && g.leader != than)
 }
 
 func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
 	h := g.host
-	g.followEra(offer.Era)
+	g.followRecoveryGeneration(offer.RecoveryGeneration)
 	verdict := g.judge(from, offer)
 	if verdict == replicapb.Reply_MORE {
 		g.abortIncoming()
@@ -142,7 +142,7 @@ func (g *Group) writeChunk(in *incoming, chunk *replicapb.Chunk) {
 	})
 }
 
-// install replaces the copy's state, and then its log. After a crash between the two, alignWith
+// install replaces the replica's state, and then its log. After a crash between the two, alignWith
 // does the second.
 func (g *Group) install(in *incoming) {
 	h := g.host
@@ -185,7 +185,7 @@ func (g *Group) installed(in *incoming, loadErr error) {
 	}
 	if in.offer.Seed {
 		g.suspect()
-		g.compared, g.floor, g.seededIn = true, at, in.offer.Term
+		g.compared, g.bestLog, g.seededIn = true, at, in.offer.Term
 	}
 	g.loaded(loadErr)
 	g.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)

@@ -47,7 +47,7 @@ func (g *Group) findRoom(offer *replicapb.Offer) (take, rehearse bool) {
 
 // redundant reports whether the group has two other voters or more, and all of them are current.
 func (g *Group) redundant() bool {
-	others := without(g.roster().GetVoters(), g.host.name)
+	others := without(g.membership().GetVoters(), g.host.name)
 	if g.abandoned() {
 		others = g.fellows()
 	}

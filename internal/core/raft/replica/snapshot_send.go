@@ -67,7 +67,7 @@ func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress
 		return
 	}
 	// A seed replaces whatever the learner has, and lets it skip comparing logs. That is safe only if
-	// it was no voter at some moment of its present life, which a deposed leader cannot know.
+	// it was no voter at some moment of its present boot, which a deposed leader cannot know.
 	g.Barrier(func(err error) {
 		if f.outgoing != o {
 			return
@@ -86,7 +86,7 @@ func (g *Group) offer(o *outgoing) {
 			return
 		}
 		o.view = g.keys.Snapshot()
-		offer := &replicapb.Offer{Era: g.log.head.Era, Term: g.term(), Applied: g.applied, Seed: o.seed, Bytes: g.host.StoredBytes(g.id)}
+		offer := &replicapb.Offer{RecoveryGeneration: g.log.head.RecoveryGeneration, Term: g.term(), Applied: g.applied, Seed: o.seed, Bytes: g.host.StoredBytes(g.id)}
 		o.index, o.logAt = g.applied.Index, g.host.logs.appended
 		o.sentAt = g.host.m.Now()
 		o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
@@ -94,7 +94,7 @@ func (g *Group) offer(o *outgoing) {
 }
 
 func (p *peer) transfer(t *replicapb.Transfer) {
-	t.ToLife = p.life
+	t.ToBootId = p.bootID
 	p.host.m.Send(p.address, machine.TopicSnapshot, codec.Encode(t))
 }
 
@@ -137,7 +137,7 @@ func (h *Host) chunkBytes() (least, most int64) {
 	return min(max(h.config.MemoryBytes/1024, 1<<10), 512<<10), min(max(h.config.MemoryBytes/32, 1<<10), 8<<20)
 }
 
-// rest paces a transfer by what its last chunk took at the far end, so that it slows down by itself
+// rest paces a transfer by what its last chunk took at the remote end, so that it slows down by itself
 // when that machine or the network is busy with clients. It does not rest if no chunk could make up for it.
 func (g *Group) rest(o *outgoing) time.Duration {
 	if _, most := g.host.chunkBytes(); g.overdue(o) > most {

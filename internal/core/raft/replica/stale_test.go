@@ -36,7 +36,7 @@ func TestAReplicaThatBelievesInAnOldLeaderCanBeAddedAgain(t *testing.T) {
 	c.settle()
 }
 
-// The group moved from c to d, and then a, b and c came back on disks from before that. d's doubt is of
+// The group moved from c to d, and then a, b and c came back on disks from before that. d's suspected loss is of
 // a later term than theirs, and its requests for votes tell their leader of it.
 func TestAReplicaFromALostMoveDoesNotStopTheGroup(t *testing.T) {
 	c := running(t, 4, 1)
@@ -68,12 +68,12 @@ func TestAReplicaFromALostMoveDoesNotStopTheGroup(t *testing.T) {
 	c.settle()
 }
 
-// A voter has told of a doubt and died, and another is elected in an earlier term than that doubt's.
+// A voter has told of a suspected loss and died, and another is elected in an earlier term than that suspected loss's.
 func TestALeaderThatOwesALaterTermMovesOnToIt(t *testing.T) {
 	c := running(t, 3, 1)
 	leader := c.leader(0).group
 	c.kill(c.node("c"))
-	leader.owe(doubt{term: leader.term() + 3})
+	leader.owe(suspectedLoss{term: leader.term() + 3})
 	leader.touch()
 	c.Run(time.Millisecond)
 	c.write(1)

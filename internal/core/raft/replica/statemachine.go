@@ -37,23 +37,23 @@ const DirectoryGroup GroupID = 0xfffe
 // goes on and calls Changed. They may wait for the disk, and must change nothing that the loop or a reader sees.
 // The directory's Apply is the exception: it runs on the loop, reads only memory, and leaves nothing to settle.
 type StateMachine interface {
-	// Load reads the state from the store: when the copy opens, and after a snapshot replaced it.
-	// The copy is not Ready from before its keys are touched until after Loaded. After a crash the
-	// state may be an older one; the entries since are applied again before the copy is Ready.
+	// Load reads the state from the store: when the replica opens, and after a snapshot replaced it.
+	// The replica is not Ready from before its keys are touched until after Loaded. After a crash the
+	// state may be an older one; the entries since are applied again before the replica is Ready.
 	Load() error
 	// Loaded runs on the loop, and puts that state in use.
 	Loaded()
-	// Apply executes committed entries into a batch, the same way on every copy. It must take them all, unless
-	// one fails, and then it must stop at that one. Copies differ in how many they are given at a time, and there may be none.
+	// Apply executes committed entries into a batch, the same way on every replica. It must take them all, unless
+	// one fails, and then it must stop at that one. Replicas differ in how many they are given at a time, and there may be none.
 	Apply(b storage.Batch, entries iter.Seq[Entry]) error
 	// Applied runs on the loop. It commits that batch, and puts the new state in use.
 	Applied(b storage.Batch)
 	// Settle comes before a checkpoint or a snapshot, and writes whatever Apply has kept
 	// only in memory. If nothing was applied since the last time, it must write nothing.
 	Settle(b storage.Batch) error
-	// Changed runs on the loop when the copy's status changes.
+	// Changed runs on the loop when the replica's status changes.
 	Changed(Status)
-	// Close runs on the loop before the copy's keys are deleted from this node.
+	// Close runs on the loop before the replica's keys are deleted from this node.
 	Close()
 }
 
@@ -73,7 +73,7 @@ type Entry struct {
 }
 
 // Restart is a new leader's first entry in a group that formed from nothing, or in which more than
-// one voter restarted at a time. Either way it may have forgotten entries, and none of the copies
+// one voter restarted at a time. Either way it may have forgotten entries, and none of the replicas
 // that restarted is Ready before applying this.
 type Restart struct {
 	// Nonce is random and not zero.
@@ -84,11 +84,11 @@ type Restart struct {
 	Lossy bool
 }
 
-// Status is one copy's standing in its group.
+// Status is one replica's standing in its group.
 type Status struct {
-	// Ready says that the copy has applied all that was committed before this process started, and may answer.
+	// Ready says that the replica has applied all that was committed before this process started, and may answer.
 	Ready bool
-	// Leading says that the copy is Ready, leads, and has applied an entry of its own term. When it
+	// Leading says that the replica is Ready, leads, and has applied an entry of its own term. When it
 	// turns false or RaftTerm changes, proposals not yet applied may or may not be.
 	Leading bool
 	// Leader is the name of the leader's node, or "" if none is known.

@@ -10,7 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// openStore opens what holds every copy's state.
+// openStore opens what holds every replica's state.
 func openStore(m machine.Machine, f *folder, c Config, saved []engine.SpaceID) (*storage.Store, error) {
 	unsaved := int64(unsavedShare(c.MemoryBytes))
 	e, err := segments.Open(engine.Config{
@@ -20,7 +20,7 @@ func openStore(m machine.Machine, f *folder, c Config, saved []engine.SpaceID) (
 	if err != nil {
 		return nil, err
 	}
-	return storage.NewStore(e, m.Self().Life), nil
+	return storage.NewStore(e, m.Self().BootID), nil
 }
 
 // appliedStates finds every group that has state in the store. If one's cannot be read, it is nil, and damage says why.

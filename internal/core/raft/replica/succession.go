@@ -8,7 +8,7 @@ import (
 // This file alone decides which replica should lead a group. It reads no clock and changes nothing:
 // handover.go and election.go tell it what is known, and act on its answer.
 //
-// Each replica declares its own handicap, and its pulses carry that to the others. So all of them compare the
+// Each replica declares its own handicap, and its heartbeats carry that to the others. So all of them compare the
 // same values in the same order. A leader gives way only to a replica with a smaller handicap, or to the first
 // of the placement if theirs are equal. Every handover thus goes one way along one order, and leadership
 // comes to rest as soon as the handicaps do. A fault that all replicas share, such as a cut, moves nothing.

@@ -43,7 +43,7 @@ type heldMessage struct {
 	sync    uint64
 	group   *Group
 	node    *raft.RawNode
-	life    uint64 // of the process that it answers
+	bootID  uint64 // of the process that it answers
 	message *raftpb.Message
 }
 
@@ -62,7 +62,7 @@ func (s *syncer) hold(g *Group, m *raftpb.Message) {
 	held := heldMessage{sync: g.wrote, group: g, node: g.node, message: m}
 	to := s.host.peers[m.GetTo()]
 	if to != nil {
-		held.life = to.life
+		held.bootID = to.bootID
 	}
 	if g.wrote <= s.durable {
 		held.deliver()
@@ -78,7 +78,7 @@ func (m heldMessage) deliver() {
 	}
 	if m.message.GetTo() == m.message.GetFrom() {
 		g.step(m.message)
-	} else if to := g.host.peers[m.message.GetTo()]; to != nil && to.life == m.life {
+	} else if to := g.host.peers[m.message.GetTo()]; to != nil && to.bootID == m.bootID {
 		g.send(m.message)
 	}
 }

@@ -135,9 +135,9 @@ func (g *Group) send(m *raftpb.Message) {
 	if to == nil || !travels(m.GetType()) || g.lead != nil && g.unseeded(to.name) {
 		return
 	}
-	e := envelope{group: g.id, era: g.era(), doubt: g.doubt, message: m}
+	e := envelope{group: g.id, recoveryGeneration: g.recoveryGeneration(), suspectedLoss: g.suspectedLoss, message: m}
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
-		e.sound, e.wantsSnapshot, e.mark = g.sound && g.serving(), g.wantsSnapshot(), lastMark(g.applied.Lineage)
+		e.sound, e.wantsSnapshot, e.restartID = g.sound && g.serving(), g.wantsSnapshot(), lastRestartID(g.applied.Lineage)
 		m.Commit = new(g.log.head.Commit) // tells the leader when it may fall silent
 	}
 	to.send(e)

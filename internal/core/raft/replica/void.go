@@ -83,7 +83,7 @@ func (g *Group) noteFailure(j *applyJob) {
 	case j.diverged:
 		g.stateless, j.err = true, fmt.Errorf("%w: %w", engine.ErrDamaged, errDiverged)
 	case isDamage(j.err) && g.held == nil:
-		g.failedOn, g.firstTime = j.failedOn, g.sound && j.failedOn.index > max(g.shown, g.floor.index)
+		g.failedOn, g.firstTime = j.failedOn, g.sound && j.failedOn.index > max(g.shown, g.bestLog.index)
 	}
 }
 
@@ -115,14 +115,14 @@ func (g *Group) nextEntry() position {
 	return position{g.term(), g.log.last().index + 1}
 }
 
-// proposeVoid does so if every other member has promised, in its present life, and nothing has changed here since they were asked.
+// proposeVoid does so if every other member has promised, in its present boot, and nothing has changed here since they were asked.
 func (round *repairRound) proposeVoid() {
 	g := round.group
 	if round.voidAt == (position{}) || round.voidAt != g.nextEntry() {
 		return
 	}
 	for _, node := range g.fellows() {
-		if reply := round.replies[node]; proposalIDOf(reply.GetVoidable()) != g.failedOn || reply.Life != g.host.peer(node).life {
+		if reply := round.replies[node]; proposalIDOf(reply.GetVoidable()) != g.failedOn || reply.BootId != g.host.peer(node).bootID {
 			return
 		}
 	}

@@ -33,19 +33,19 @@ const diskNameBytes = 8
 
 func (l location) position() uint64 { return uint64(l.segment)<<32 | uint64(l.offset) }
 
-// openWatermark reports whether the copies that were just read hold all that this node ever acknowledged.
-func (h *Host) openWatermark(copies []storedCopy) (current bool) {
+// openWatermark reports whether the replicas that were just read hold all that this node ever acknowledged.
+func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 	w, path := &h.watermark, h.folder.path(diskNameFile)
 	if w.memory = h.config.Watermark; w.memory == nil {
 		w.memory = make([]byte, WatermarkBytes)
 	}
 	w.name, _ = durable.ReadFile(h.config.FS, path) // a disk without a name is not proved current
 	reaches := h.logs.replayed.position() >= binary.LittleEndian.Uint64(w.memory[diskNameBytes:])
-	if w.armed() && reaches && !slices.ContainsFunc(copies, func(c storedCopy) bool { return c.shortened }) {
+	if w.armed() && reaches && !slices.ContainsFunc(replicas, func(c storedReplica) bool { return c.shortened }) {
 		return true
 	}
 	if !w.blank() { // the disk is not merely unproved but known to lack something, which no standing word covers
-		for _, c := range copies {
+		for _, c := range replicas {
 			c.log.noteForgotten()
 		}
 		// The watermark is the only evidence of that until the notes are durable, so it is cleared only afterwards.

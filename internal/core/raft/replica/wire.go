@@ -11,18 +11,18 @@ import (
 
 // envelope is one item of a batch: a report, or else a Raft message with its sender's standing.
 //
-// A batch is the receiver's life followed by envelopes. Raft's messages are encoded by hand, since
+// A batch is the receiver's boot followed by envelopes. Raft's messages are encoded by hand, since
 // this is the hottest path: it takes one allocation a message, and entries are not copied.
 type envelope struct {
 	group  GroupID
 	report *replicapb.Report
 
-	message       *raftpb.Message
-	era           uint64
-	doubt         doubt
-	sound         bool
-	wantsSnapshot bool   // it is held
-	mark          uint32 // of the last Restart that it has applied
+	message            *raftpb.Message
+	recoveryGeneration uint64
+	suspectedLoss      suspectedLoss
+	sound              bool
+	wantsSnapshot      bool   // it is held
+	restartID          uint32 // of the last Restart that it has applied
 }
 
 const (
@@ -50,9 +50,9 @@ func appendEnvelope(b []byte, e envelope) []byte {
 		return appendBytesField(appendNumbers(b, uint64(e.group), flagReport), codec.Encode(e.report))
 	}
 	m := e.message
-	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.doubt.whole, flagWhole) | flagIf(e.doubt.lossy, flagLossy)
+	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.suspectedLoss.whole, flagWhole) | flagIf(e.suspectedLoss.lossy, flagLossy)
 	flags |= flagIf(e.wantsSnapshot, flagWantsSnapshot)
-	b = appendNumbers(b, uint64(e.group), flags, e.era, uint64(e.mark), e.doubt.term, uint64(m.GetType()),
+	b = appendNumbers(b, uint64(e.group), flags, e.recoveryGeneration, uint64(e.restartID), e.suspectedLoss.term, uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = appendBytesField(b, m.Context)
 	for _, entry := range m.Entries {
@@ -69,9 +69,9 @@ func (d *decoder) envelope() envelope {
 		d.require(e.report.UnmarshalVT(d.bytes()) == nil)
 		return e
 	}
-	e.era, e.mark, e.sound = d.number(), uint32(d.number()), flags&flagSound != 0
+	e.recoveryGeneration, e.restartID, e.sound = d.number(), uint32(d.number()), flags&flagSound != 0
 	e.wantsSnapshot = flags&flagWantsSnapshot != 0
-	e.doubt = doubt{term: d.number(), whole: flags&flagWhole != 0, lossy: flags&flagLossy != 0}
+	e.suspectedLoss = suspectedLoss{term: d.number(), whole: flags&flagWhole != 0, lossy: flags&flagLossy != 0}
 
 	v := &struct {
 		raftpb.Message

@@ -9,11 +9,11 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// agent keeps this node's session with the steward.
+// agent keeps this node's session with the controller.
 //
-// A session begins with a ticket, drawn at random and sent to whoever may lead. A steward answers
+// A session begins with a ticket, drawn at random and sent to whoever may lead. A controller answers
 // only after a barrier, so what it sends is no older than the ticket, and the next ticket is drawn
-// after that. The charts that a node acts on therefore never go back, unless the directory does.
+// after that. The cluster maps that a node acts on therefore never go back, unless the directory does.
 type agent struct {
 	*Service
 	ticket  uint64 // of the next session
@@ -29,13 +29,13 @@ type agent struct {
 
 	beating   cooldown
 	holdings  *directorypb.Holdings
-	confirmed uint64 // the revision of holdings that the steward has
+	confirmed uint64 // the revision of holdings that the controller has
 
 	obeyed    uint64 // the edition last placed
 	reminding cooldown
 }
 
-// informed reports whether a steward has spoken to this process.
+// informed reports whether a controller has spoken to this process.
 func (a *agent) informed() bool { return a.session != 0 }
 
 func (a *agent) connected() bool {
@@ -51,8 +51,8 @@ func (a *agent) tick() {
 	if a.takeStock() || now >= a.beating.next {
 		a.report(nil)
 	}
-	if a.near.edition != 0 && findMember(a.near.chart, a.name) == nil && a.reminding.due(now, time.Minute) {
-		a.m.Log().Warn("this node is not a member of its region and is given no copies; to admit it, run: homeport node add " + a.name)
+	if a.near.edition != 0 && findMember(a.near.clusterMap, a.name) == nil && a.reminding.due(now, time.Minute) {
+		a.m.Log().Warn("this node is not a member of its region and is given no replicas; to admit it, run: homeport node add " + a.name)
 	}
 }
 
@@ -74,13 +74,13 @@ func (a *agent) seek(now machine.Instant) {
 }
 
 func (a *agent) hello(to machine.Peer) {
-	hello := &directorypb.Hello{Ticket: a.ticket, Editions: a.editions(), Version: a.near.chart.Version, Instant: int64(a.m.Now())}
+	hello := &directorypb.Hello{Ticket: a.ticket, Editions: a.editions(), Version: a.near.clusterMap.Version, Instant: int64(a.m.Now())}
 	a.send(to, &directorypb.Message{Body: &directorypb.Message_Hello{Hello: hello}})
 }
 
 func (a *agent) hinted(from machine.Sender, h *directorypb.Hint) {
 	if from.Peer == a.leader && h.Leader != from.Address {
-		a.heard = 0 // The steward has resigned or restarted.
+		a.heard = 0 // The controller has resigned or restarted.
 	}
 	switch {
 	case h.Leader == from.Address:
@@ -101,26 +101,26 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 	} else if u.Ticket != a.session || from.Peer != a.leader || u.Sequence <= a.sequence {
 		return
 	}
-	if a.steward != nil && from.Name != a.name {
-		return // A steward's feeds are its own. One of the two is about to resign.
+	if a.controller != nil && from.Name != a.name {
+		return // A controller's feeds are its own. One of the two is about to resign.
 	}
 	a.sequence, a.heard, a.confirmed = u.Sequence, a.m.Now(), u.Revision
-	credentials := a.near.chart.Credentials
+	credentials := a.near.clusterMap.Credentials
 	if from.Name != a.name {
 		a.near.follow(u.Near)
-		a.far.follow(u.Far)
+		a.remote.follow(u.Remote)
 	}
-	a.chartsChanged()
-	near, far := u.Editions.GetNear(), u.Editions.GetFar()
+	a.clusterMapsChanged()
+	near, remote := u.Editions.GetNear(), u.Editions.GetRemote()
 	if near != 0 && near == a.near.edition {
-		a.trust(u.TrustUntil)
+		a.credentialLease(u.CredentialLeaseUntil)
 		if near != a.obeyed {
 			a.place()
 		}
 	}
-	missed := from.Name != a.name && (near != 0 && near != a.near.edition || far != 0 && far != a.far.edition)
-	// The steward is waiting to acknowledge a change of credentials until this node reports that it has it.
-	if missed || fresh || !identical(credentials, a.near.chart.Credentials) {
+	missed := from.Name != a.name && (near != 0 && near != a.near.edition || remote != 0 && remote != a.remote.edition)
+	// The controller is waiting to acknowledge a change of credentials until this node reports that it has it.
+	if missed || fresh || !identical(credentials, a.near.clusterMap.Credentials) {
 		a.takeStock()
 		a.report(a.editions())
 	}
@@ -130,11 +130,11 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 func (a *agent) place() {
 	a.obeyed = a.near.edition
 	unsure := false
-	for _, g := range a.near.chart.Groups {
+	for _, g := range a.near.clusterMap.Groups {
 		unsure = unsure || g.Unsure && slices.Contains(g.Nodes, a.name)
 		nodes := g.Nodes
 		if replica.GroupID(g.Id) == replica.DirectoryGroup {
-			// A change of steward costs every node a new session, so whoever leads may stay.
+			// A change of controller costs every node a new session, so whoever leads may stay.
 			nodes = withFirst(nodes, holders(g)[0])
 		}
 		if !g.Unsure {
@@ -146,9 +146,9 @@ func (a *agent) place() {
 
 // takeStock brings the holdings up to date, and reports whether they changed.
 func (a *agent) takeStock() bool {
-	copies := a.host.Copies()
+	replicas := a.host.Replicas()
 	var missed, checked []string
-	for _, c := range copies {
+	for _, c := range replicas {
 		for _, name := range without(c.Voters, checked) {
 			checked = append(checked, name)
 			if name != a.name && !a.host.Up(name) {
@@ -157,13 +157,13 @@ func (a *agent) takeStock() bool {
 		}
 	}
 	old := a.holdings
-	if old != nil && slices.Equal(missed, old.Missed) && slices.EqualFunc(copies, old.Copies, sameCopy) {
+	if old != nil && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, sameReplica) {
 		return false
 	}
 	self := a.config
 	a.holdings = &directorypb.Holdings{Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed}
-	for _, c := range copies {
-		a.holdings.Copies = append(a.holdings.Copies, &directorypb.Copy{
+	for _, c := range replicas {
+		a.holdings.Replicas = append(a.holdings.Replicas, &directorypb.Replica{
 			Group: uint32(c.ID), Ready: c.Status.Ready && !c.Behind, Leading: c.Status.Leading, Settled: c.Settled,
 			RaftTerm: c.Status.RaftTerm, Voters: slices.Clone(c.Voters),
 		})
@@ -171,7 +171,7 @@ func (a *agent) takeStock() bool {
 	return true
 }
 
-func sameCopy(a replica.CopyReport, b *directorypb.Copy) bool {
+func sameReplica(a replica.ReplicaReport, b *directorypb.Replica) bool {
 	return uint32(a.ID) == b.Group && (a.Status.Ready && !a.Behind) == b.Ready && a.Status.Leading == b.Leading &&
 		a.Settled == b.Settled && a.Status.RaftTerm == b.RaftTerm && slices.Equal(a.Voters, b.Voters)
 }
@@ -180,7 +180,7 @@ func (a *agent) report(editions *directorypb.Editions) {
 	now, p := a.m.Now(), a.host.Pressure()
 	a.beating.next = now.Add(beat(len(a.known())) - tick/2)
 	r := &directorypb.Report{
-		Ticket: a.session, Editions: editions, Version: a.near.chart.Version, Instant: int64(now),
+		Ticket: a.session, Editions: editions, Version: a.near.clusterMap.Version, Instant: int64(now),
 		DiskFreeBytes: p.DiskFree, DiskTotalBytes: p.DiskTotal, DiskFull: p.DiskFull, Strained: p.Strained || p.Stalled,
 	}
 	if a.confirmed != a.holdings.Revision {

@@ -10,13 +10,13 @@ import (
 )
 
 // census is how a directory that restarted catches up with its region. It may be new, or have lost
-// its disks, or be back from old ones; so it first recalls the newest chart that any node remembers,
-// and then confirms each group's placement from the copies that the nodes really have.
+// its disks, or be back from old ones; so it first recalls the newest cluster map that any node remembers,
+// and then confirms each group's placement from the replicas that the nodes really have.
 type census struct {
 	// remembered is the highest version that a node has shown, and rememberedAt when.
 	remembered   uint64
 	rememberedAt machine.Instant
-	recalled     *chart
+	recalled     *clusterMap
 	asking       cooldown
 	reminding    cooldown
 	// over says that the latest plan found nothing left to count.
@@ -24,14 +24,14 @@ type census struct {
 }
 
 // doubting reports whether the directory has yet to confirm a placement.
-func (st *steward) doubting() bool {
-	groups := st.chart().Groups
+func (st *controller) doubting() bool {
+	groups := st.clusterMap().Groups
 	return len(groups) == 0 || slices.ContainsFunc(groups, func(g *group) bool { return g.Unsure })
 }
 
-// outrun reports whether a node remembers a later chart than the directory, and if so asks for it.
-func (st *steward) outrun(from machine.Sender, version uint64) bool {
-	if version <= st.chart().Version || !st.doubting() {
+// outrun reports whether a node remembers a later cluster map than the directory, and if so asks for it.
+func (st *controller) outrun(from machine.Sender, version uint64) bool {
+	if version <= st.clusterMap().Version || !st.doubting() {
 		return false
 	}
 	now := st.m.Now()
@@ -44,45 +44,45 @@ func (st *steward) outrun(from machine.Sender, version uint64) bool {
 	return true
 }
 
-func (st *steward) recall(c *chart) {
+func (st *controller) recall(c *clusterMap) {
 	if c.GetVersion() > st.census.recalled.GetVersion() {
-		st.census.recalled, st.unplanned = amended(&chart{}, c), true
+		st.census.recalled, st.unplanned = amended(&clusterMap{}, c), true
 		st.advance()
 	}
 }
 
 // takeCensus reports whether the count is still going on, in which case nothing else may be planned.
-func (st *steward) takeCensus() (change *chart, counting bool) {
+func (st *controller) takeCensus() (change *clusterMap, counting bool) {
 	if !st.doubting() {
 		return nil, false
 	}
-	c, now := st.chart(), st.m.Now()
-	patience := silence(len(st.roll()))
+	c, now := st.clusterMap(), st.m.Now()
+	timeout := silence(len(st.roll()))
 	if recalled := st.census.recalled; recalled.GetVersion() > c.Version {
 		return st.restore(recalled), true
 	}
 	if st.census.remembered > c.Version {
-		if now.Sub(st.census.rememberedAt) > patience {
+		if now.Sub(st.census.rememberedAt) > timeout {
 			st.census.remembered = 0 // The node that remembered has gone.
 		}
 		return nil, true
 	}
 	silent := st.unreported()
-	if len(silent) > 0 && now.Sub(st.began) > patience && st.census.reminding.due(now, 10*time.Second) {
+	if len(silent) > 0 && now.Sub(st.began) > timeout && st.census.reminding.due(now, 10*time.Second) {
 		st.m.Log().Warn("some shards cannot be placed until more nodes report; start them, even with empty disks",
 			"silent", len(silent), "such_as", silent[0])
 	}
 	switch {
 	case !st.heardAll():
 	case len(c.Groups) > 0:
-		return nil, len(silent) > 0 && now.Sub(st.began) < patience
+		return nil, len(silent) > 0 && now.Sub(st.began) < timeout
 	case len(silent) == 0:
 		return st.found(), true
 	}
 	return nil, true
 }
 
-func (st *steward) unreported() (names []string) {
+func (st *controller) unreported() (names []string) {
 	for _, m := range st.roll() {
 		if st.reporting(m.Name) == nil {
 			names = append(names, m.Name)
@@ -91,27 +91,27 @@ func (st *steward) unreported() (names []string) {
 	return names
 }
 
-// restore takes from a later chart all that the directory cannot know to be wrong.
-func (st *steward) restore(later *chart) *chart {
-	st.m.Log().Warn("the directory has forgotten changes; recalling them from a node", "has", st.chart().Version, "recalls", later.Version)
-	change := &chart{Version: later.Version, Credentials: newer(st.chart().Credentials, later.Credentials)}
+// restore takes from a later cluster map all that the directory cannot know to be wrong.
+func (st *controller) restore(later *clusterMap) *clusterMap {
+	st.m.Log().Warn("the directory has forgotten changes; recalling them from a node", "has", st.clusterMap().Version, "recalls", later.Version)
+	change := &clusterMap{Version: later.Version, Credentials: newer(st.clusterMap().Credentials, later.Credentials)}
 	for _, m := range later.Members {
 		m = m.CloneVT()
 		m.Down = false
 		change.Members = append(change.Members, m)
 	}
 	for _, g := range later.Groups {
-		if own := findGroup(st.chart(), g.Id); own == nil || own.Unsure {
+		if own := findGroup(st.clusterMap(), g.Id); own == nil || own.Unsure {
 			change.Groups = append(change.Groups, &group{Id: g.Id, Nodes: g.Nodes, Unsure: true})
 		}
 	}
 	return change
 }
 
-// found makes the first chart. Even its groups are unsure: nodes may have copies and no chart.
-func (st *steward) found() *chart {
+// found makes the first cluster map. Even its groups are unsure: nodes may have replicas and no cluster map.
+func (st *controller) found() *clusterMap {
 	st.m.Log().Info("founding the region", "nodes", len(st.founders.Members), "shards", st.config.Shards)
-	change := &chart{}
+	change := &clusterMap{}
 	var nodes []placement.Node
 	for _, founder := range st.founders.Members {
 		m := st.reporting(founder.Name).describe(founder)
@@ -125,25 +125,25 @@ func (st *steward) found() *chart {
 	return change
 }
 
-// vouchedFor reports whether a group may go on with those of its voters that are here, copies or not,
+// vouchedFor reports whether a group may go on with those of its voters that are here, replicas or not,
 // on an operator's word that the silent nodes will not be back.
-func (st *steward) vouchedFor(voters []string) bool {
+func (st *controller) vouchedFor(voters []string) bool {
 	return st.host.Vouched() && 2*len(without(voters, st.unreported())) > len(voters)
 }
 
 // confirmGroups makes sure of each group whose whereabouts have become clear.
-func (st *steward) confirmGroups() *chart {
-	c, change := st.chart(), &chart{}
+func (st *controller) confirmGroups() *clusterMap {
+	c, change := st.clusterMap(), &clusterMap{}
 	complete := st.doubting() && len(st.unreported()) == 0
 	for _, g := range c.Groups {
 		if !g.Unsure {
 			continue
 		}
 		s := st.sighting(g.Id)
-		nodes, voters := g.Nodes, s.copy.GetVoters()
-		// Without a leader, a lone copy may be the relic of a group that has moved on to nodes now
+		nodes, voters := g.Nodes, s.replica.GetVoters()
+		// Without a leader, a lone replica may be the stale replica of a group that has moved on to nodes now
 		// silent. Placing it with empty companions would revive it as a second group.
-		if !complete && !s.copy.GetLeading() && 2*s.copies <= len(voters) && !st.vouchedFor(voters) {
+		if !complete && !s.replica.GetLeading() && 2*s.replicas <= len(voters) && !st.vouchedFor(voters) {
 			continue
 		}
 		if len(without(voters, nodes)) > 0 {

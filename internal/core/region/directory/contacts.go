@@ -10,11 +10,11 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// contact is the steward's end of a node's session.
+// contact is the controller's end of a node's session.
 type contact struct {
 	name string
 	peer machine.Peer
-	// heard is when the node last reported, or else when the steward first looked for it.
+	// heard is when the node last reported, or else when the controller first looked for it.
 	heard    machine.Instant
 	deadline machine.Instant // for its next report
 	down     bool
@@ -25,53 +25,53 @@ type contact struct {
 	sequence uint64
 	editions *directorypb.Editions // that it has, unless a message was lost
 
-	// instant is the node's clock in its latest message. By trustEnds, on the steward's, all its trust has run out.
-	instant, trustEnds machine.Instant
+	// instant is the node's clock in its latest message. By credentialLeaseEnd, on the controller's, its credential lease has run out.
+	instant, credentialLeaseEnd machine.Instant
 
 	holdings *directorypb.Holdings // nil until it reports
 	report   *directorypb.Report
 }
 
-func (st *steward) contact(name, address string) *contact {
+func (st *controller) contact(name, address string) *contact {
 	c := st.contacts[name]
 	if c == nil {
 		now := st.m.Now()
 		c = &contact{name: name, peer: st.peer(address), heard: now, deadline: now.Add(silence(len(st.roll())))}
-		c.trustEnds = st.began.Add(withDrift(trustLength(len(st.roll())))) // an earlier steward may have granted it
-		// Until it has had time to answer, a member is what the last steward said it was.
-		c.down = findMember(st.near.chart, name).GetDown()
+		c.credentialLeaseEnd = st.began.Add(withDrift(credentialLeaseLength(len(st.roll())))) // an earlier controller may have granted it
+		// Until it has had time to answer, a member is what the last controller said it was.
+		c.down = findMember(st.near.clusterMap, name).GetDown()
 		st.contacts[name] = c
 	}
 	return c
 }
 
-func (st *steward) eachContact(f func(*contact)) {
+func (st *controller) eachContact(f func(*contact)) {
 	for _, name := range slices.Sorted(maps.Keys(st.contacts)) {
 		f(st.contacts[name])
 	}
 }
 
 // up reports whether a node is thought to be running.
-func (st *steward) up(name string) bool {
+func (st *controller) up(name string) bool {
 	if c := st.contacts[name]; c != nil {
 		return !c.down
 	}
-	return !findMember(st.near.chart, name).GetDown()
+	return !findMember(st.near.clusterMap, name).GetDown()
 }
 
-// reporting returns a node's contact if it is up and this steward knows what it holds.
-func (st *steward) reporting(name string) *contact {
+// reporting returns a node's contact if it is up and this controller knows what it holds.
+func (st *controller) reporting(name string) *contact {
 	if c := st.contacts[name]; c != nil && !c.down && c.holdings != nil {
 		return c
 	}
 	return nil
 }
 
-// callRoll hails the members that are late, which is also how they learn of a new steward.
-func (st *steward) callRoll(now machine.Instant) {
+// callRoll hails the members that are late, which is also how they learn of a new controller.
+func (st *controller) callRoll(now machine.Instant) {
 	roll := st.roll()
 	period := beat(len(roll))
-	// A steward that was itself stalled has their reports waiting, and must not blame the nodes.
+	// A controller that was itself stalled has their reports waiting, and must not blame the nodes.
 	if stall := now.Sub(st.called) - tick; stall > tick {
 		st.eachContact(func(c *contact) { c.heard, c.deadline = min(c.heard.Add(stall), now), c.deadline.Add(stall) })
 	}
@@ -95,9 +95,9 @@ func (st *steward) callRoll(now machine.Instant) {
 	}
 	if len(st.contacts) > len(roll) {
 		maps.DeleteFunc(st.contacts, func(name string, c *contact) bool {
-			gone := now > c.deadline && findMember(&chart{Members: roll}, name) == nil
+			gone := now > c.deadline && findMember(&clusterMap{Members: roll}, name) == nil
 			if gone {
-				st.grantor.forgotten = max(st.grantor.forgotten, c.trustEnds)
+				st.grantor.forgotten = max(st.grantor.forgotten, c.credentialLeaseEnd)
 			}
 			return gone
 		})
@@ -106,7 +106,7 @@ func (st *steward) callRoll(now machine.Instant) {
 
 // hailRemovedFounders keeps calling the first founders after they have left. Started again on empty
 // disks, they would otherwise take the region for a new one and found it a second time.
-func (st *steward) hailRemovedFounders(roll []*member) {
+func (st *controller) hailRemovedFounders(roll []*member) {
 	for _, name := range st.firstSeats {
 		address := findMember(st.founders, name).Peer
 		if st.contacts[name] == nil && !slices.ContainsFunc(roll, func(m *member) bool { return m.Peer == address }) {
@@ -115,7 +115,7 @@ func (st *steward) hailRemovedFounders(roll []*member) {
 	}
 }
 
-func (st *steward) hello(from machine.Sender, h *directorypb.Hello) {
+func (st *controller) hello(from machine.Sender, h *directorypb.Hello) {
 	if st.contacts[from.Name] == nil && len(st.contacts) >= 2*limits.Nodes {
 		return
 	}
@@ -129,7 +129,7 @@ func (st *steward) hello(from machine.Sender, h *directorypb.Hello) {
 	if st.outrun(from, h.Version) {
 		return
 	}
-	c.peer, c.editions = from.Peer, &directorypb.Editions{Near: h.Editions.GetNear(), Far: h.Editions.GetFar()}
+	c.peer, c.editions = from.Peer, &directorypb.Editions{Near: h.Editions.GetNear(), Remote: h.Editions.GetRemote()}
 	c.instant = machine.Instant(h.Instant)
 	if c.ticket != h.Ticket {
 		c.ticket, c.open = h.Ticket, false
@@ -143,7 +143,7 @@ func (st *steward) hello(from machine.Sender, h *directorypb.Hello) {
 }
 
 // admit opens the sessions of all who have said hello, behind one barrier.
-func (st *steward) admit() {
+func (st *controller) admit() {
 	if st.barring || len(st.greeted) == 0 {
 		return
 	}
@@ -172,20 +172,20 @@ func (st *steward) admit() {
 	})
 }
 
-func (st *steward) update(c *contact) {
+func (st *controller) update(c *contact) {
 	c.sequence++
 	u := &directorypb.Update{Ticket: c.ticket, Sequence: c.sequence, Revision: c.holdings.GetRevision(), Editions: &directorypb.Editions{}}
 	if st.published {
 		u.Near, u.Editions.Near = st.near.since(c.editions.Near), st.near.edition
-		c.editions.Near, u.TrustUntil = st.near.edition, st.grant(c)
+		c.editions.Near, u.CredentialLeaseUntil = st.near.edition, st.grant(c)
 	}
-	u.Far, u.Editions.Far = st.far.since(c.editions.Far), st.far.edition
-	c.editions.Far = st.far.edition
+	u.Remote, u.Editions.Remote = st.remote.since(c.editions.Remote), st.remote.edition
+	c.editions.Remote = st.remote.edition
 	st.send(c.peer, &directorypb.Message{Body: &directorypb.Message_Update{Update: u}})
 }
 
 // report takes a node's report, unless it is of no session.
-func (st *steward) report(from machine.Sender, r *directorypb.Report) bool {
+func (st *controller) report(from machine.Sender, r *directorypb.Report) bool {
 	c := st.contacts[from.Name]
 	if c == nil || c.ticket != r.Ticket || !c.open {
 		return c != nil && slices.Contains(st.greeted, c)
@@ -214,7 +214,7 @@ func (st *steward) report(from machine.Sender, r *directorypb.Report) bool {
 }
 
 // suspect gives a node that a neighbour has missed a short time to show that it is up.
-func (st *steward) suspect(name string, now machine.Instant) {
+func (st *controller) suspect(name string, now machine.Instant) {
 	if c, soon := st.contacts[name], now.Add(suspicionWait); c != nil && c.deadline > soon.Add(suspicionWait) {
 		c.deadline = soon
 		st.hint(c.peer)

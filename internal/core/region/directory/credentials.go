@@ -35,12 +35,12 @@ func newer(ours, theirs []*credential) []*credential {
 }
 
 // mergeCredentials takes in what the other region has put and revoked.
-func (st *steward) mergeCredentials() *chart {
-	l, ours, theirs := &st.link, st.chart().Credentials, st.far.chart.Credentials
+func (st *controller) mergeCredentials() *clusterMap {
+	l, ours, theirs := &st.link, st.clusterMap().Credentials, st.remote.clusterMap.Credentials
 	if identical(l.into, ours) && identical(l.merged, theirs) {
 		return nil
 	}
-	change := &chart{Credentials: newer(ours, theirs)}
+	change := &clusterMap{Credentials: newer(ours, theirs)}
 	if isEmpty(change) {
 		l.into, l.merged = ours, theirs
 	}
@@ -90,8 +90,8 @@ func validCredentials(list []*credential) map[[sha256.Size]byte]*credential {
 }
 
 // putCredential adds a credential. If its name is in use this is a rotation: the old secret is revoked.
-func (st *steward) putCredential(c *credential) (*chart, error) {
-	list := st.chart().Credentials
+func (st *controller) putCredential(c *credential) (*clusterMap, error) {
+	list := st.clusterMap().Credentials
 	if c.GetName() == "" || strings.Contains(c.Name, "\x00") || len(c.SecretHash) != sha256.Size {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "a credential needs a name and the SHA-256 of its secret")
 	}
@@ -99,7 +99,7 @@ func (st *steward) putCredential(c *credential) (*chart, error) {
 		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the cluster has issued its limit of %d credentials", limits.Credentials)
 	}
 	put := &credential{Name: c.Name, Role: c.Role, Tenant: c.Tenant, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli()}
-	change := &chart{Credentials: []*credential{put}}
+	change := &clusterMap{Credentials: []*credential{put}}
 	valid := newestSecrets(list)[c.Name]
 	for _, old := range list {
 		sameName, sameSecret := old.Name == c.Name, bytes.Equal(old.SecretHash, c.SecretHash)
@@ -123,17 +123,17 @@ func (st *steward) putCredential(c *credential) (*chart, error) {
 	return change, nil
 }
 
-func (st *steward) revokeCredential(name string) (*chart, error) {
-	if !slices.ContainsFunc(st.chart().Credentials, func(c *credential) bool { return c.Name == name }) {
+func (st *controller) revokeCredential(name string) (*clusterMap, error) {
+	if !slices.ContainsFunc(st.clusterMap().Credentials, func(c *credential) bool { return c.Name == name }) {
 		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "this region knows no credential named %s", name)
 	}
-	return &chart{Credentials: []*credential{{Name: name, Revoked: true}}}, nil
+	return &clusterMap{Credentials: []*credential{{Name: name, Revoked: true}}}, nil
 }
 
 // listCredentials leaves out the hashes, and the secrets that a rotation replaced.
-func (st *steward) listCredentials() *pb.ListCredentialsResponse {
+func (st *controller) listCredentials() *pb.ListCredentialsResponse {
 	list := &pb.ListCredentialsResponse{}
-	entries := effective(st.chart().Credentials)
+	entries := effective(st.clusterMap().Credentials)
 	slices.SortStableFunc(entries, func(a, b *credential) int { return cmp.Or(cmp.Compare(a.Name, b.Name), liveFirst(a, b)) })
 	for i, c := range entries {
 		if !c.Revoked || i == 0 || entries[i-1].Name != c.Name {

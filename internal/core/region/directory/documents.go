@@ -7,8 +7,8 @@ import (
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 )
 
-// Document returns a document as this node's copy of the directory has it. Version 0 means that it
-// is absent, or that the node has no copy. No version is used twice. The value must not be changed.
+// Document returns a document as this node's replica of the directory has it. Version 0 means that it
+// is absent, or that the node has no replica. No version is used twice. The value must not be changed.
 func (s *Service) Document(name string) (value []byte, version uint64) {
 	if s.state == nil {
 		return nil, 0
@@ -40,7 +40,7 @@ func (s *Service) Swap(name string, version uint64, value []byte, done func(erro
 // Barrier runs done once this node has applied all that was committed before the call, and a quorum
 // has confirmed since that it leads.
 func (s *Service) Barrier(done func(error)) {
-	if s.steward == nil {
+	if s.controller == nil {
 		s.m.Soon(func() { done(ErrNotLeader) })
 		return
 	}

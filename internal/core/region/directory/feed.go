@@ -6,29 +6,29 @@ import (
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 )
 
-// feedHistory is how many deltas a feed keeps. A reader who is further behind gets the whole chart.
+// feedHistory is how many deltas a feed keeps. A reader who is further behind gets the whole cluster map.
 const feedHistory = 32
 
-// feed is a published chart with its latest changes. Every node keeps the changes, so that when it
-// becomes the steward it goes on from the edition that the others have and sends nobody a whole chart.
+// feed is a published cluster map with its latest changes. Every node keeps the changes, so that when it
+// becomes the controller it goes on from the edition that the others have and sends nobody a whole cluster map.
 type feed struct {
-	chart   *chart
-	edition uint64 // zero only if the chart is empty
-	history []*directorypb.Delta
+	clusterMap *clusterMap
+	edition    uint64 // zero only if the cluster map is empty
+	history    []*directorypb.Delta
 }
 
-// publish makes next the current chart under a new edition, and reports whether it differs.
-func (f *feed) publish(next *chart, edition uint64) bool {
-	change, ok := difference(f.chart, next)
+// publish makes next the current cluster map under a new edition, and reports whether it differs.
+func (f *feed) publish(next *clusterMap, edition uint64) bool {
+	change, ok := difference(f.clusterMap, next)
 	switch {
 	case !ok:
 		f.history = nil
-	case isEmpty(change) && next.Version == f.chart.Version:
+	case isEmpty(change) && next.Version == f.clusterMap.Version:
 		return false
 	default:
 		f.remember(&directorypb.Delta{From: f.edition, To: edition, Change: change})
 	}
-	f.chart, f.edition = next, edition
+	f.clusterMap, f.edition = next, edition
 	return true
 }
 
@@ -40,7 +40,7 @@ func (f *feed) since(edition uint64) []*directorypb.Delta {
 	if at := slices.IndexFunc(f.history, func(d *directorypb.Delta) bool { return d.From == edition }); at >= 0 {
 		return f.history[at:]
 	}
-	return []*directorypb.Delta{{To: f.edition, Change: f.chart}}
+	return []*directorypb.Delta{{To: f.edition, Change: f.clusterMap}}
 }
 
 // follow applies those of the deltas that fit.
@@ -48,9 +48,9 @@ func (f *feed) follow(deltas []*directorypb.Delta) {
 	for _, d := range deltas {
 		switch d.From {
 		case 0:
-			f.chart, f.edition, f.history = amended(&chart{}, d.Change), d.To, nil
+			f.clusterMap, f.edition, f.history = amended(&clusterMap{}, d.Change), d.To, nil
 		case f.edition:
-			f.chart, f.edition = amended(f.chart, d.Change), d.To
+			f.clusterMap, f.edition = amended(f.clusterMap, d.Change), d.To
 			f.remember(d)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// during returns what the steward sends while d passes, and the most that any other node does.
-func (r *region) during(d time.Duration) (steward, other traffic) {
+// during returns what the controller sends while d passes, and the most that any other node does.
+func (r *region) during(d time.Duration) (controller, other traffic) {
 	for _, n := range r.nodes {
 		n.sent = traffic{}
 	}
@@ -26,12 +26,12 @@ func (r *region) during(d time.Duration) (steward, other traffic) {
 	return leader.sent, other
 }
 
-func TestANewStewardSendsNobodyAWholeChart(t *testing.T) {
+func TestANewControllerSendsNobodyAWholeClusterMap(t *testing.T) {
 	r := settledRegion(t, strings.Repeat(".", 30), 240)
-	whole := r.leader().near.chart.SizeVT()
+	whole := r.leader().near.clusterMap.SizeVT()
 	r.kill(r.leader())
-	if steward, _ := r.during(5 * time.Second); steward.bytes/len(r.nodes) > whole/4 {
-		t.Errorf("it sent each node %d bytes; the whole chart has %d", steward.bytes/len(r.nodes), whole)
+	if controller, _ := r.during(5 * time.Second); controller.bytes/len(r.nodes) > whole/4 {
+		t.Errorf("it sent each node %d bytes; the whole cluster map has %d", controller.bytes/len(r.nodes), whole)
 	}
 }
 
@@ -61,16 +61,16 @@ func measureGrowth(b *testing.B, size int) {
 	r.settle()
 	b.ReportMetric(r.world.Now().Seconds(), "s-to-form")
 	r.world.Run(10 * time.Second)
-	steward, other := r.during(20 * time.Second)
-	b.ReportMetric(float64(steward.messages)/20, "steward-msg/s")
+	controller, other := r.during(20 * time.Second)
+	b.ReportMetric(float64(controller.messages)/20, "controller-msg/s")
 	b.ReportMetric(float64(other.messages)/20, "node-msg/s")
 
 	for what, victim := range []*node{r.nodes[size-1], r.leader()} {
-		name := []string{"node", "steward"}[what]
+		name := []string{"node", "controller"}[what]
 		r.during(0)
 		r.kill(victim)
 		killed := r.world.Now()
-		r.await(time.Minute, "every atlas shows the death", func() error {
+		r.await(time.Minute, "every topology shows the death", func() error {
 			return unless(!slices.ContainsFunc(r.running(), func(n *node) bool { return !n.knowsDown(victim.name) }), "not all do")
 		})
 		b.ReportMetric((r.world.Now() - killed).Seconds(), "s-to-show-"+name+"-death")
@@ -78,4 +78,4 @@ func measureGrowth(b *testing.B, size int) {
 	}
 }
 
-func (n *node) knowsDown(name string) bool { return findMember(n.near.chart, name).Down }
+func (n *node) knowsDown(name string) bool { return findMember(n.near.clusterMap, name).Down }

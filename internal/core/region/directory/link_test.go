@@ -22,12 +22,12 @@ func twoRegions(t *testing.T, zones string) (east, west *region) {
 	return east, west
 }
 
-func (r *region) awaitAtlasOf(far *region) {
+func (r *region) awaitTopologyOf(remote *region) {
 	r.t.Helper()
-	r.await(10*time.Second, "every node has the far atlas", func() error {
+	r.await(10*time.Second, "every node has the remote topology", func() error {
 		for _, n := range r.running() {
-			if !reflect.DeepEqual(n.Far(), far.leader().Near()) {
-				return fmt.Errorf("%s has %v", n.name, n.Far())
+			if !reflect.DeepEqual(n.Remote(), remote.leader().Near()) {
+				return fmt.Errorf("%s has %v", n.name, n.Remote())
 			}
 		}
 		return nil
@@ -54,23 +54,23 @@ func (r *region) expectCredential(secret, name string) {
 	}
 }
 
-func TestRegionsKeepEachOthersAtlas(t *testing.T) {
+func TestRegionsKeepEachOthersTopology(t *testing.T) {
 	east, west := twoRegions(t, "......")
-	east.awaitAtlasOf(west)
-	if n := east.nodes[5]; !reflect.DeepEqual(n.Near().Shards, n.Far().Shards) {
-		t.Errorf("equal regions differ:\n%v\n%v", n.Near().Shards, n.Far().Shards)
+	east.awaitTopologyOf(west)
+	if n := east.nodes[5]; !reflect.DeepEqual(n.Near().Shards, n.Remote().Shards) {
+		t.Errorf("equal regions differ:\n%v\n%v", n.Near().Shards, n.Remote().Shards)
 	}
 	// East's configuration names only nodes that are now gone, and East then restarts.
 	west.retire(west.nodes[:3]...)
-	east.awaitAtlasOf(west)
+	east.awaitTopologyOf(west)
 	east.world.Run(2 * keepGap)
 	east.kill(east.nodes...)
 	west.grow(".")
 	west.settle()
 	east.start(east.nodes...)
 	east.settle()
-	east.awaitAtlasOf(west)
-	west.awaitAtlasOf(east)
+	east.awaitTopologyOf(west)
+	west.awaitTopologyOf(east)
 }
 
 func TestCredentialsChangeOnBothSidesOfACut(t *testing.T) {

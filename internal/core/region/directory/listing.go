@@ -11,7 +11,7 @@ import (
 )
 
 // listNodes lists the members, and as "waiting" the nodes that are running and have not been added.
-func (st *steward) listNodes() *pb.ListNodesResponse {
+func (st *controller) listNodes() *pb.ListNodesResponse {
 	list, items := &pb.ListNodesResponse{}, map[string]*pb.Node{}
 	show := func(m *member, state string) {
 		n := &pb.Node{Name: m.Name, Zone: m.Zone, Peer: m.Peer, Grpc: m.Grpc, Http: m.Http, State: state}
@@ -20,7 +20,7 @@ func (st *steward) listNodes() *pb.ListNodesResponse {
 		}
 		list.Items, items[m.Name] = append(list.Items, n), n
 	}
-	for _, m := range st.chart().Members {
+	for _, m := range st.clusterMap().Members {
 		switch {
 		case !st.up(m.Name) || m.Away:
 			show(m, "down")
@@ -35,7 +35,7 @@ func (st *steward) listNodes() *pb.ListNodesResponse {
 			show(c.describe(&member{Name: c.name}), "waiting")
 		}
 	})
-	for _, g := range st.chart().Groups {
+	for _, g := range st.clusterMap().Groups {
 		st.tally(g, items)
 	}
 	for _, n := range list.Items {
@@ -47,7 +47,7 @@ func (st *steward) listNodes() *pb.ListNodesResponse {
 	return list
 }
 
-func (st *steward) tally(g *group, items map[string]*pb.Node) {
+func (st *controller) tally(g *group, items map[string]*pb.Node) {
 	voters, s := st.likelyHolders(g), st.sighting(g.Id)
 	for _, name := range slices.Concat(g.Nodes, without(voters, g.Nodes)) {
 		n := items[name]
@@ -59,18 +59,18 @@ func (st *steward) tally(g *group, items map[string]*pb.Node) {
 		if !slices.Contains(voters, name) || !st.hasReady(name, g.Id) {
 			n.CopiesBehind++
 		}
-		if s.copy.GetLeading() && s.node == name {
+		if s.replica.GetLeading() && s.node == name {
 			n.Leaders++
 		}
 	}
 }
 
-// hasReady reports whether a node says that its copy of a group has caught up.
-func (st *steward) hasReady(name string, group uint32) bool {
+// hasReady reports whether a node says that its replica of a group has caught up.
+func (st *controller) hasReady(name string, group uint32) bool {
 	c := st.reporting(name)
 	if c == nil {
 		return false
 	}
-	at, ok := slices.BinarySearchFunc(c.holdings.Copies, group, func(c *directorypb.Copy, id uint32) int { return cmp.Compare(c.Group, id) })
-	return ok && c.holdings.Copies[at].Ready
+	at, ok := slices.BinarySearchFunc(c.holdings.Replicas, group, func(c *directorypb.Replica, id uint32) int { return cmp.Compare(c.Group, id) })
+	return ok && c.holdings.Replicas[at].Ready
 }

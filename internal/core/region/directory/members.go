@@ -12,7 +12,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// eligible reports whether a member should be given copies.
+// eligible reports whether a member should be given replicas.
 func eligible(m *member) bool { return m.Duty == directorypb.Duty_DUTY_SERVING && !m.Away }
 
 // describe returns the member as the node says it is now.
@@ -22,9 +22,9 @@ func (c *contact) describe(m *member) *member {
 }
 
 // reviewMembers records who has come, moved house, stayed away too long, or finished leaving.
-func (st *steward) reviewMembers() *chart {
-	change, now := &chart{}, st.m.Now()
-	for _, m := range st.chart().Members {
+func (st *controller) reviewMembers() *clusterMap {
+	change, now := &clusterMap{}, st.m.Now()
+	for _, m := range st.clusterMap().Members {
 		c := st.contact(m.Name, m.Peer)
 		switch {
 		case m.Duty == directorypb.Duty_DUTY_LEAVING && len(st.groupsOn(m.Name)) == 0:
@@ -35,7 +35,7 @@ func (st *steward) reviewMembers() *chart {
 				change.Members = append(change.Members, described)
 			}
 		case c.down && !m.Away && now.Sub(c.heard) > st.config.ReplaceAfter:
-			st.m.Log().Warn("a node has stayed away; its copies will be rebuilt on others", "node", m.Name)
+			st.m.Log().Warn("a node has stayed away; its replicas will be rebuilt on others", "node", m.Name)
 			away := m.CloneVT()
 			away.Away = true
 			change.Members = append(change.Members, away)
@@ -45,8 +45,8 @@ func (st *steward) reviewMembers() *chart {
 }
 
 // groupsOn returns the groups that are placed on a node or still count on it.
-func (st *steward) groupsOn(name string) (groups []*group) {
-	for _, g := range st.chart().Groups {
+func (st *controller) groupsOn(name string) (groups []*group) {
+	for _, g := range st.clusterMap().Groups {
 		if slices.Contains(g.Nodes, name) || slices.Contains(st.likelyHolders(g), name) {
 			groups = append(groups, g)
 		}
@@ -54,8 +54,8 @@ func (st *steward) groupsOn(name string) (groups []*group) {
 	return groups
 }
 
-func (st *steward) changeNode(r *pb.ChangeNodeRequest) (*chart, error) {
-	m := findMember(st.chart(), r.Name)
+func (st *controller) changeNode(r *pb.ChangeNodeRequest) (*clusterMap, error) {
+	m := findMember(st.clusterMap(), r.Name)
 	switch {
 	case r.Change == "add":
 		return st.add(r, m)
@@ -72,18 +72,18 @@ func (st *steward) changeNode(r *pb.ChangeNodeRequest) (*chart, error) {
 		return nil, err
 	}
 	if r.Change == "remove" && len(groups) == 0 {
-		return &chart{Removed: []string{m.Name}}, nil
+		return &clusterMap{Removed: []string{m.Name}}, nil
 	}
 	m = m.CloneVT()
 	m.Duty = max(m.Duty, directorypb.Duty_DUTY_DRAINING)
 	if r.Change == "remove" {
 		m.Duty = directorypb.Duty_DUTY_LEAVING
 	}
-	return &chart{Members: []*member{m}}, nil
+	return &clusterMap{Members: []*member{m}}, nil
 }
 
 // add admits a node, or puts a member that was drained back to work.
-func (st *steward) add(r *pb.ChangeNodeRequest, m *member) (*chart, error) {
+func (st *controller) add(r *pb.ChangeNodeRequest, m *member) (*clusterMap, error) {
 	c, address := st.reporting(r.Name), cmp.Or(r.Peer, m.GetPeer())
 	if c != nil {
 		if r.Peer != "" && r.Peer != c.peer.Address {
@@ -94,7 +94,7 @@ func (st *steward) add(r *pb.ChangeNodeRequest, m *member) (*chart, error) {
 	if _, _, err := net.SplitHostPort(address); c == nil && err != nil {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID, "no node named %s has called: start it first, or give its peer address as host:port", r.Name)
 	}
-	members := st.chart().Members
+	members := st.clusterMap().Members
 	if at := slices.IndexFunc(members, func(o *member) bool { return o.Peer == address && o.Name != r.Name }); at >= 0 {
 		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is the address of %s: remove that node first", address, members[at].Name)
 	}
@@ -108,20 +108,20 @@ func (st *steward) add(r *pb.ChangeNodeRequest, m *member) (*chart, error) {
 		added = m.CloneVT()
 	}
 	added.Peer, added.Duty = address, directorypb.Duty_DUTY_SERVING
-	return &chart{Members: []*member{added}}, nil
+	return &clusterMap{Members: []*member{added}}, nil
 }
 
-// canSpare refuses to take a node out of service unless its copies can be made elsewhere.
-func (st *steward) canSpare(m *member, groups []*group) error {
+// canSpare refuses to take a node out of service unless its replicas can be made elsewhere.
+func (st *controller) canSpare(m *member, groups []*group) error {
 	others := 0
-	for _, other := range st.chart().Members {
+	for _, other := range st.clusterMap().Members {
 		if other != m && eligible(other) && st.up(other.Name) {
 			others++
 		}
 	}
-	if others < placement.Copies && (len(groups) > 0 || eligible(m)) {
+	if others < placement.Replicas && (len(groups) > 0 || eligible(m)) {
 		return pb.Errorf(pb.Code_CODE_CONFLICT, "without %s only %d nodes would be up to hold %d copies of each shard: add a node first",
-			m.Name, others, placement.Copies)
+			m.Name, others, placement.Replicas)
 	}
 	for _, g := range groups {
 		voters := st.likelyHolders(g)

@@ -33,9 +33,9 @@ func TestGrowingAndShrinking(t *testing.T) {
 	r := settledRegion(t, "...", 12)
 	added := r.grow("...")
 	r.settle()
-	r.expectCopies(6, 6, 6, 6, 6, 6)
+	r.expectReplicas(6, 6, 6, 6, 6, 6)
 	r.retire(r.nodes[0], added[0])
-	r.expectCopies(0, 9, 9, 0, 9, 9)
+	r.expectReplicas(0, 9, 9, 0, 9, 9)
 }
 
 func TestANodeThatWasNotAddedHoldsNothing(t *testing.T) {
@@ -43,8 +43,8 @@ func TestANodeThatWasNotAddedHoldsNothing(t *testing.T) {
 	stranger := r.newNode('.')
 	r.start(stranger)
 	r.world.Run(time.Minute)
-	if r.list()[stranger.name].GetState() != "waiting" || len(stranger.host.Copies()) != 0 || len(stranger.Near().Members) != 3 {
-		t.Errorf("%v holds %v", r.list()[stranger.name], stranger.host.Copies())
+	if r.list()[stranger.name].GetState() != "waiting" || len(stranger.host.Replicas()) != 0 || len(stranger.Near().Members) != 3 {
+		t.Errorf("%v holds %v", r.list()[stranger.name], stranger.host.Replicas())
 	}
 }
 
@@ -52,8 +52,8 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	r := settledRegion(t, "...", 6)
 	refused := func(request *pb.Request, code pb.Code, reason string) {
 		t.Helper()
-		version := r.leader().state.chart.Version
-		if e := r.do(request).GetError(); e.GetCode() != code || !strings.Contains(e.Detail, reason) || r.leader().state.chart.Version != version {
+		version := r.leader().state.clusterMap.Version
+		if e := r.do(request).GetError(); e.GetCode() != code || !strings.Contains(e.Detail, reason) || r.leader().state.clusterMap.Version != version {
 			t.Errorf("%v: %v", request, e)
 		}
 	}
@@ -87,7 +87,7 @@ func TestANodeIsReplacedOnlyIfItStaysAway(t *testing.T) {
 	r.start(gone)
 	r.awaitState(gone, "up")
 	r.settle()
-	r.expectCopies(6, 6, 6, 6, 6, 6)
+	r.expectReplicas(6, 6, 6, 6, 6, 6)
 }
 
 func TestRemovingADeadNodeRebuildsAtOnce(t *testing.T) {
@@ -101,14 +101,14 @@ func TestRemovingADeadNodeRebuildsAtOnce(t *testing.T) {
 	r.awaitState(r.nodes[1], "down")
 	r.must(change("remove", "east-1"))
 	r.awaitState(r.nodes[1], "")
-	r.expectCopies(8, 0, 8, 8)
+	r.expectReplicas(8, 0, 8, 8)
 }
 
 func TestEveryGroupSpansTheZones(t *testing.T) {
 	r := settledRegion(t, "aabbcc", 12)
 	check := func() {
 		t.Helper()
-		for _, g := range r.leader().near.chart.Groups {
+		for _, g := range r.leader().near.clusterMap.Groups {
 			var zones []string
 			for _, n := range r.named(holders(g)...) {
 				zones = append(zones, n.zone)
@@ -124,13 +124,13 @@ func TestEveryGroupSpansTheZones(t *testing.T) {
 	check()
 }
 
-func TestTheAtlasFollowsTheRealLeaders(t *testing.T) {
+func TestTheTopologyFollowsTheRealLeaders(t *testing.T) {
 	r := settledRegion(t, "......", 12)
 	r.kill(r.nodes[4])
 	leaders := map[int]string{}
 	r.await(time.Minute, "every shard has a leader", func() error {
 		for _, n := range r.running() {
-			for _, c := range n.host.Copies() {
+			for _, c := range n.host.Replicas() {
 				if c.Status.Leading && c.ID != replica.DirectoryGroup {
 					leaders[int(c.ID)] = n.name
 				}
@@ -152,7 +152,7 @@ func TestAShardMovesOneNodeAtATime(t *testing.T) {
 	r := settledRegion(t, "...", 12)
 	r.grow("...")
 	// The new nodes report promptly and copy slowly.
-	steward, delay := r.leader(), r.world.Delay
+	controller, delay := r.leader(), r.world.Delay
 	r.world.Delay = func(from, to machine.Peer) time.Duration {
 		if to.Address > "east-3" {
 			return 200 * time.Millisecond
@@ -161,15 +161,15 @@ func TestAShardMovesOneNodeAtATime(t *testing.T) {
 	}
 	r.await(5*time.Minute, "the region settles", func() error {
 		for _, n := range r.nodes {
-			for _, c := range n.host.Copies() {
-				if g := findGroup(steward.state.chart, uint32(c.ID)); c.Status.Leading && len(without(g.Nodes, c.Voters)) > 1 {
+			for _, c := range n.host.Replicas() {
+				if g := findGroup(controller.state.clusterMap, uint32(c.ID)); c.Status.Leading && len(without(g.Nodes, c.Voters)) > 1 {
 					t.Fatalf("shard %d is placed on %v while its voters are %v", c.ID, g.Nodes, c.Voters)
 				}
 			}
 		}
 		return r.settled()
 	})
-	r.expectCopies(6, 6, 6, 6, 6, 6)
+	r.expectReplicas(6, 6, 6, 6, 6, 6)
 }
 
 func TestAStallOfTheWholeRegionMarksNobodyDown(t *testing.T) {
@@ -184,6 +184,6 @@ func TestAStallOfTheWholeRegionMarksNobodyDown(t *testing.T) {
 	}
 	r.world.Run(5 * time.Second)
 	if r.leader().near.edition != edition {
-		t.Errorf("the chart changed, to %v", r.leader().near.chart)
+		t.Errorf("the cluster map changed, to %v", r.leader().near.clusterMap)
 	}
 }

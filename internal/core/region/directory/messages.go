@@ -6,18 +6,18 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// receive hands a message from this region to the steward, the agent or the convener.
+// receive hands a message from this region to the controller, the agent or the bootstrapper.
 func (s *Service) receive(from machine.Sender, m *directorypb.Message) {
 	switch m := m.Body.(type) {
 	case *directorypb.Message_Hello:
-		if s.steward != nil {
-			s.steward.hello(from, m.Hello)
+		if s.controller != nil {
+			s.controller.hello(from, m.Hello)
 			return
 		}
-		s.convener.overhear(from, m.Hello.Version)
+		s.bootstrapper.overhear(from, m.Hello.Version)
 		s.hint(from.Peer)
 	case *directorypb.Message_Report:
-		if s.steward == nil || !s.steward.report(from, m.Report) {
+		if s.controller == nil || !s.controller.report(from, m.Report) {
 			s.hint(from.Peer)
 		}
 	case *directorypb.Message_Hint:
@@ -25,13 +25,13 @@ func (s *Service) receive(from machine.Sender, m *directorypb.Message) {
 	case *directorypb.Message_Update:
 		s.agent.update(from, m.Update)
 	case *directorypb.Message_Ask:
-		s.convener.tell(from, m.Ask)
+		s.bootstrapper.tell(from, m.Ask)
 	case *directorypb.Message_Tell:
-		if s.steward != nil {
-			s.steward.recall(m.Tell.Chart)
+		if s.controller != nil {
+			s.controller.recall(m.Tell.ClusterMap)
 			return
 		}
-		s.convener.told(from, m.Tell)
+		s.bootstrapper.told(from, m.Tell)
 	}
 }
 
@@ -39,14 +39,14 @@ func (s *Service) hint(to machine.Peer) {
 	s.send(to, &directorypb.Message{Body: &directorypb.Message_Hint{Hint: &directorypb.Hint{Leader: s.liveLeader()}}})
 }
 
-func (s *Service) ask(to machine.Peer, forChart bool) {
-	s.send(to, &directorypb.Message{Body: &directorypb.Message_Ask{Ask: &directorypb.Ask{Chart: forChart}}})
+func (s *Service) ask(to machine.Peer, forClusterMap bool) {
+	s.send(to, &directorypb.Message{Body: &directorypb.Message_Ask{Ask: &directorypb.Ask{ClusterMap: forClusterMap}}})
 }
 
 // liveLeader returns the leader's address if there is fresh evidence of one.
 func (s *Service) liveLeader() string {
 	leader, _ := s.Leader()
-	if s.steward == nil && (leader == s.m.Self().Peer || s.status.Leader == "" && !s.agent.connected()) {
+	if s.controller == nil && (leader == s.m.Self().Peer || s.status.Leader == "" && !s.agent.connected()) {
 		return ""
 	}
 	return leader.Address

@@ -8,7 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// How many copies a node may be receiving, or a leader sending, when another move is begun.
+// How many replicas a node may be receiving, or a leader sending, when another move is begun.
 const (
 	repairPace    = 4
 	rebalancePace = 1
@@ -24,12 +24,12 @@ const calm = 2 * time.Second
 // goal is where the groups should end up. It is made anew only when what it was made from changes.
 type goal struct {
 	nodes  []placement.Node
-	groups [][]string // in the chart's order
+	groups [][]string // in the cluster map's order
 	since  machine.Instant
 }
 
-func (st *steward) aim() {
-	c, g := st.chart(), &st.goal
+func (st *controller) aim() {
+	c, g := st.clusterMap(), &st.goal
 	var nodes []placement.Node
 	for _, m := range c.Members {
 		if eligible(m) {
@@ -44,15 +44,15 @@ func (st *steward) aim() {
 	for _, present := range c.Groups {
 		groups = append(groups, present.Nodes)
 	}
-	// With too few nodes to go to, a copy that is away is still worth more than none.
-	if last := len(groups) - 1; len(nodes) >= min(placement.Copies, len(c.Members)) {
+	// With too few nodes to go to, a replica that is away is still worth more than none.
+	if last := len(groups) - 1; len(nodes) >= min(placement.Replicas, len(c.Members)) {
 		g.groups = append(placement.Arrange(nodes, groups[:last]), placement.Mend(nodes, groups[last]))
 	}
 }
 
 // move takes each group that is ready for it one step toward the goal, repairs first.
-func (st *steward) move() *chart {
-	c, change := st.chart(), &chart{}
+func (st *controller) move() *clusterMap {
+	c, change := st.clusterMap(), &clusterMap{}
 	st.aim()
 	busy := st.transfers()
 	rested := st.m.Now().Sub(st.goal.since) >= calm
@@ -78,21 +78,21 @@ func (st *steward) move() *chart {
 }
 
 // lost reports whether a node is down and not expected back.
-func (st *steward) lost(name string) bool {
-	return !st.up(name) && !eligible(findMember(st.chart(), name))
+func (st *controller) lost(name string) bool {
+	return !st.up(name) && !eligible(findMember(st.clusterMap(), name))
 }
 
-// damaged reports whether a group has fewer copies than it should, and will not get them by waiting.
-func (st *steward) damaged(g *group) bool {
-	return len(g.Nodes) < min(placement.Copies, len(st.goal.nodes)) || slices.ContainsFunc(g.Nodes, st.lost)
+// damaged reports whether a group has fewer replicas than it should, and will not get them by waiting.
+func (st *controller) damaged(g *group) bool {
+	return len(g.Nodes) < min(placement.Replicas, len(st.goal.nodes)) || slices.ContainsFunc(g.Nodes, st.lost)
 }
 
-// transfers counts, for each node, the copies that it is receiving or sending.
-func (st *steward) transfers() map[string]int {
+// transfers counts, for each node, the replicas that it is receiving or sending.
+func (st *controller) transfers() map[string]int {
 	busy := map[string]int{}
-	for _, g := range st.chart().Groups {
-		if s := st.sighting(g.Id); s.copy.GetLeading() {
-			for _, name := range without(g.Nodes, s.copy.Voters) {
+	for _, g := range st.clusterMap().Groups {
+		if s := st.sighting(g.Id); s.replica.GetLeading() {
+			for _, name := range without(g.Nodes, s.replica.Voters) {
 				if st.up(name) {
 					busy[name]++
 					busy[s.node]++
@@ -104,18 +104,18 @@ func (st *steward) transfers() map[string]int {
 }
 
 // step returns the group's nodes with one exchanged, added or dropped, or nil if it must wait.
-func (st *steward) step(g *group, target []string, repairing bool, busy map[string]int) []string {
+func (st *controller) step(g *group, target []string, repairing bool, busy map[string]int) []string {
 	s := st.sighting(g.Id)
-	if !s.copy.GetLeading() {
+	if !s.replica.GetLeading() {
 		return nil
 	}
 	leaving := st.leaver(g, target)
 	staying := without(g.Nodes, leaving)
 	// A group with a lost voter never settles. There it is enough that the others who stay are voters.
 	unready := func(name string) bool {
-		return !st.lost(name) && !(st.up(name) && slices.Contains(s.copy.Voters, name))
+		return !st.lost(name) && !(st.up(name) && slices.Contains(s.replica.Voters, name))
 	}
-	if slices.ContainsFunc(staying, unready) || !repairing && !(s.copy.Settled && sameNames(s.copy.Voters, g.Nodes)) {
+	if slices.ContainsFunc(staying, unready) || !repairing && !(s.replica.Settled && sameNames(s.replica.Voters, g.Nodes)) {
 		return nil
 	}
 	if len(staying) >= len(target) {
@@ -139,12 +139,12 @@ func (st *steward) step(g *group, target []string, repairing bool, busy map[stri
 
 // leaver returns the node, if any, that should leave the group next: one that is lost, then one that
 // is being drained, and the leader last.
-func (st *steward) leaver(g *group, target []string) []string {
+func (st *controller) leaver(g *group, target []string) []string {
 	if len(g.Nodes) < len(target) {
 		return nil
 	}
 	surplus := without(g.Nodes, target)
-	draining := func(name string) bool { return !eligible(findMember(st.chart(), name)) }
+	draining := func(name string) bool { return !eligible(findMember(st.clusterMap(), name)) }
 	for _, first := range []func(string) bool{st.lost, draining} {
 		if at := slices.IndexFunc(surplus, first); at >= 0 {
 			return surplus[at : at+1]
@@ -153,10 +153,10 @@ func (st *steward) leaver(g *group, target []string) []string {
 	return surplus[len(surplus)-1:]
 }
 
-// newcomer returns a node of the target that can take a copy now, or "". So that the group is no
+// newcomer returns a node of the target that can take a replica now, or "". So that the group is no
 // less spread while it moves, it is of a zone that those who stay lack, if the target has such a node.
-func (st *steward) newcomer(staying, target []string, repairing bool, free func(string) bool) string {
-	zone := func(name string) string { return findMember(st.chart(), name).GetZone() }
+func (st *controller) newcomer(staying, target []string, repairing bool, free func(string) bool) string {
+	zone := func(name string) string { return findMember(st.clusterMap(), name).GetZone() }
 	candidates := without(target, staying)
 	if apart := slices.DeleteFunc(slices.Clone(candidates), func(name string) bool {
 		return slices.ContainsFunc(staying, func(other string) bool { return zone(other) == zone(name) })

@@ -16,17 +16,17 @@ type proposal struct {
 	done func(error)
 }
 
-// amendment is a change to the chart that waits its turn. One is proposed at a time, so each is made
+// amendment is a change to the cluster map that waits its turn. One is proposed at a time, so each is made
 // and judged with every earlier one applied.
 type amendment struct {
 	// make returns the change, or none, or a refusal.
-	make  func() (*chart, error)
+	make  func() (*clusterMap, error)
 	audit *pb.AuditRecord
 	done  func(error) // may be nil
 }
 
 func (s *Service) propose(c *directorypb.Command, done func(error)) {
-	st, err := s.steward, ErrNotLeader
+	st, err := s.controller, ErrNotLeader
 	c.Id = s.random()
 	if st != nil {
 		if len(st.proposals) >= mostWaiting {
@@ -39,7 +39,7 @@ func (s *Service) propose(c *directorypb.Command, done func(error)) {
 	s.m.Soon(func() { done(err) })
 }
 
-func (st *steward) applied(outcomes []outcome) {
+func (st *controller) applied(outcomes []outcome) {
 	for _, o := range outcomes {
 		if at := slices.IndexFunc(st.proposals, func(p proposal) bool { return p.id == o.id }); at >= 0 {
 			p := st.proposals[at]
@@ -49,7 +49,7 @@ func (st *steward) applied(outcomes []outcome) {
 	}
 }
 
-func (st *steward) amend(a amendment) {
+func (st *controller) amend(a amendment) {
 	if len(st.amendments) >= mostWaiting {
 		a.finish(ErrBusy)
 		return
@@ -58,7 +58,7 @@ func (st *steward) amend(a amendment) {
 	st.amendNext()
 }
 
-func (st *steward) amendNext() {
+func (st *controller) amendNext() {
 	for st.current() && !st.amending && len(st.amendments) > 0 {
 		a := st.amendments[0]
 		st.amendments = st.amendments[1:]
@@ -68,7 +68,7 @@ func (st *steward) amendNext() {
 			continue
 		}
 		if !isEmpty(change) {
-			change.Version = max(change.Version, st.chart().Version+1)
+			change.Version = max(change.Version, st.clusterMap().Version+1)
 		} else {
 			change = nil
 		}
@@ -77,7 +77,7 @@ func (st *steward) amendNext() {
 	}
 }
 
-func (st *steward) amended(a amendment, err error) {
+func (st *controller) amended(a amendment, err error) {
 	st.amending = false
 	if err != nil || !st.current() {
 		a.finish(err)
@@ -99,7 +99,7 @@ func (a amendment) finish(err error) {
 }
 
 // resign answers all who still wait.
-func (st *steward) resign() {
+func (st *controller) resign() {
 	for _, p := range st.proposals {
 		p.done(ErrUnknown)
 	}

@@ -99,7 +99,7 @@ func newRegion(t testing.TB, w *sim.World, site machine.Site, zones string, shar
 	other := site.Region().Other().Name()
 	r := &region{t: t, world: w, site: site, formed: map[replica.GroupID]map[uint64]bool{},
 		config: Config{Shards: shards, ReplaceAfter: 20 * time.Second,
-			Far: []string{other + "-0:1", other + "-1:1"}, Dir: "data"}}
+			Remote: []string{other + "-0:1", other + "-1:1"}, Dir: "data"}}
 	for _, zone := range zones {
 		n := r.newNode(zone)
 		r.config.Founders = append(r.config.Founders, n.name+"="+n.peer.Address)
@@ -201,7 +201,7 @@ func (r *region) await(limit time.Duration, what string, check func() error) {
 
 func (r *region) findLeader() (leader *node) {
 	for _, n := range r.running() {
-		if n.steward != nil && (leader == nil || n.status.RaftTerm > leader.status.RaftTerm) {
+		if n.controller != nil && (leader == nil || n.status.RaftTerm > leader.status.RaftTerm) {
 			leader = n
 		}
 	}
@@ -235,23 +235,23 @@ func (r *region) settle() {
 
 func (r *region) settled() error {
 	leader := r.findLeader()
-	if leader == nil || leader.steward.doubting() || len(leader.steward.goal.groups) == 0 || leader.near.chart.Version != leader.state.chart.Version {
-		return unless(false, "no steward is sure of the placement")
+	if leader == nil || leader.controller.doubting() || len(leader.controller.goal.groups) == 0 || leader.near.clusterMap.Version != leader.state.clusterMap.Version {
+		return unless(false, "no controller is sure of the placement")
 	}
 	held := map[uint32][]string{}
 	for _, n := range r.running() {
 		if n.near.edition != leader.near.edition {
-			return unless(false, "%s has another chart", n.name)
+			return unless(false, "%s has another cluster map", n.name)
 		}
-		for _, c := range n.host.Copies() {
+		for _, c := range n.host.Replicas() {
 			if !c.Status.Ready || c.Status.Leading && !c.Settled {
 				return unless(false, "%s has %+v", n.name, c)
 			}
 			held[uint32(c.ID)] = append(held[uint32(c.ID)], n.name)
 		}
 	}
-	for i, g := range leader.near.chart.Groups {
-		goal := leader.steward.goal.groups[i]
+	for i, g := range leader.near.clusterMap.Groups {
+		goal := leader.controller.goal.groups[i]
 		led := i == r.config.Shards || slices.Equal(goal[:1], holders(g)[:1])
 		if !sameNames(held[g.Id], goal) || !sameNames(holders(g), goal) || !led {
 			return unless(false, "group %v is on %v, bound for %v", g, held[g.Id], goal)
@@ -324,7 +324,7 @@ func (r *region) retire(nodes ...*node) {
 	r.settle()
 }
 
-func (r *region) expectCopies(want ...uint32) {
+func (r *region) expectReplicas(want ...uint32) {
 	r.t.Helper()
 	var got []uint32
 	list := r.list()
@@ -332,6 +332,6 @@ func (r *region) expectCopies(want ...uint32) {
 		got = append(got, list[n.name].GetCopies())
 	}
 	if !slices.Equal(got, want) {
-		r.t.Errorf("the nodes hold %v copies, want %v", got, want)
+		r.t.Errorf("the nodes hold %v replicas, want %v", got, want)
 	}
 }

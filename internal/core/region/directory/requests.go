@@ -9,7 +9,7 @@ import (
 
 // Do answers one of the directory's requests, from list_nodes to list_audit. Only the leader can.
 func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
-	st := s.steward
+	st := s.controller
 	if st == nil {
 		reply(refusal(ErrNotLeader))
 		return
@@ -33,7 +33,7 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		state := s.state
 		s.m.Compute(func() { page, err = state.listAudit(r.ListAudit) }, func() {
 			switch {
-			case s.steward != st: // its keys may have been replaced during the read
+			case s.controller != st: // its keys may have been replaced during the read
 				reply(refusal(ErrNotLeader))
 			case err != nil:
 				reply(refusal(err))
@@ -44,25 +44,25 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 	case *pb.Request_ChangeNode:
 		c := r.ChangeNode
 		st.order(s.auditRecord(actor, "node "+c.Change, strings.TrimSpace(c.Name+" "+c.Peer)), acknowledge,
-			func() (*chart, error) { return st.changeNode(c) })
+			func() (*clusterMap, error) { return st.changeNode(c) })
 	case *pb.Request_PutCredential:
 		c := r.PutCredential.GetCredential()
 		st.order(s.auditRecord(actor, "credential put", strings.TrimSpace(c.GetName()+" "+c.GetRole()+" "+c.GetTenant())), acknowledgeOnceSpread,
-			func() (*chart, error) { return st.putCredential(c) })
+			func() (*clusterMap, error) { return st.putCredential(c) })
 	case *pb.Request_RevokeCredential:
 		name := r.RevokeCredential.GetName()
 		st.order(s.auditRecord(actor, "credential revoke", name), acknowledgeOnceSpread,
-			func() (*chart, error) { return st.revokeCredential(name) })
+			func() (*clusterMap, error) { return st.revokeCredential(name) })
 	default:
 		reply(pb.Errorf(pb.Code_CODE_INVALID, "that is not a request for the directory").Response())
 	}
 }
 
 // order makes an operator's change, in one commit with its record.
-func (st *steward) order(record *pb.AuditRecord, done func(error), change func() (*chart, error)) {
+func (st *controller) order(record *pb.AuditRecord, done func(error), change func() (*clusterMap, error)) {
 	st.amend(amendment{
 		audit: record,
-		make: func() (*chart, error) {
+		make: func() (*clusterMap, error) {
 			// An amendment raises the version, which would hide that a node remembers a later one.
 			if _, counting := st.takeCensus(); counting {
 				return nil, errors.New("the directory has just started and is counting its nodes")

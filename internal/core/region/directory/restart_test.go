@@ -12,7 +12,7 @@ import (
 )
 
 func (r *region) layout() (layout [][]string) {
-	for _, g := range r.leader().near.chart.Groups[:r.config.Shards] {
+	for _, g := range r.leader().near.clusterMap.Groups[:r.config.Shards] {
 		layout = append(layout, g.Nodes)
 	}
 	return layout
@@ -134,8 +134,8 @@ func TestShardsOnSilentNodesAreNotFormedAgain(t *testing.T) {
 	r.start(founders...)
 	r.world.Run(3 * r.config.ReplaceAfter)
 	for _, n := range founders {
-		if got := len(n.host.Copies()); got != 6+1 || !n.host.Ready() {
-			t.Errorf("%s has %v", n.name, n.host.Copies())
+		if got := len(n.host.Replicas()); got != 6+1 || !n.host.Ready() {
+			t.Errorf("%s has %v", n.name, n.host.Replicas())
 		}
 	}
 	r.start(added...)
@@ -143,7 +143,7 @@ func TestShardsOnSilentNodesAreNotFormedAgain(t *testing.T) {
 	r.settle()
 }
 
-func TestAStewardThatWasPausedMisleadsNobody(t *testing.T) {
+func TestAControllerThatWasPausedMisleadsNobody(t *testing.T) {
 	r := settledRegion(t, "......", 12)
 	paused := r.leader()
 	var swapped error
@@ -152,7 +152,7 @@ func TestAStewardThatWasPausedMisleadsNobody(t *testing.T) {
 	paused.machine.Pause()
 	r.world.Run(3 * r.config.ReplaceAfter)
 
-	// A node that knows nothing can reach only the old steward, which still thinks that it leads.
+	// A node that knows nothing can reach only the old controller, which still thinks that it leads.
 	blank := r.nodes[5]
 	r.world.Blocked = func(from, to machine.Peer) bool {
 		return (from == paused.peer || from == blank.peer) != (to == paused.peer || to == blank.peer)
@@ -163,8 +163,8 @@ func TestAStewardThatWasPausedMisleadsNobody(t *testing.T) {
 	r.world.Run(10 * time.Millisecond)
 	paused.machine.Resume()
 	r.world.Run(10 * time.Second)
-	if len(blank.host.Copies()) != 0 || !errors.Is(swapped, ErrUnknown) {
-		t.Errorf("the blank node has %v; the swap ended with %v", blank.host.Copies(), swapped)
+	if len(blank.host.Replicas()) != 0 || !errors.Is(swapped, ErrUnknown) {
+		t.Errorf("the blank node has %v; the swap ended with %v", blank.host.Replicas(), swapped)
 	}
 	r.world.Blocked = nil
 	r.awaitState(paused, "up")
@@ -198,7 +198,7 @@ func TestAForgottenMoveDoesNotFormTheShardAgain(t *testing.T) {
 	r.settle()
 }
 
-func TestAChartFromDiskPlacesNothing(t *testing.T) {
+func TestAClusterMapFromDiskPlacesNothing(t *testing.T) {
 	r := settledRegion(t, "......", 6)
 	r.world.Run(2 * keepGap)
 	r.kill(r.nodes...)
@@ -210,8 +210,8 @@ func TestAChartFromDiskPlacesNothing(t *testing.T) {
 	}
 	r.start(cell...)
 	r.world.Run(time.Minute)
-	if n := cell[0]; n.Near() == nil || len(n.host.Copies()) != 0 {
-		t.Errorf("it has the atlas %v and the copies %v", n.Near(), n.host.Copies())
+	if n := cell[0]; n.Near() == nil || len(n.host.Replicas()) != 0 {
+		t.Errorf("it has the topology %v and the replicas %v", n.Near(), n.host.Replicas())
 	}
 }
 
@@ -239,7 +239,7 @@ func TestRemovedFoundersDoNotFoundTheRegionAgain(t *testing.T) {
 	r.awaitState(founders[0], "waiting")
 }
 
-func TestAShardsLastCopyIsPlacedOnlyOnAnOperatorsWord(t *testing.T) {
+func TestAShardsLastReplicaIsPlacedOnlyOnAnOperatorsWord(t *testing.T) {
 	r := settledRegion(t, "......", 6)
 	last, wiped := r.nodes[3], r.nodes[4]
 	r.world.Run(2 * keepGap)
@@ -247,40 +247,40 @@ func TestAShardsLastCopyIsPlacedOnlyOnAnOperatorsWord(t *testing.T) {
 	r.wipe(wiped)
 	r.start(r.nodes[:5]...)
 	r.world.Run(time.Minute)
-	if copies := wiped.host.Copies(); len(copies) != 0 {
-		t.Fatalf("a lone copy was given the companions %v", copies)
+	if replicas := wiped.host.Replicas(); len(replicas) != 0 {
+		t.Fatalf("a lone replica was given the companions %v", replicas)
 	}
 	for _, n := range r.running() {
 		n.host.VouchDisks()
 	}
-	r.await(10*time.Second, "the last copies go on", func() error {
-		unled := slices.ContainsFunc(last.host.Copies(), func(c replica.CopyReport) bool { return c.Status.Leader == "" })
-		return unless(len(last.host.Copies()) > 0 && !unled, "%s has %v", last.name, last.host.Copies())
+	r.await(10*time.Second, "the last replicas go on", func() error {
+		unled := slices.ContainsFunc(last.host.Replicas(), func(c replica.ReplicaReport) bool { return c.Status.Leader == "" })
+		return unless(len(last.host.Replicas()) > 0 && !unled, "%s has %v", last.name, last.host.Replicas())
 	})
 }
 
-// newUnsureRegion returns a region whose steward has greeted an empty node, and is not yet sure
-// enough of the placement to give it a copy.
-func newUnsureRegion(t *testing.T) (r *region, steward, third *node) {
+// newUnsureRegion returns a region whose controller has greeted an empty node, and is not yet sure
+// enough of the placement to give it a replica.
+func newUnsureRegion(t *testing.T) (r *region, controller, third *node) {
 	r = settledRegion(t, ".....", 2)
 	r.world.Run(2 * keepGap)
 	r.kill(r.nodes...)
 	r.start(r.nodes...)
-	steward = r.leader()
-	others := slices.DeleteFunc(r.named(steward.seats()...), func(n *node) bool { return n == steward })
+	controller = r.leader()
+	others := slices.DeleteFunc(r.named(controller.seats()...), func(n *node) bool { return n == controller })
 	empty := others[0]
 	r.wipe(empty)
 	r.start(empty)
 	r.world.RunUntil(time.Second, empty.agent.informed)
-	if copies := empty.host.Copies(); !empty.agent.informed() || len(copies) != 0 {
-		t.Fatalf("the story needs a node that is greeted and has no copies, but it has %v", copies)
+	if replicas := empty.host.Replicas(); !empty.agent.informed() || len(replicas) != 0 {
+		t.Fatalf("the story needs a node that is greeted and has no replicas, but it has %v", replicas)
 	}
-	return r, steward, others[1]
+	return r, controller, others[1]
 }
 
-func TestANodeThatAStewardLeftWithoutACopyMakesOne(t *testing.T) {
-	r, steward, _ := newUnsureRegion(t)
-	r.kill(steward)
+func TestANodeThatAControllerLeftWithoutAReplicaMakesOne(t *testing.T) {
+	r, controller, _ := newUnsureRegion(t)
+	r.kill(controller)
 	r.world.Run(10 * time.Second)
 	for _, n := range r.running() {
 		n.host.VouchDisks()
@@ -288,8 +288,8 @@ func TestANodeThatAStewardLeftWithoutACopyMakesOne(t *testing.T) {
 	r.leader()
 }
 
-// The empty node is up, so the steward does not resign. But it can commit nothing, and so greet nobody.
-func TestAStewardWhoseFollowersHaveNoCopiesGoesOn(t *testing.T) {
+// The empty node is up, so the controller does not resign. But it can commit nothing, and so greet nobody.
+func TestAControllerWhoseFollowersHaveNoReplicasGoesOn(t *testing.T) {
 	r, _, third := newUnsureRegion(t)
 	r.wipe(third)
 	r.start(third)
@@ -297,7 +297,7 @@ func TestAStewardWhoseFollowersHaveNoCopiesGoesOn(t *testing.T) {
 }
 
 // newMovedRegion returns one whose directory has moved from its second and third nodes to two new ones, and
-// the second's disk from before. That is a relic, which still counts the first as a voter.
+// the second's disk from before. That is a stale replica, which still counts the first as a voter.
 func newMovedRegion(t *testing.T) (r *region, added []*node, old *memfs.FS) {
 	r = settledRegion(t, "...", 2)
 	r.world.Run(2 * keepGap)
@@ -311,24 +311,24 @@ func newMovedRegion(t *testing.T) (r *region, added []*node, old *memfs.FS) {
 	return r, added, old
 }
 
-func TestAWipedNodeThatIsCutOffWithARelicDoesNotJoinIt(t *testing.T) {
+func TestAWipedNodeThatIsCutOffWithAStaleReplicaDoesNotJoinIt(t *testing.T) {
 	r, added, old := newMovedRegion(t)
-	empty, relic := r.nodes[0], r.nodes[1]
+	empty, staleReplica := r.nodes[0], r.nodes[1]
 	isAdded := func(p machine.Peer) bool { return p == added[0].peer || p == added[1].peer }
 	r.world.Blocked = func(from, to machine.Peer) bool { return isAdded(from) != isAdded(to) }
-	r.wipe(empty, relic)
-	relic.disk = old
-	r.start(empty, relic)
-	if r.world.RunUntil(20*time.Second, func() bool { return relic.steward != nil || empty.steward != nil }) {
-		t.Fatal("the relic has become a second directory")
+	r.wipe(empty, staleReplica)
+	staleReplica.disk = old
+	r.start(empty, staleReplica)
+	if r.world.RunUntil(20*time.Second, func() bool { return staleReplica.controller != nil || empty.controller != nil }) {
+		t.Fatal("the stale replica has become a second directory")
 	}
 	r.world.Blocked = nil
 	r.settle()
 }
 
-func TestANodeThatHasAStewardDoesNotJoinARelic(t *testing.T) {
+func TestANodeThatHasAControllerDoesNotJoinAStaleReplica(t *testing.T) {
 	r, added, old := newMovedRegion(t)
-	empty, relic := r.nodes[0], r.nodes[1]
+	empty, staleReplica := r.nodes[0], r.nodes[1]
 	r.kill(r.nodes...)
 	r.start(empty, r.nodes[2], added[0], added[1])
 	r.await(time.Minute, "a newcomer leads", func() error {
@@ -342,33 +342,35 @@ func TestANodeThatHasAStewardDoesNotJoinARelic(t *testing.T) {
 	r.wipe(empty)
 	r.start(empty)
 	r.world.RunUntil(time.Second, empty.agent.informed)
-	if copies := empty.host.Copies(); !empty.agent.informed() || len(copies) != 0 {
-		t.Fatalf("the story needs a node that is greeted and has no copies, but it has %v", copies)
+	if replicas := empty.host.Replicas(); !empty.agent.informed() || len(replicas) != 0 {
+		t.Fatalf("the story needs a node that is greeted and has no replicas, but it has %v", replicas)
 	}
 
-	// The relic hears nothing of the new directory, and its answer comes before the steward's.
-	steward := r.findLeader()
+	// The stale replica hears nothing of the new directory, and its answer comes before the controller's.
+	controller := r.findLeader()
 	isAdded := func(p machine.Peer) bool { return p == added[0].peer || p == added[1].peer }
 	apart := func(from, to machine.Peer) bool {
-		return isAdded(from) && to == relic.peer || isAdded(to) && from == relic.peer
+		return isAdded(from) && to == staleReplica.peer || isAdded(to) && from == staleReplica.peer
 	}
-	r.world.Blocked = func(from, to machine.Peer) bool { return apart(from, to) || from == empty.peer && to == steward.peer }
-	relic.disk = old
-	r.start(relic)
+	r.world.Blocked = func(from, to machine.Peer) bool {
+		return apart(from, to) || from == empty.peer && to == controller.peer
+	}
+	staleReplica.disk = old
+	r.start(staleReplica)
 	r.world.Run(14 * tick)
 	r.world.Blocked = apart
-	if r.world.RunUntil(10*time.Second, func() bool { return relic.steward != nil }) {
-		t.Fatal("the relic leads a second directory")
+	if r.world.RunUntil(10*time.Second, func() bool { return staleReplica.controller != nil }) {
+		t.Fatal("the stale replica leads a second directory")
 	}
 	r.world.Blocked = nil
 	r.settle()
 }
 
-// A node that finds no steward creates a replica of the directory if its chart names it for one. The directory may
+// A node that finds no controller creates a replica of the directory if its cluster map names it for one. The directory may
 // then take that move back, and so come to the very placement that the node was told before.
 func TestANodeGivesUpAReplicaOfTheDirectoryThatItCreatedInVain(t *testing.T) {
 	r := settledRegion(t, "....", 2)
 	seats, outsider := r.leader().seats(), r.nodes[3]
-	outsider.convener.place([]string{seats[0], seats[1], outsider.name})
+	outsider.bootstrapper.place([]string{seats[0], seats[1], outsider.name})
 	r.settle()
 }

@@ -24,15 +24,15 @@ type Config struct {
 	// Founders are the region's first nodes, each as "name=peer address". Every node has the same
 	// list. The region forms once all of them are up; later nodes wait to be added.
 	Founders []string
-	// Far has some peer addresses of the other region.
-	Far []string
+	// Remote has some peer addresses of the other region.
+	Remote []string
 	// Zone is what this node shares its failures with, if anything.
 	Zone string
 	// GRPC and HTTP are where clients reach this node.
 	GRPC, HTTP string
-	// ReplaceAfter is how long a node may be silent before its copies are rebuilt elsewhere.
+	// ReplaceAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
 	ReplaceAfter time.Duration
-	// FS and Dir are where the node keeps its last charts.
+	// FS and Dir are where the node keeps its last cluster maps.
 	FS  vfs.FS
 	Dir string
 }
@@ -50,24 +50,24 @@ type Service struct {
 	m          machine.Machine
 	config     Config
 	name       string
-	founders   *chart // only members
+	founders   *clusterMap // only members
 	firstSeats []string
 	host       *replica.Host
 	started    machine.Instant
 
-	near, far  feed
-	view       atomic.Pointer[view]
-	knowsPlace atomic.Bool
-	pulledAt   machine.Instant // by the other region
-	saved      chartFile
-	agent      agent
-	convener   convener
-	state      *state // nil without a copy
-	status     replica.Status
-	steward    *steward // nil unless leading
+	near, remote feed
+	view         atomic.Pointer[view]
+	knowsPlace   atomic.Bool
+	pulledAt     machine.Instant // by the other region
+	saved        clusterMapFile
+	agent        agent
+	bootstrapper bootstrapper
+	state        *state // nil without a replica
+	status       replica.Status
+	controller   *controller // nil unless leading
 
-	// See trust.go. The first two are Instants.
-	trustedUntil, ranAt atomic.Int64
+	// See credential_lease.go. The first two are Instants.
+	credentialLeaseUntil, ranAt atomic.Int64
 	// voidUntil is the latest end of any grant that was asked for before this node last froze.
 	voidUntil machine.Instant
 	alone     func() bool
@@ -78,7 +78,7 @@ func New(m machine.Machine, c Config) *Service {
 	if c.ReplaceAfter == 0 {
 		c.ReplaceAfter = DefaultReplaceAfter
 	}
-	s := &Service{m: m, config: c, name: m.Self().Name, founders: &chart{}, near: feed{chart: &chart{}}, far: feed{chart: &chart{}}}
+	s := &Service{m: m, config: c, name: m.Self().Name, founders: &clusterMap{}, near: feed{clusterMap: &clusterMap{}}, remote: feed{clusterMap: &clusterMap{}}}
 	for _, founder := range c.Founders {
 		name, address, _ := strings.Cut(founder, "=")
 		s.founders.Members = append(s.founders.Members, &member{Name: name, Peer: address})
@@ -86,15 +86,15 @@ func New(m machine.Machine, c Config) *Service {
 	}
 	slices.SortFunc(s.founders.Members, byName)
 	slices.SortFunc(s.firstSeats, placement.Compare)
-	s.firstSeats = s.firstSeats[:min(placement.Copies, len(s.firstSeats))]
-	s.saved = chartFile{m: m, fs: c.FS, path: filepath.Join(c.Dir, chartsFile)}
+	s.firstSeats = s.firstSeats[:min(placement.Replicas, len(s.firstSeats))]
+	s.saved = clusterMapFile{m: m, fs: c.FS, path: filepath.Join(c.Dir, clusterMapsFile)}
 	s.agent = agent{Service: s, ticket: s.random()}
-	s.convener = convener{Service: s, answers: map[string]*directorypb.Tell{}}
+	s.bootstrapper = bootstrapper{Service: s, answers: map[string]*directorypb.Tell{}}
 	s.alone = func() bool { return true }
-	s.view.Store(&view{nearChart: &chart{}, farChart: &chart{}})
+	s.view.Store(&view{nearMap: &clusterMap{}, remoteMap: &clusterMap{}})
 	saved := s.saved.load()
-	s.near.publish(amended(&chart{}, saved.Near), s.random())
-	s.far.publish(amended(&chart{}, saved.Far), s.random())
+	s.near.publish(amended(&clusterMap{}, saved.Near), s.random())
+	s.remote.publish(amended(&clusterMap{}, saved.Remote), s.random())
 	s.refreshView()
 	return s
 }
@@ -103,7 +103,7 @@ func New(m machine.Machine, c Config) *Service {
 func (s *Service) Start(host *replica.Host) {
 	s.host = host
 	machine.Receive(s.m, machine.TopicDirectory, s.receive)
-	machine.Receive(s.m, machine.TopicAtlas, s.receiveFar)
+	machine.Receive(s.m, machine.TopicTopology, s.receiveRemote)
 	s.started = s.m.Now()
 	s.m.Soon(s.tick)
 	machine.Every(s.m, tick, s.tick)
@@ -112,13 +112,13 @@ func (s *Service) Start(host *replica.Host) {
 func (s *Service) tick() {
 	s.noticeFreeze()
 	s.agent.tick()
-	s.convener.tick()
-	if s.steward != nil {
-		s.steward.tick()
+	s.bootstrapper.tick()
+	if s.controller != nil {
+		s.controller.tick()
 	}
 }
 
-// NewStateMachine returns the state machine of this node's copy of the directory's group.
+// NewStateMachine returns the state machine of this node's replica of the directory's group.
 func (s *Service) NewStateMachine(g *replica.Group) replica.StateMachine {
 	s.state = &state{service: s, group: g}
 	s.state.reset()
@@ -127,8 +127,8 @@ func (s *Service) NewStateMachine(g *replica.Group) replica.StateMachine {
 
 // Resolve returns where a node of this region is.
 func (s *Service) Resolve(node string) (machine.Peer, bool) {
-	m := findMember(s.near.chart, node)
-	// Until a steward speaks, the configuration is fresher than the chart from disk.
+	m := findMember(s.near.clusterMap, node)
+	// Until a controller speaks, the configuration is fresher than the cluster map from disk.
 	if founder := findMember(s.founders, node); founder != nil && (m == nil || !s.agent.informed()) {
 		m = founder
 	}
@@ -138,7 +138,7 @@ func (s *Service) Resolve(node string) (machine.Peer, bool) {
 // Leader returns the node that most likely leads the directory.
 func (s *Service) Leader() (machine.Peer, bool) {
 	switch {
-	case s.steward != nil:
+	case s.controller != nil:
 		return s.m.Self().Peer, true
 	case s.status.Leader != "":
 		return s.Resolve(s.status.Leader)
@@ -146,7 +146,7 @@ func (s *Service) Leader() (machine.Peer, bool) {
 	return s.agent.leader, s.agent.informed()
 }
 
-// Status returns that of this node's copy of the directory. It is zero if the node has none.
+// Status returns that of this node's replica of the directory. It is zero if the node has none.
 func (s *Service) Status() replica.Status { return s.status }
 
 // Restart returns the last applied restart in which no voter stayed up, and the disks were not proved current.
@@ -157,24 +157,24 @@ func (s *Service) Restart() replica.Restart {
 	return replica.Restart{Nonce: s.state.counters.RestartNonce, Whole: true, Lossy: true}
 }
 
-// changed starts and stops the steward. One steward lasts for one Raft term at most.
+// changed starts and stops the controller. One controller lasts for one Raft term at most.
 func (s *Service) changed(status replica.Status) {
-	old := s.steward
+	old := s.controller
 	if old != nil && (!status.Leading || status.RaftTerm != s.status.RaftTerm) {
-		s.steward = nil
+		s.controller = nil
 		s.m.Soon(old.resign)
 	}
 	s.status = status
-	if status.Leading && s.steward == nil {
-		s.steward = newSteward(s)
-		s.m.Soon(s.steward.tick)
+	if status.Leading && s.controller == nil {
+		s.controller = newController(s)
+		s.m.Soon(s.controller.tick)
 	}
 }
 
-// known returns the members of the last chart, or else the founders.
+// known returns the members of the last cluster map, or else the founders.
 func (s *Service) known() []*member {
-	if len(s.near.chart.Members) > 0 {
-		return s.near.chart.Members
+	if len(s.near.clusterMap.Members) > 0 {
+		return s.near.clusterMap.Members
 	}
 	return s.founders.Members
 }
@@ -183,9 +183,9 @@ func (s *Service) known() []*member {
 // has called. That is the only way to learn of nodes that were added after its disk was last written.
 func (s *Service) heardAll() bool { return s.m.Now().Sub(s.started) > silence(len(s.known())) }
 
-// seats returns the nodes that hold the directory by the last chart, or else the first founders.
+// seats returns the nodes that hold the directory by the last cluster map, or else the first founders.
 func (s *Service) seats() []string {
-	if g := findGroup(s.near.chart, uint32(replica.DirectoryGroup)); g != nil {
+	if g := findGroup(s.near.clusterMap, uint32(replica.DirectoryGroup)); g != nil {
 		return g.Nodes
 	}
 	return s.firstSeats
@@ -195,10 +195,10 @@ func (s *Service) peer(address string) machine.Peer {
 	return machine.Peer{Site: s.m.Self().Site, Address: address}
 }
 
-func (s *Service) farSite() machine.Site { return machine.Site(s.m.Self().Site.Region().Other()) }
+func (s *Service) remoteSite() machine.Site { return machine.Site(s.m.Self().Site.Region().Other()) }
 
 func (s *Service) editions() *directorypb.Editions {
-	return &directorypb.Editions{Near: s.near.edition, Far: s.far.edition}
+	return &directorypb.Editions{Near: s.near.edition, Remote: s.remote.edition}
 }
 
 // random returns a number that is not zero and will not be drawn again.

@@ -6,15 +6,15 @@ import (
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 )
 
-// sighting is the best evidence of where a group is: the report of its leader, or else of the copy
+// sighting is the best evidence of where a group is: the report of its leader, or else of the replica
 // that has seen the latest term.
 type sighting struct {
-	node   string
-	copy   *directorypb.Copy // nil if nobody reports one that is not empty
-	copies int               // that are not empty
+	node     string
+	replica  *directorypb.Replica // nil if nobody reports one that is not empty
+	replicas int                  // that are not empty
 }
 
-func (st *steward) sighting(group uint32) sighting {
+func (st *controller) sighting(group uint32) sighting {
 	if st.sightings == nil {
 		st.sightings = map[uint32]sighting{}
 		st.eachContact(st.sight)
@@ -22,11 +22,11 @@ func (st *steward) sighting(group uint32) sighting {
 	return st.sightings[group]
 }
 
-// outranks says which of two copies to believe. Old disks can revive a group that has since moved
-// away, in any term; so a copy that knows of no node in the placement is believed last.
-func (st *steward) outranks(a, b *directorypb.Copy) bool {
-	nodes := findGroup(st.chart(), a.Group).GetNodes()
-	placed := func(c *directorypb.Copy) bool {
+// outranks says which of two replicas to believe. Old disks can revive a group that has since moved
+// away, in any term; so a replica that knows of no node in the placement is believed last.
+func (st *controller) outranks(a, b *directorypb.Replica) bool {
+	nodes := findGroup(st.clusterMap(), a.Group).GetNodes()
+	placed := func(c *directorypb.Replica) bool {
 		return slices.ContainsFunc(c.Voters, func(name string) bool { return slices.Contains(nodes, name) })
 	}
 	switch {
@@ -38,30 +38,30 @@ func (st *steward) outranks(a, b *directorypb.Copy) bool {
 	return a.RaftTerm > b.RaftTerm
 }
 
-func (st *steward) sight(c *contact) {
+func (st *controller) sight(c *contact) {
 	if c.down {
 		return
 	}
-	for _, found := range c.holdings.GetCopies() {
+	for _, found := range c.holdings.GetReplicas() {
 		if len(found.Voters) == 0 {
 			continue
 		}
 		s := st.sightings[found.Group]
-		s.copies++
-		if s.copy == nil || st.outranks(found, s.copy) {
-			s.node, s.copy = c.name, found
+		s.replicas++
+		if s.replica == nil || st.outranks(found, s.replica) {
+			s.node, s.replica = c.name, found
 		}
 		st.sightings[found.Group] = s
 	}
 }
 
 // likelyHolders returns the nodes that have a group, by the best evidence, with one that is up first.
-func (st *steward) likelyHolders(g *group) []string {
-	names := holders(findGroup(st.near.chart, g.Id))
-	if s := st.sighting(g.Id); s.copy.GetLeading() {
-		names = withFirst(append(without(g.Nodes, without(g.Nodes, s.copy.Voters)), without(s.copy.Voters, g.Nodes)...), s.node)
+func (st *controller) likelyHolders(g *group) []string {
+	names := holders(findGroup(st.near.clusterMap, g.Id))
+	if s := st.sighting(g.Id); s.replica.GetLeading() {
+		names = withFirst(append(without(g.Nodes, without(g.Nodes, s.replica.Voters)), without(s.replica.Voters, g.Nodes)...), s.node)
 	}
-	isStranger := func(name string) bool { return findMember(st.chart(), name) == nil }
+	isStranger := func(name string) bool { return findMember(st.clusterMap(), name) == nil }
 	if len(names) == 0 || slices.ContainsFunc(names, isStranger) {
 		names = g.Nodes
 	}

@@ -27,14 +27,14 @@ func key(kind byte, rest []byte) []byte {
 	return append(append(replica.DirectoryGroup.Prefix(), kind), rest...)
 }
 
-// state is this node's copy of the directory. All but the audit trail is also held in memory.
+// state is this node's replica of the directory. All but the audit trail is also held in memory.
 type state struct {
 	service *Service
 	group   *replica.Group
 
-	chart     *chart
-	documents map[string]*directorypb.Document
-	counters  *directorypb.Counters
+	clusterMap *clusterMap
+	documents  map[string]*directorypb.Document
+	counters   *directorypb.Counters
 	// outcomes are those of the commands in the batch being applied.
 	outcomes []outcome
 	loaded   *state // between Load and Loaded
@@ -46,7 +46,7 @@ type outcome struct {
 }
 
 func (s *state) reset() {
-	s.chart, s.documents, s.counters = &chart{}, map[string]*directorypb.Document{}, &directorypb.Counters{}
+	s.clusterMap, s.documents, s.counters = &clusterMap{}, map[string]*directorypb.Document{}, &directorypb.Counters{}
 }
 
 // Load implements replica.StateMachine, as do Loaded, Apply, Applied, Settle, Changed and Close.
@@ -63,18 +63,18 @@ func (s *state) Load() error {
 }
 
 func (s *state) Loaded() {
-	s.chart, s.documents, s.counters, s.loaded = s.loaded.chart, s.loaded.documents, s.loaded.counters, nil
-	s.chart.Version = s.counters.ChartVersion
+	s.clusterMap, s.documents, s.counters, s.loaded = s.loaded.clusterMap, s.loaded.documents, s.loaded.counters, nil
+	s.clusterMap.Version = s.counters.ClusterMapVersion
 }
 
 func (s *state) load(key, value []byte) error {
 	switch key[0] {
 	case keyCredential:
-		return grow(&s.chart.Credentials).UnmarshalVT(value)
+		return grow(&s.clusterMap.Credentials).UnmarshalVT(value)
 	case keyGroup:
-		return grow(&s.chart.Groups).UnmarshalVT(value)
+		return grow(&s.clusterMap.Groups).UnmarshalVT(value)
 	case keyMember:
-		return grow(&s.chart.Members).UnmarshalVT(value)
+		return grow(&s.clusterMap.Members).UnmarshalVT(value)
 	case keyCounters:
 		return s.counters.UnmarshalVT(value)
 	case keyDocument:
@@ -124,17 +124,17 @@ func (s *state) restart(b storage.Batch, r replica.Restart) {
 	if r.Whole && r.Lossy {
 		s.counters.RestartNonce = r.Nonce
 	}
-	doubt := &chart{}
-	for _, g := range s.chart.Groups {
+	doubt := &clusterMap{}
+	for _, g := range s.clusterMap.Groups {
 		doubt.Groups = append(doubt.Groups, &group{Id: g.Id, Nodes: g.Nodes, Unsure: true})
 	}
 	// The version stays, so that a node that knows of a later one can still tell.
-	doubt.Version = s.chart.Version
+	doubt.Version = s.clusterMap.Version
 	s.amend(b, doubt)
 }
 
-func (s *state) amend(b storage.Batch, change *chart) {
-	s.chart, s.counters.ChartVersion = amended(s.chart, change), change.Version
+func (s *state) amend(b storage.Batch, change *clusterMap) {
+	s.clusterMap, s.counters.ClusterMapVersion = amended(s.clusterMap, change), change.Version
 	for _, m := range change.Members {
 		b.Set(key(keyMember, []byte(m.Name)), codec.Encode(m))
 	}
@@ -180,7 +180,7 @@ func (s *state) Applied(b storage.Batch) {
 	b.Commit()
 	outcomes := s.outcomes
 	s.outcomes = nil
-	if st := s.service.steward; st != nil {
+	if st := s.service.controller; st != nil {
 		st.applied(outcomes)
 	}
 }

@@ -8,7 +8,7 @@ import (
 
 // Facts is all that a shard's leader knows when it decides.
 type Facts struct {
-	Shard    *ownership.Account
+	Shard    *ownership.ShardState
 	Standing lease.Standing
 	// HoldsLease says that the region has a lease at this instant, in its present term.
 	HoldsLease bool
@@ -69,7 +69,7 @@ func Decide(f Facts) Decision {
 func (f Facts) takeoverDue() bool {
 	a, standing := f.Shard, f.Standing
 	behind := uint64(ownership.TermOf(standing.Term, a.Region)) > a.Term
-	return standing.Ripe && standing.Ruler == a.Region && behind && !standing.Skip.Miscounts(ownership.Term(a.Term).Number())
+	return standing.OldLeaseExpired && standing.Survivor == a.Region && behind && !standing.Skip.Miscounts(ownership.Term(a.Term).Number())
 }
 
 func (f Facts) peerGone() bool { return f.PeerSilent && !f.Standing.LinkUp }

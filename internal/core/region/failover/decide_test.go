@@ -27,7 +27,7 @@ func vouched(f *Facts)      { f.Standing.Vouched, f.Standing.VouchedAt = true, f
 func reopened(f *Facts)     { f.Opened = f.Standing.VouchedAt + 1 }
 func disksVouched(f *Facts) { f.DisksVouchedIn = f.Standing.Term }
 func nextTerm(f *Facts)     { f.Standing.Term++ }
-func oldLeaseOn(f *Facts)   { f.Standing.Ripe = false }
+func oldLeaseOn(f *Facts)   { f.Standing.OldLeaseExpired = false }
 func onAnOrder(f *Facts)    { f.Standing.Elected = false }
 func followed(f *Facts)     { f.Shard.Term = uint64(ownership.TermOf(f.Standing.Term, pb.West)) }
 func miscounted(f *Facts)   { f.Standing.Skip = lease.Skip{ID: 7, From: 1} }
@@ -37,8 +37,8 @@ func wasRejoining(f *Facts) { f.Shard.Term = uint64(ownership.TermOf(2, pb.East)
 
 // westWon has West's directory take over with the witness's vote.
 func westWon(f *Facts) {
-	f.Standing.Term, f.Standing.Ruler, f.Standing.Deposed = 3, pb.West, pb.East
-	f.Standing.Ripe, f.Standing.Elected = true, true
+	f.Standing.Term, f.Standing.Survivor, f.Standing.Deposed = 3, pb.West, pb.East
+	f.Standing.OldLeaseExpired, f.Standing.Elected = true, true
 }
 
 func TestDecide(t *testing.T) {
@@ -88,7 +88,7 @@ func TestDecide(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			f := Facts{
-				Shard:      &ownership.Account{Region: pb.West, Term: uint64(ownership.FirstTerm), Outbox: &ownership.Log{}, Inbox: &ownership.Log{}},
+				Shard:      &ownership.ShardState{Region: pb.West, Term: uint64(ownership.FirstTerm), Outbox: &ownership.Log{}, Inbox: &ownership.Log{}},
 				Standing:   lease.Standing{Term: 1, LinkUp: true, Witness: "up"},
 				HoldsLease: true,
 			}

@@ -14,9 +14,9 @@ import (
 const (
 	// window is how many shards work on one operation at once.
 	window = 128
-	// patience is how long a shard may go on saying conflict, as it does while the other region is
+	// timeout is how long a shard may go on saying conflict, as it does while the other region is
 	// behind, before the operation gives it up.
-	patience = 30 * time.Second
+	timeout = 30 * time.Second
 )
 
 // progress is a leader's memory of a move or failback. The next leader does without it.
@@ -52,7 +52,7 @@ func (l *leadership) advance(j *job) {
 			l.region.Name(), standing.Term, l.region.Other().Name()))
 	case j.record.GetTerm() < standing.Term:
 		j.end(stateFailed, fmt.Sprintf("%s took over every tenant in term %d; nothing more will be moved",
-			standing.Ruler.Name(), standing.Term))
+			standing.Survivor.Name(), standing.Term))
 	case j.record.GetOperation().GetKind() == kindFailover: // the shards do it, and watchTakeover follows
 	case len(j.record.GetPending()) > 0:
 		l.dispatch(j)
@@ -108,7 +108,7 @@ func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, err *p
 	case err == nil:
 		o.Done += tenants
 		o.Total, o.Detail = max(o.GetTotal(), o.GetDone()), ""
-	case final(err) || t.conflicts != 0 && now.Sub(t.conflicts) >= patience:
+	case final(err) || t.conflicts != 0 && now.Sub(t.conflicts) >= timeout:
 		j.record.Refusal = cmp.Or(j.record.GetRefusal(), fmt.Sprintf("shard %d did not move its tenants: %s", shard, err.GetDetail()))
 	default:
 		if o.GetDetail() == "" {

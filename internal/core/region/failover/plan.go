@@ -26,7 +26,7 @@ func (l *leadership) plan(actor string, reply func(*pb.Response)) {
 // noteSignsOfLife says whether the region to be taken over is alive, and how much it has yet to send.
 // This region's own count stops where the link did: ten minutes into a cut, it would still be zero.
 func (l *leadership) noteSignsOfLife(plan *pb.FailoverPlan, theirs *pb.StatusResponse) {
-	plan.FromUrls = l.directory.Far().DirectoryURLs()
+	plan.FromUrls = l.directory.Remote().DirectoryURLs()
 	if theirs != nil {
 		plan.NoteStatus(theirs, "answers over the link; a move would strand nothing")
 	} else if alive, backlog := l.lease.Sighting(); alive {

@@ -83,7 +83,7 @@ func (l *leadership) ordered(actor, reason string, err *pb.Error, reply func(*pb
 	}
 }
 
-// recordTakeover returns the operation for this region's reign, and begins it if there is none.
+// recordTakeover returns the operation for this region's failover term, and begins it if there is none.
 // One that is still running goes on under the new term, since the region has taken over again in order to finish it.
 func (l *leadership) recordTakeover(standing lease.Standing) *job {
 	switch j := l.takeover; {
@@ -162,11 +162,11 @@ func (l *leadership) refuses(s *pb.ShardStatus, standing lease.Standing) bool {
 }
 
 // outranks reports whether a shard has ignored this region's takeover because its own term is as high. That is no
-// fault while the other region's directory answers: it either tells of a later reign, or is reinstated and writes.
+// fault while the other region's directory answers: it either tells of a later failover term, or is reinstated and writes.
 func (l *leadership) outranks(s *pb.ShardStatus, standing lease.Standing) bool {
 	theirs, ours := ownership.TermOf(s.GetTerm(), s.GetRuler()), ownership.TermOf(standing.Term, l.region)
 	undone := s.GetTenantsOwned() < s.GetTenants() || standing.Skip.Fences(s.GetTakeoverId())
-	return !standing.FarDirectoryUp && (theirs > ours || theirs == ours && undone)
+	return !standing.RemoteDirectoryUp && (theirs > ours || theirs == ours && undone)
 }
 
 // reinstate ends a takeover once no shard has anything of it left to exchange. A region whose directory
@@ -176,7 +176,7 @@ func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus
 		lostTie := s.GetTerm() == standing.Term && s.GetRuler() == pb.West && l.region == pb.East // it is yet to take over
 		return s.GetTerm() < standing.Term || lostTie || !s.GetSettled()
 	}
-	if !standing.Ripe || !standing.FarDirectoryUp || len(shards) == 0 || slices.ContainsFunc(shards, unsettled) {
+	if !standing.OldLeaseExpired || !standing.RemoteDirectoryUp || len(shards) == 0 || slices.ContainsFunc(shards, unsettled) {
 		return
 	}
 	l.lease.Reinstate(standing.Term)

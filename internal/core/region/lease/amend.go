@@ -7,7 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// wishes is what a keeper has been told from above and has yet to put in the charter.
+// wishes is what a keeper has been told from above and has yet to put in the lease record.
 type wishes struct {
 	order *order
 	vouch bool
@@ -27,81 +27,81 @@ type order struct {
 	given  machine.Instant
 }
 
-// amendment is a charter to replace the current one.
+// amendment is a lease record to replace the current one.
 type amendment struct {
-	charter *leasepb.Charter
+	leaseRecord *leasepb.LeaseRecord
 	// what says what changed, for the log.
 	what string
 	// vouch says that it carries out a vouch.
 	vouch bool
 	// word says that it rests on an operator's word, which makes the region present.
 	word bool
-	// proposes says that it proposes a doubt for this region's restart.
+	// proposes says that it proposes an epoch bump for this region's restart.
 	proposes bool
 }
 
-// amend returns the next change that the charter needs, or nil. Each is worked out afresh from the
-// current charter, so one that is lost with its leader is simply made again by the next.
+// amend returns the next change that the lease record needs, or nil. Each is worked out afresh from the
+// current lease record, so one that is lost with its leader is simply made again by the next.
 func (k *keeper) amend(now machine.Instant) *amendment {
-	c := k.charter.CloneVT()
+	c := k.leaseRecord.CloneVT()
 	switch {
 	case k.vouch:
-		c.DoubtOwed = c.GetDoubtOwed() || k.waiting()
+		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
 		k.confirm(c)
-		// Only a ruler may do without the witness. Any other region would look dead to the witness and to
+		// Only a survivor may do without the witness. Any other region would look dead to the witness and to
 		// the other region, which would take over while this one went on granting its own lease.
-		c.Vouched, c.Alone = true, c.GetReign().Rules(k.region)
-		return &amendment{charter: c, what: "an operator vouched for the region", vouch: true, word: true}
-	case c.GetReservation().Lacks(k.farReservation):
-		c.Reservation = c.GetReservation().Hearing(k.farReservation)
-		return &amendment{charter: c, what: "took a step towards agreeing a doubt"}
+		c.Vouched, c.Alone = true, c.GetFailoverTerm().IsSurvivor(k.region)
+		return &amendment{leaseRecord: c, what: "an operator vouched for the region", vouch: true, word: true}
+	case c.GetReservation().Lacks(k.remoteReservation):
+		c.Reservation = c.GetReservation().Hearing(k.remoteReservation)
+		return &amendment{leaseRecord: c, what: "took a step towards agreeing a doubt"}
 	case k.mustPropose() && now.Sub(k.awake) >= listen:
-		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextDoubts()})
-		return &amendment{charter: c, what: "proposed a doubt, since a takeover may have been forgotten", proposes: true}
+		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextEpochBumps()})
+		return &amendment{leaseRecord: c, what: "proposed a doubt, since a takeover may have been forgotten", proposes: true}
 	case k.waiting():
 		return k.endWait(now, c)
 	case !k.current():
 		k.adopt(c)
-		return &amendment{charter: c, what: "learned of a later reign"}
-	case c.GetDoubtOwed() && k.doubtAgreed():
-		k.countDoubt(c)
-		return &amendment{charter: c, what: "agreed a doubt that a vouch had put off"}
-	case k.rules() && k.settled == c.GetReign().GetTerm():
-		c.Reign.Reinstated, c.Voted, c.Alone = true, false, false
+		return &amendment{leaseRecord: c, what: "learned of a later failover term"}
+	case c.GetEpochBumpOwed() && k.epochBumpAgreed():
+		k.countEpochBump(c)
+		return &amendment{leaseRecord: c, what: "agreed a doubt that a vouch had put off"}
+	case k.rules() && k.settled == c.GetFailoverTerm().GetTerm():
+		c.FailoverTerm.Reinstated, c.Voted, c.Alone = true, false, false
 		c.Attempt++
-		return &amendment{charter: c, what: "reinstated the other region"}
+		return &amendment{leaseRecord: c, what: "reinstated the other region"}
 	case k.mustRetake(now):
-		k.passShards(c.Reign)
-		return &amendment{charter: c, what: "took over again, in a term above the shards'"}
-	case k.elected() && k.share.present(now) && k.accusation(now) != leasepb.Accusation_ACCUSATION_NONE:
+		k.passShards(c.FailoverTerm)
+		return &amendment{leaseRecord: c, what: "took over again, in a term above the shards'"}
+	case k.elected() && k.share.present(now) && k.voteRequest(now) != leasepb.VoteRequest_VOTE_REQUEST_NONE:
 		k.decide(now, c)
-		c.Reign.Elected, c.Voted, k.votedTerm = true, true, c.GetReign().GetTerm()
-		return &amendment{charter: c, what: "took over, with the witness's vote"}
+		c.FailoverTerm.Elected, c.Voted, k.votedTerm = true, true, c.GetFailoverTerm().GetTerm()
+		return &amendment{leaseRecord: c, what: "took over, with the witness's vote"}
 	case k.overridden(now):
 		k.decide(now, c)
 		k.supposeDeposed(now, c)
 		c.Alone = true
-		return &amendment{charter: c, what: "took over, on an operator's word", word: true}
+		return &amendment{leaseRecord: c, what: "took over, on an operator's word", word: true}
 	default:
 		return k.tidy(now, c)
 	}
 }
 
 // endWait confirms a restarted directory once the other region has been heard. The witness cannot stand in for that,
-// even for a ruler whose vote it holds: it knows nothing of what the region wrote after these disks were copied.
-func (k *keeper) endWait(now machine.Instant, c *leasepb.Charter) *amendment {
-	// The witness or a node may know of a reign that both directories have missed.
-	if now.Sub(k.awake) < listen || !k.doubtAgreed() {
+// even for a survivor whose vote it holds: it knows nothing of what the region wrote after these disks were copied.
+func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
+	// The witness or a node may know of a failover term that both directories have missed.
+	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() {
 		return nil
 	}
 	k.confirm(c)
-	k.countDoubt(c)
-	return &amendment{charter: c, what: "confirmed by the other region"}
+	k.countEpochBump(c)
+	return &amendment{leaseRecord: c, what: "confirmed by the other region"}
 }
 
 // confirm ends the wait. Old disks may hold a vote or an operator's word that has ended since, so
 // neither is taken on trust.
-func (k *keeper) confirm(c *leasepb.Charter) {
+func (k *keeper) confirm(c *leasepb.LeaseRecord) {
 	k.adopt(c)
 	if k.waiting() {
 		c.Incarnation = k.incarnation
@@ -109,12 +109,12 @@ func (k *keeper) confirm(c *leasepb.Charter) {
 	}
 }
 
-// adopt takes the best reign heard. An attempt belongs to the reign it was made in.
-func (k *keeper) adopt(c *leasepb.Charter) {
-	if k.share.reign.Outranks(c.GetReign()) {
-		mayHoldLeases := c.GetLingering() || c.GetReign().Deposed() != k.region
-		c.Reign, c.Voted, c.Alone = k.share.reign.WithDoubts(c.GetReign().GetDoubts()), false, false
-		c.Lingering = mayHoldLeases && c.GetReign().Deposed() == k.region
+// adopt takes the best failover term heard. An attempt belongs to the failover term it was made in.
+func (k *keeper) adopt(c *leasepb.LeaseRecord) {
+	if k.share.failoverTerm.Outranks(c.GetFailoverTerm()) {
+		mayHoldLeases := c.GetLingering() || c.GetFailoverTerm().Deposed() != k.region
+		c.FailoverTerm, c.Voted, c.Alone = k.share.failoverTerm.WithEpochBumps(c.GetFailoverTerm().GetEpochBumps()), false, false
+		c.Lingering = mayHoldLeases && c.GetFailoverTerm().Deposed() == k.region
 		c.Attempt++
 	}
 }
@@ -133,55 +133,55 @@ func (k *keeper) overridden(now machine.Instant) bool {
 	}
 }
 
-// decide begins this region's reign.
-func (k *keeper) decide(now machine.Instant, c *leasepb.Charter) {
+// decide begins this region's failover term.
+func (k *keeper) decide(now machine.Instant, c *leasepb.LeaseRecord) {
 	reason := fmt.Sprintf("neither %s nor the witness heard from %s for %v",
-		k.region.Name(), k.region.Other().Name(), k.farLength.Silence())
+		k.region.Name(), k.region.Other().Name(), k.remoteLength.Silence())
 	if k.order != nil {
 		reason = k.order.reason
 	}
-	c.Reign = &leasepb.Reign{
-		Term:       c.GetReign().GetTerm(),
-		Ruler:      k.region,
-		Reason:     reason,
-		RulerFloor: k.share.floor,
-		Doubts:     k.takeoverDoubts(now),
+	c.FailoverTerm = &leasepb.FailoverTerm{
+		Term:                c.GetFailoverTerm().GetTerm(),
+		Survivor:            k.region,
+		Reason:              reason,
+		SurvivorLastDeposed: k.share.lastDeposedTerm,
+		EpochBumps:          k.takeoverEpochBumps(now),
 	}
-	k.passShards(c.Reign)
+	k.passShards(c.FailoverTerm)
 }
 
-// passShards gives a reign the next term. Shards take over only for a term above their own, and theirs may be above
+// passShards gives a failover term the next term. Shards take over only for a term above their own, and theirs may be above
 // the directory's: it may have come back from old disks, or never have heard of a takeover that they rejoined under.
-func (k *keeper) passShards(r *leasepb.Reign) {
+func (k *keeper) passShards(r *leasepb.FailoverTerm) {
 	r.Term = max(r.Term, k.share.shardsTerm) + 1
 	r.TakeoverId = k.incarnation + r.Term // a directory repeats a term only in another incarnation
 	leaveOut(r, r.Skipped)
 }
 
-// mustRetake reports whether a ruler needs a higher term, because a shard that it could not see as it decided is at or
+// mustRetake reports whether a survivor needs a higher term, because a shard that it could not see as it decided is at or
 // past its own. That shard cannot just take over in a later round of the term it has. The other region's nodes are fenced
-// by the reign's term, so one of them could then acknowledge a write that the shard had stranded.
+// by the failover term's term, so one of them could then acknowledge a write that the shard had stranded.
 //
-// The shard may also have its term from a rival that is alive, and has won. So the ruler needs its lease, and the
+// The shard may also have its term from a rival that is alive, and has won. So the survivor needs its lease, and the
 // other region must stay silent from the report on, for as long as for any takeover. A shard that only refuses
-// the count is below this reign, so it tells of no winner, and would otherwise wait for as long as the other region answers.
+// the count is below this failover term, so it tells of no winner, and would otherwise wait for as long as the other region answers.
 func (k *keeper) mustRetake(now machine.Instant) bool {
-	silent := now.Sub(max(k.awake, k.farHeard, k.outrankedSince))
-	term := k.charter.GetReign().GetTerm()
+	silent := now.Sub(max(k.awake, k.remoteHeard, k.outrankedSince))
+	term := k.leaseRecord.GetFailoverTerm().GetTerm()
 	return k.rules() && k.share.present(now) && now < k.share.expires &&
-		(k.miscounted == term || k.outranked == term && k.farLength.Lost(silent, now.Sub(k.link.probed)))
+		(k.miscounted == term || k.outranked == term && k.remoteLength.Lost(silent, now.Sub(k.link.probed)))
 }
 
 // supposeDeposed leaves out the terms in which the other region may have taken over before it went
 // down, since with no vote nobody can say. So nothing is acknowledged until the shards have taken over,
-// they raise the epochs of their own tenants too, and this reign outranks that one.
+// they raise the epochs of their own tenants too, and this failover term outranks that one.
 //
 // A region whose lease has lapsed may have been taken over with the vote, in the next term. That holds
 // even if it knows that it is deposed: it may have been reinstated unawares, and deposed again. One that is
 // absent may also have been taken over on a word, by a region whose lease had lapsed and which therefore left
 // a term out itself, perhaps more than once. Each term is worth an epoch, and a move may have taken one more, so it
 // leaves out many. Of two true rivals the later then wins, unless the earlier had been down too.
-func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.Charter) {
+func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.LeaseRecord) {
 	var missed uint64
 	switch {
 	case !k.share.present(now):
@@ -189,45 +189,45 @@ func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.Charter) {
 	case now >= k.share.expires:
 		missed = 1
 	}
-	leaveOut(c.Reign, missed)
+	leaveOut(c.FailoverTerm, missed)
 }
 
-// leaveOut raises a reign's term past that many in which its ruler may have been deposed.
-func leaveOut(r *leasepb.Reign, terms uint64) {
+// leaveOut raises a failover term's term past that many in which its survivor may have been deposed.
+func leaveOut(r *leasepb.FailoverTerm, terms uint64) {
 	if terms > 0 {
 		r.Term += terms
-		r.Skipped, r.RulerFloor = terms, r.Term-1
+		r.Skipped, r.SurvivorLastDeposed = terms, r.Term-1
 	}
 }
 
 // tidy makes the changes that decide nothing about who rules.
-func (k *keeper) tidy(now machine.Instant, c *leasepb.Charter) *amendment {
+func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	w := k.witness
 	switch {
-	case k.share.shardsTerm > max(c.GetReign().GetTerm(), c.GetShardsTerm()):
+	case k.share.shardsTerm > max(c.GetFailoverTerm().GetTerm(), c.GetShardsTerm()):
 		// The shards may have no leaders when the region next takes over, and so be unable to say it again.
 		c.ShardsTerm = k.share.shardsTerm
-		return &amendment{charter: c, what: "noted that the shards are in a later term"}
+		return &amendment{leaseRecord: c, what: "noted that the shards are in a later term"}
 	case w != nil && w.Replaces != nil && w.GetReplaces() == c.GetWitness():
-		c.Witness = w.GetStamp().GetLife()
-		return &amendment{charter: c, what: "registered a new life of the witness"}
+		c.Witness = w.GetStamp().GetBootId()
+		return &amendment{leaseRecord: c, what: "registered a new boot of the witness"}
 	case k.registered() && w.GetAttempt() > c.GetAttempt():
 		c.Attempt = w.GetAttempt() + 1
-		return &amendment{charter: c, what: "caught up with attempts that the directory had forgotten"}
-	case !k.rules() && (k.hasVote() || k.accused != 0 && now.Sub(k.accused) >= k.config.Length.lasts()):
+		return &amendment{leaseRecord: c, what: "caught up with attempts that the directory had forgotten"}
+	case !k.rules() && (k.hasVote() || k.voteRequested != 0 && now.Sub(k.voteRequested) >= k.config.Length.lasts()):
 		// A vote fences the other region wherever it depends on the witness. Give up one that is no
 		// longer wanted, or that may have been cast without its answer getting here.
 		c.Attempt++
-		return &amendment{charter: c}
+		return &amendment{leaseRecord: c}
 	case k.rules() && !c.GetVoted() && k.elected():
 		c.Voted, c.Alone = true, false
-		return &amendment{charter: c, what: "the witness now holds this region's vote"}
+		return &amendment{leaseRecord: c, what: "the witness now holds this region's vote"}
 	case c.GetLingering() && now >= k.outstanding:
 		c.Lingering = false
-		return &amendment{charter: c}
-	case c.GetVouched() && k.farConfirmed && k.farHeard.Sub(k.vouched) >= vouchShown:
+		return &amendment{leaseRecord: c}
+	case c.GetVouched() && k.remoteConfirmed && k.remoteHeard.Sub(k.vouched) >= vouchShown:
 		c.Vouched = false
-		return &amendment{charter: c}
+		return &amendment{leaseRecord: c}
 	default:
 		return nil
 	}
@@ -239,9 +239,9 @@ func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 		k.vouch, k.vouched, k.share.vouchedAt = false, now, proposed
 	}
 	if a.proposes {
-		k.proposedDoubts = a.charter.GetReservation().GetProposed()
+		k.proposedEpochBumps = a.leaseRecord.GetReservation().GetProposed()
 	}
 	if a.word {
-		k.share.extendPresence(proposed, presenceLasts)
+		k.share.extendUptime(proposed, uptimeLasts)
 	}
 }

@@ -45,8 +45,8 @@ type cluster struct {
 
 	// blocked has the pairs of sites, from and to, between which messages are lost.
 	blocked map[[2]machine.Site]bool
-	// ripe has the highest term in which each region was seen Ripe.
-	ripe map[pb.Region]uint64
+	// oldLeaseExpired has the highest term in which each region was seen to have outwaited the old lease.
+	oldLeaseExpired map[pb.Region]uint64
 	// falseWord suspends the check, while an operator has wrongly confirmed that a region is down.
 	falseWord bool
 }
@@ -72,7 +72,7 @@ func (n *node) peer() machine.Peer {
 func newCluster(t *testing.T, seed uint64, config lease.Config) *cluster {
 	c := &cluster{
 		t: t, world: sim.NewWorld(seed), config: config,
-		blocked: map[[2]machine.Site]bool{}, ripe: map[pb.Region]uint64{},
+		blocked: map[[2]machine.Site]bool{}, oldLeaseExpired: map[pb.Region]uint64{},
 	}
 	if os.Getenv("SIM_LOG") != "" {
 		c.world.Logs = slog.NewTextHandler(t.Output(), nil)
@@ -115,7 +115,7 @@ func (c *cluster) start(nodes ...*node) {
 			if other.region == n.region {
 				config.Founders = append(config.Founders, other.name+"="+other.name)
 			} else {
-				config.Far = append(config.Far, other.name)
+				config.Remote = append(config.Remote, other.name)
 			}
 		}
 		n.machine = c.world.Start(n.name, n.peer(), c.drift())
@@ -165,7 +165,7 @@ func (c *cluster) resume(nodes ...*node) {
 	}
 }
 
-// backUp copies the region's disks, and returns a function that kills it and puts the copies back.
+// backUp copies the region's disks, and returns a function that kills it and puts the replicas back.
 func (c *cluster) backUp(r pb.Region) (restore func()) {
 	var copies []*memfs.FS
 	for _, n := range c.region(r) {
@@ -183,7 +183,7 @@ func (c *cluster) replaceDisks(r pb.Region, disk func(int) *memfs.FS) {
 	for i, n := range c.region(r) {
 		n.disk = disk(i)
 	}
-	delete(c.ripe, r) // what it wrote as the ruler went with its disks
+	delete(c.oldLeaseExpired, r) // what it wrote as the survivor went with its disks
 }
 
 func (c *cluster) startWitness() {
@@ -249,7 +249,7 @@ func (c *cluster) reinstate() {
 	for _, r := range regions {
 		if n := c.leader(r); n != nil {
 			n.machine.Post(func() {
-				if standing := n.lease.Standing(); standing.Ripe && standing.LinkUp {
+				if standing := n.lease.Standing(); standing.OldLeaseExpired && standing.LinkUp {
 					n.lease.Reinstate(standing.Term)
 				}
 			})
@@ -276,9 +276,9 @@ func (c *cluster) every(r pb.Region, test func(*lease.Service) bool) func() bool
 	}
 }
 
-func writes(s *lease.Service) bool { return s.Holds(s.Standing().Term) }
-func fenced(s *lease.Service) bool { return !writes(s) }
-func ripe(s *lease.Service) bool   { return s.Standing().Ripe && writes(s) }
+func writes(s *lease.Service) bool          { return s.Holds(s.Standing().Term) }
+func fenced(s *lease.Service) bool          { return !writes(s) }
+func oldLeaseExpired(s *lease.Service) bool { return s.Standing().OldLeaseExpired && writes(s) }
 
 // undisturbed reports whether both regions write, and there has been no takeover.
 func (c *cluster) undisturbed() bool {
@@ -330,11 +330,11 @@ func (c *cluster) check() {
 		if !n.alive() || c.falseWord {
 			continue
 		}
-		if standing := n.lease.Standing(); standing.Ripe {
-			c.ripe[n.region] = max(c.ripe[n.region], standing.Term)
+		if standing := n.lease.Standing(); standing.OldLeaseExpired {
+			c.oldLeaseExpired[n.region] = max(c.oldLeaseExpired[n.region], standing.Term)
 		}
-		if term := c.ripe[n.region.Other()]; term > 0 && n.lease.Holds(term-1) {
-			c.fail("%s holds term %d, but the other region was ripe in term %d", n.name, term-1, term)
+		if term := c.oldLeaseExpired[n.region.Other()]; term > 0 && n.lease.Holds(term-1) {
+			c.fail("%s holds term %d, but the other region had outwaited the old lease in term %d", n.name, term-1, term)
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // the truth, so all that is asked is that no node stops.
 func FuzzMessage(f *testing.F) {
 	for _, e := range []*leasepb.Envelope{
-		{Body: &leasepb.Envelope_Ask{Ask: &leasepb.Ask{Charter: &leasepb.Charter{Reign: &leasepb.Reign{Term: 9, Ruler: 7}}}}},
+		{Body: &leasepb.Envelope_Ask{Ask: &leasepb.Ask{LeaseRecord: &leasepb.LeaseRecord{FailoverTerm: &leasepb.FailoverTerm{Term: 9, Survivor: 7}}}}},
 		{Body: &leasepb.Envelope_WitnessAnswer{WitnessAnswer: &leasepb.WitnessAnswer{Voted: true}}},
 		{Body: &leasepb.Envelope_ShareAsk{ShareAsk: &leasepb.ShareAsk{}}},
 	} {

@@ -8,24 +8,24 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// keeper is the rules that a directory's leader follows, for one spell of leadership. It does no
-// I/O: the shell shows it the time, the charter and the answers, and it says what to ask, what to
-// answer and (in amend.go) which charter should come next.
+// keeper is the rules that a directory's leader follows, for one period of leadership. It does no
+// I/O: the shell shows it the time, the lease record and the answers, and it says what to ask, what to
+// answer and (in amend.go) which lease record should come next.
 type keeper struct {
 	config Config
 	region pb.Region
 	share  *share
 	link   *link
 
-	charter *leasepb.Charter
+	leaseRecord *leasepb.LeaseRecord
 	// incarnation is the nonce of the directory's last whole restart on disks that were not proved current.
 	incarnation uint64
 
 	// began is when this leadership did. Since awake, no two beats were a Gap apart.
 	began, awake, lastBeat machine.Instant
-	// farHeard and witnessHeard are when the latest ask that each answered was made.
-	farHeard, witnessHeard machine.Instant
-	witness                *leasepb.WitnessAnswer
+	// remoteHeard and witnessHeard are when the latest ask that each answered was made.
+	remoteHeard, witnessHeard machine.Instant
+	witness                   *leasepb.WitnessAnswer
 	// founding says that this leader found the directory empty, and that the region has had no lease since.
 	founding bool
 
@@ -34,16 +34,16 @@ type keeper struct {
 	outstanding machine.Instant
 	// witnessOutstanding is the same for the witness's grants, as of its latest answer.
 	witnessOutstanding machine.Instant
-	// farLength is the length of lease that the other region last asked for.
-	farLength Length
+	// remoteLength is the length of lease that the other region last asked for.
+	remoteLength Length
 	// votedTerm is that of the latest takeover that this keeper proposed on a vote.
 	votedTerm uint64
-	// accused is when the current attempt was first put to the witness.
-	accused machine.Instant
-	// vouched is when the charter last took a vouch, or else when this leadership began.
+	// voteRequested is when the current attempt was first put to the witness.
+	voteRequested machine.Instant
+	// vouched is when the lease record last took a vouch, or else when this leadership began.
 	vouched machine.Instant
 
-	doubting
+	epochBumping
 	wishes
 }
 
@@ -52,42 +52,44 @@ type keeper struct {
 func newKeeper(c Config, v *view, now machine.Instant) *keeper {
 	return &keeper{
 		config: c, region: v.share.region, share: &v.share, link: &v.link,
-		began: now, awake: now, lastBeat: now, outstanding: now.Add(Longest.WaitOut()), farLength: Longest, vouched: now,
+		began: now, awake: now, lastBeat: now, outstanding: now.Add(Longest.WaitOut()), remoteLength: Longest, vouched: now,
 	}
 }
 
-// firstCharter stands in for the document until there is one.
-func firstCharter() *leasepb.Charter {
-	return &leasepb.Charter{Reign: &leasepb.Reign{Term: 1}, Attempt: 1}
+// firstLeaseRecord stands in for the document until there is one.
+func firstLeaseRecord() *leasepb.LeaseRecord {
+	return &leasepb.LeaseRecord{FailoverTerm: &leasepb.FailoverTerm{Term: 1}, Attempt: 1}
 }
 
-// observe shows the keeper the charter as the directory has applied it.
-func (k *keeper) observe(now machine.Instant, c *leasepb.Charter, incarnation uint64) {
-	if c.GetReign().Outranks(k.charter.GetReign()) {
-		// The other region may have granted its own lease until just now, as the ruler or without a
+// observe shows the keeper the lease record as the directory has applied it.
+func (k *keeper) observe(now machine.Instant, c *leasepb.LeaseRecord, incarnation uint64) {
+	if c.GetFailoverTerm().Outranks(k.leaseRecord.GetFailoverTerm()) {
+		// The other region may have granted its own lease until just now, as the survivor or without a
 		// witness. Only a vote says otherwise.
-		if c.GetVoted() && k.votedTerm == c.GetReign().GetTerm() {
+		if c.GetVoted() && k.votedTerm == c.GetFailoverTerm().GetTerm() {
 			k.outstanding = max(k.outstanding, k.witnessOutstanding)
 		} else {
 			k.outstanding = now.Add(Longest.WaitOut())
 		}
 	}
-	if c.GetAttempt() != k.charter.GetAttempt() {
-		k.accused = 0
+	if c.GetAttempt() != k.leaseRecord.GetAttempt() {
+		k.voteRequested = 0
 	}
 	k.founding = (k.founding || c.GetIncarnation() == 0) && k.share.expires == 0
-	k.charter, k.incarnation = c, incarnation
-	k.share.learn(c.GetReign())
+	k.leaseRecord, k.incarnation = c, incarnation
+	k.share.learn(c.GetFailoverTerm())
 	k.share.learnShardsTerm(c.GetShardsTerm())
 }
 
 // waiting reports whether the directory restarted as a whole on unproved disks, and may have forgotten anything.
-func (k *keeper) waiting() bool { return k.charter.GetIncarnation() != k.incarnation }
+func (k *keeper) waiting() bool { return k.leaseRecord.GetIncarnation() != k.incarnation }
 
-// current reports whether the charter is confirmed, and nobody has told of a later reign.
-func (k *keeper) current() bool { return !k.waiting() && !k.share.reign.Outranks(k.charter.GetReign()) }
+// current reports whether the lease record is confirmed, and nobody has told of a later failover term.
+func (k *keeper) current() bool {
+	return !k.waiting() && !k.share.failoverTerm.Outranks(k.leaseRecord.GetFailoverTerm())
+}
 
-func (k *keeper) rules() bool { return k.charter.GetReign().Rules(k.region) }
+func (k *keeper) rules() bool { return k.leaseRecord.GetFailoverTerm().IsSurvivor(k.region) }
 
 // beat runs after a quorum read begun at asked. It extends the lease if the region may do so by itself,
 // and returns what to ask of the other region and of the witness.
@@ -97,21 +99,21 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 	}
 	k.lastBeat = now
 	if k.share.present(now) {
-		k.share.extendPresence(asked, presenceLasts)
+		k.share.extendUptime(asked, uptimeLasts)
 	}
 	if k.grantsItself(now) {
 		k.share.extend(asked, k.config.Length.lasts())
 	}
 	ask := &leasepb.Ask{
-		Charter:    k.charter,
-		Waiting:    k.waiting(),
-		Deaf:       now.Sub(max(k.awake, k.farHeard, k.witnessHeard)) >= k.config.Length.Gap(),
-		Accusation: k.accusation(now),
-		Echo:       k.witness.GetStamp(),
-		Length:     int64(k.config.Length),
+		LeaseRecord: k.leaseRecord,
+		Waiting:     k.waiting(),
+		Deaf:        now.Sub(max(k.awake, k.remoteHeard, k.witnessHeard)) >= k.config.Length.Gap(),
+		VoteRequest: k.voteRequest(now),
+		Echo:        k.witness.GetStamp(),
+		Length:      int64(k.config.Length),
 	}
-	if ask.GetAccusation() != leasepb.Accusation_ACCUSATION_NONE && k.accused == 0 {
-		k.accused = now
+	if ask.GetVoteRequest() != leasepb.VoteRequest_VOTE_REQUEST_NONE && k.voteRequested == 0 {
+		k.voteRequested = now
 	}
 	return ask
 }
@@ -120,75 +122,75 @@ func (k *keeper) grantsItself(now machine.Instant) bool {
 	switch {
 	case !k.current() || !k.share.present(now):
 		return false
-	case k.rules() && k.charter.GetVoted():
+	case k.rules() && k.leaseRecord.GetVoted():
 		return now.Sub(k.awake) >= listen // the witness holds the vote, so it gives none to the other region
 	default:
 		// Either there is no witness, or the other region has been down and so cannot ask for its vote.
-		return k.config.Witness == "" || k.charter.GetAlone()
+		return k.config.Witness == "" || k.leaseRecord.GetAlone()
 	}
 }
 
-func (k *keeper) accusation(now machine.Instant) leasepb.Accusation {
+func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
 	switch {
 	case !k.current() || k.rules() || k.config.Witness == "":
-		return leasepb.Accusation_ACCUSATION_NONE
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE
 	case k.order != nil && k.order.word != NoWord:
-		return leasepb.Accusation_ACCUSATION_CONFIRMED
+		return leasepb.VoteRequest_VOTE_REQUEST_CONFIRMED
 	case !k.share.present(now):
-		return leasepb.Accusation_ACCUSATION_NONE // the other region may be silent and yet rule, on an operator's word
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE // the other region may be silent and yet rule, on an operator's word
 	case k.order != nil:
-		return leasepb.Accusation_ACCUSATION_ORDERED
-	case k.config.ManualFailover || k.charter.GetReign().Deposed() == k.region:
-		return leasepb.Accusation_ACCUSATION_NONE
-	case k.farLength.Lost(now.Sub(max(k.awake, k.farHeard)), now.Sub(k.link.probed)):
-		return leasepb.Accusation_ACCUSATION_SILENT
+		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
+	case k.config.ManualFailover || k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE
+	case k.remoteLength.Lost(now.Sub(max(k.awake, k.remoteHeard)), now.Sub(k.link.probed)):
+		return leasepb.VoteRequest_VOTE_REQUEST_SILENT
 	default:
-		return leasepb.Accusation_ACCUSATION_NONE
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE
 	}
 }
 
 // answer runs after a quorum read begun after the other region's ask arrived.
 func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAnswer {
-	theirs := ask.GetCharter().GetReign()
+	theirs := ask.GetLeaseRecord().GetFailoverTerm()
 	k.share.learn(theirs)
-	k.share.learnShardsTerm(ask.GetCharter().GetShardsTerm())
-	best := k.share.reign
-	// An asker that has missed a reign would take the lease for the term it knows, and acknowledge
+	k.share.learnShardsTerm(ask.GetLeaseRecord().GetShardsTerm())
+	best := k.share.failoverTerm
+	// An asker that has missed a failover term would take the lease for the term it knows, and acknowledge
 	// writes that were stranded since.
 	granted := k.concedes() && !ask.GetWaiting() && !best.Outranks(theirs)
-	k.farLength, k.farConfirmed = Announced(ask.GetLength()), !ask.GetWaiting()
-	k.farReservation = k.farReservation.Max(ask.GetCharter().GetReservation())
+	k.remoteLength, k.remoteConfirmed = Announced(ask.GetLength()), !ask.GetWaiting()
+	k.remoteReservation = k.remoteReservation.Max(ask.GetLeaseRecord().GetReservation())
 	if granted {
 		// A short lease does not end a longer one that the other region's last leader was given.
-		k.outstanding = max(k.outstanding, now.Add(k.farLength.WaitOut()))
+		k.outstanding = max(k.outstanding, now.Add(k.remoteLength.WaitOut()))
 	}
 	return &leasepb.RegionAnswer{
-		Asked: ask.GetStamp(), Reign: best, Granted: granted, Concedes: k.concedes(),
-		Unsure:      now >= k.share.expires && !k.founding || k.charter.GetVouched(),
-		Reservation: k.charter.GetReservation(),
+		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: k.concedes(),
+		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
+		Reservation: k.leaseRecord.GetReservation(),
 	}
 }
 
-// hearRegion takes the other region's answer to an ask of this life.
+// hearRegion takes the other region's answer to an ask of this boot.
 func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
-	k.share.learn(a.GetReign())
+	k.share.learn(a.GetFailoverTerm())
 	asked := machine.Instant(a.GetAsked().GetInstant())
 	if asked < k.began {
 		return
 	}
-	k.farHeard, k.farUnsure = max(k.farHeard, asked), k.farUnsure || a.GetUnsure()
-	k.farReservation = k.farReservation.Max(a.GetReservation())
+	k.remoteHeard, k.remoteUnsure = max(k.remoteHeard, asked), k.remoteUnsure || a.GetUnsure()
+	k.remoteReservation = k.remoteReservation.Max(a.GetReservation())
 	if a.GetConcedes() {
-		k.share.extendPresence(asked, presenceLasts)
+		k.share.extendUptime(asked, uptimeLasts)
 	}
 	if a.GetGranted() {
 		k.share.extend(asked, k.config.Length.lasts())
 	}
 }
 
-// hearWitness takes the witness's answer to an ask of this life.
+// hearWitness takes the witness's answer to an ask of this boot.
 func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
-	k.share.learn(a.GetReign())
+	k.share.learn(a.GetFailoverTerm())
 	asked := machine.Instant(a.GetAsked().GetInstant())
 	if asked < k.began || asked < k.witnessHeard {
 		return
@@ -197,19 +199,19 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
 	if a.GetGranted() && k.registered() {
 		k.share.extend(asked, k.config.Length.lasts())
-		k.share.extendPresence(asked, presenceLasts)
+		k.share.extendUptime(asked, uptimeLasts)
 	}
 }
 
-// registered reports whether the witness's latest answer came from the life that the charter names.
+// registered reports whether the witness's latest answer came from the boot that the lease record names.
 func (k *keeper) registered() bool {
-	return k.witness != nil && k.witness.GetStamp().GetLife() == k.charter.GetWitness()
+	return k.witness != nil && k.witness.GetStamp().GetBootId() == k.leaseRecord.GetWitness()
 }
 
 // hasVote reports whether the witness holds a vote for the current attempt. It does so for as long
-// as the charter names that attempt and that life, however old the answer is.
+// as the lease record names that attempt and that boot, however old the answer is.
 func (k *keeper) hasVote() bool {
-	return k.registered() && k.witness.GetVoted() && k.witness.GetAttempt() == k.charter.GetAttempt()
+	return k.registered() && k.witness.GetVoted() && k.witness.GetAttempt() == k.leaseRecord.GetAttempt()
 }
 
 // elected reports whether the vote came with a grant. A vote without one only records an operator's word: the other
@@ -225,12 +227,12 @@ func (k *keeper) witnessUp(now machine.Instant) bool {
 
 func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 	return &leasepb.Bulletin{
-		Ripe:      k.current() && k.rules() && now >= k.outstanding,
-		Waiting:   k.waiting(),
-		Vouched:   !k.waiting() && k.charter.GetVouched(),
-		WitnessUp: k.witnessUp(now),
-		FarUp:     k.farHeard != 0 && now.Sub(k.farHeard) < contactTimeout,
-		Absent:    !k.share.present(now),
-		LinkCut:   k.linkCut(now),
+		OldLeaseExpired: k.current() && k.rules() && now >= k.outstanding,
+		Waiting:         k.waiting(),
+		Vouched:         !k.waiting() && k.leaseRecord.GetVouched(),
+		WitnessUp:       k.witnessUp(now),
+		RemoteUp:        k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout,
+		Absent:          !k.share.present(now),
+		LinkCut:         k.linkCut(now),
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// charterName is the charter's name among the directory's documents.
-const charterName = "lease/charter"
+// leaseRecordName is the lease record's name among the directory's documents.
+const leaseRecordName = "lease/charter"
 
 // barriers bounds the quorum reads in flight. What is over it is dropped, and asked again a beat later.
 const barriers = 16
@@ -22,13 +22,13 @@ type leadership struct {
 	s        *Service
 	keeper   *keeper
 	raftTerm uint64
-	// version is that of the keeper's charter.
+	// version is that of the keeper's lease record.
 	version  uint64
 	swapping bool
 	reading  int
 
-	// farLeader is who last answered for the other region.
-	farLeader machine.Peer
+	// remoteLeader is who last answered for the other region.
+	remoteLeader machine.Peer
 	// told is the news that the nodes were last nudged about.
 	told *leasepb.Share
 
@@ -52,25 +52,25 @@ func (s *Service) leadership() *leadership {
 	return s.leading
 }
 
-// refresh shows the keeper the charter, and takes its bulletin for this node.
+// refresh shows the keeper the lease record, and takes its bulletin for this node.
 func (l *leadership) refresh() {
 	s, now := l.s, l.s.m.Now()
-	charter := l.keeper.charter
-	value, version := s.directory.Document(charterName)
+	leaseRecord := l.keeper.leaseRecord
+	value, version := s.directory.Document(leaseRecordName)
 	if version == 0 {
-		charter = firstCharter()
+		leaseRecord = firstLeaseRecord()
 	} else if version != l.version {
-		charter = &leasepb.Charter{}
-		if err := charter.UnmarshalVT(value); err != nil {
-			s.m.Fail(fmt.Errorf("the directory's charter is damaged: %w", err))
+		leaseRecord = &leasepb.LeaseRecord{}
+		if err := leaseRecord.UnmarshalVT(value); err != nil {
+			s.m.Fail(fmt.Errorf("the directory's lease record is damaged: %w", err))
 		}
 	}
 	l.version = version
-	l.keeper.observe(now, charter, s.directory.Restart().Nonce)
+	l.keeper.observe(now, leaseRecord, s.directory.Restart().Nonce)
 	s.view.share.bulletin, s.view.share.bulletinAsked = l.keeper.bulletin(now), now
 }
 
-// afterBarrier runs f once a quorum read has shown that the keeper's charter is the latest.
+// afterBarrier runs f once a quorum read has shown that the keeper's lease record is the latest.
 func (l *leadership) afterBarrier(f func()) {
 	if l.reading >= barriers {
 		return
@@ -86,7 +86,7 @@ func (l *leadership) afterBarrier(f func()) {
 }
 
 // beat asks for the lease. Even asking needs a quorum read: a leader that has been replaced could
-// otherwise take grants from a life of the witness that has been replaced too.
+// otherwise take grants from a boot of the witness that has been replaced too.
 func (l *leadership) beat() {
 	s, asked := l.s, l.s.m.Now()
 	l.afterBarrier(func() {
@@ -94,7 +94,7 @@ func (l *leadership) beat() {
 		ask := l.keeper.beat(asked, now)
 		ask.Stamp, ask.Backlog = s.stamp(asked), s.backlog.fresh(now)
 		e := &leasepb.Envelope{Body: &leasepb.Envelope_Ask{Ask: ask}}
-		for _, peer := range l.farTargets(now) {
+		for _, peer := range l.remoteTargets(now) {
 			s.send(peer, e)
 		}
 		if s.config.Witness != "" {
@@ -104,13 +104,13 @@ func (l *leadership) beat() {
 	l.advance()
 }
 
-func (l *leadership) farTargets(now machine.Instant) []machine.Peer {
-	if l.keeper.farHeard != 0 && now.Sub(l.keeper.farHeard) < l.s.config.Length.overdue() {
-		return []machine.Peer{l.farLeader}
+func (l *leadership) remoteTargets(now machine.Instant) []machine.Peer {
+	if l.keeper.remoteHeard != 0 && now.Sub(l.keeper.remoteHeard) < l.s.config.Length.overdue() {
+		return []machine.Peer{l.remoteLeader}
 	}
-	peers := directoryPeers(l.s.directory.Far())
-	if l.farLeader.Address != "" && !slices.Contains(peers, l.farLeader) {
-		peers = append(peers, l.farLeader)
+	peers := directoryPeers(l.s.directory.Remote())
+	if l.remoteLeader.Address != "" && !slices.Contains(peers, l.remoteLeader) {
+		peers = append(peers, l.remoteLeader)
 	}
 	return peers
 }
@@ -118,16 +118,16 @@ func (l *leadership) farTargets(now machine.Instant) []machine.Peer {
 // receive takes a message only from the site that may send its kind.
 func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
 	s, k := l.s, l.keeper
-	fromFar := from.Site.Region() == k.region.Other()
+	fromRemote := from.Site.Region() == k.region.Other()
 	switch {
-	case fromFar && e.GetAsk() != nil:
-		l.farLeader = from.Peer
+	case fromRemote && e.GetAsk() != nil:
+		l.remoteLeader = from.Peer
 		l.afterBarrier(func() {
 			answer := k.answer(s.m.Now(), e.GetAsk())
 			s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_RegionAnswer{RegionAnswer: answer}})
 		})
-	case fromFar && s.stamped(e.GetRegionAnswer().GetAsked()):
-		l.farLeader = from.Peer
+	case fromRemote && s.stamped(e.GetRegionAnswer().GetAsked()):
+		l.remoteLeader = from.Peer
 		k.hearRegion(e.GetRegionAnswer())
 	case from.Site == machine.Witness && s.stamped(e.GetWitnessAnswer().GetAsked()):
 		k.hearWitness(s.m.Now(), e.GetWitnessAnswer())
@@ -157,13 +157,13 @@ func (l *leadership) swap() {
 		return
 	}
 	l.swapping = true
-	s.directory.Swap(charterName, l.version, codec.Encode(a.charter), func(err error) {
+	s.directory.Swap(leaseRecordName, l.version, codec.Encode(a.leaseRecord), func(err error) {
 		l.swapping = false
 		if err != nil || s.leadership() != l {
-			return // the next beat starts again from whichever charter stands
+			return // the next beat starts again from whichever lease record stands
 		}
 		if a.what != "" {
-			s.m.Log().Info(a.what, "term", a.charter.GetReign().GetTerm(), "attempt", a.charter.GetAttempt())
+			s.m.Log().Info(a.what, "term", a.leaseRecord.GetFailoverTerm().GetTerm(), "attempt", a.leaseRecord.GetAttempt())
 		}
 		l.keeper.amended(a, proposed, s.m.Now())
 		l.beat()
@@ -177,7 +177,7 @@ func (l *leadership) swap() {
 func (l *leadership) nudge() {
 	s, now := l.s, l.s.m.Now()
 	share, near := &s.view.share, s.directory.Near()
-	news := &leasepb.Share{Reign: share.reign, Bulletin: share.bulletin}
+	news := &leasepb.Share{FailoverTerm: share.failoverTerm, Bulletin: share.bulletin}
 	if now < share.expires {
 		news.Remaining = 1
 	}

@@ -38,7 +38,7 @@ func TestARegionIsTakenOverAfterItsOwnLength(t *testing.T) {
 				c.setLength(lengths[0], c.region(pb.East)...)
 				c.setLength(lengths[1], c.region(pb.West)...)
 				c.isolate(pb.East)
-				c.throughout(lengths[0].WaitOut(), "west waits", c.every(pb.West, func(s *lease.Service) bool { return !ripe(s) }))
+				c.throughout(lengths[0].WaitOut(), "west waits", c.every(pb.West, func(s *lease.Service) bool { return !oldLeaseExpired(s) }))
 				c.westTakesOver(lengths[0].Silence() - lengths[0].WaitOut() + time.Second)
 			})
 		})

@@ -7,10 +7,10 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// partners is how many far nodes a node tries at once when its partner is overdue.
+// partners is how many remote nodes a node tries at once when its partner is overdue.
 const partners = 3
 
-// link is a node's own view of the link. Each node probes one far node, so the view depends on no
+// link is a node's own view of the link. Each node probes one remote node, so the view depends on no
 // leader, and its cost does not grow with the regions.
 type link struct {
 	partner machine.Peer
@@ -23,16 +23,16 @@ type link struct {
 func (l *link) up(now machine.Instant) bool { return l.probed != 0 && now.Sub(l.probed) < linkTimeout }
 
 // targets returns whom the node of that rank in its region should probe.
-func (l *link) targets(now machine.Instant, rank int, far *directory.Atlas) []machine.Peer {
+func (l *link) targets(now machine.Instant, rank int, remote *directory.Topology) []machine.Peer {
 	if l.probed != 0 && now.Sub(l.probed) < probeOverdue {
 		return []machine.Peer{l.partner}
 	}
-	if far == nil {
+	if remote == nil {
 		return nil
 	}
-	members := slices.DeleteFunc(slices.Clone(far.Members), func(m directory.Member) bool { return m.Down })
+	members := slices.DeleteFunc(slices.Clone(remote.Members), func(m directory.Member) bool { return m.Down })
 	if len(members) < partners {
-		members = far.Members
+		members = remote.Members
 	}
 	var peers []machine.Peer
 	for i := range min(partners, len(members)) {

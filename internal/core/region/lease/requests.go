@@ -28,7 +28,7 @@ const (
 	WitnessStoppedToo
 )
 
-// TakeOver orders a takeover, at the directory's leader. done runs once the region rules, or with the refusal.
+// TakeOver orders a takeover, at the directory's leader. done runs once the region is the survivor, or with the refusal.
 func (s *Service) TakeOver(reason string, word Word, done func(*pb.Error)) {
 	l := s.leadership()
 	switch {

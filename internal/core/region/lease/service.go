@@ -6,13 +6,13 @@
 //
 // Invariants, as long as clocks drift by at most 1% and no operator's word is false:
 //
-//   - Once any node of a ruler is Ripe, no node of the other region Holds an earlier term, ever again.
-//   - A region rules only on the witness's vote or an operator's word, and the witness grants nothing to
+//   - Once any node of a survivor is OldLeaseExpired, no node of the other region Holds an earlier term, ever again.
+//   - A region is the survivor only on the witness's vote or an operator's word, and the witness grants nothing to
 //     one region while it holds a vote for the other.
 //   - A region that has been down writes again only on a grant from the other or from the witness, or on an operator's word.
 //   - A leader asks and grants only after a quorum read, and every decision is a compare-and-swap of
-//     one document, the charter.
-//   - Every message carries the sender's reign, and nothing is granted to one that is behind.
+//     one document, the lease record.
+//   - Every message carries the sender's failover term, and nothing is granted to one that is behind.
 //
 // The rules are in share, link and keeper, which do no I/O. Service and leadership are their shell.
 package lease
@@ -66,7 +66,7 @@ func New(m machine.Machine, d *directory.Service, c Config) *Service {
 	s.view.share.region = m.Self().Site.Region()
 	s.publish()
 	machine.Receive(m, machine.TopicLease, s.receiveNear)
-	machine.Receive(m, machine.TopicGrant, s.receiveFar)
+	machine.Receive(m, machine.TopicGrant, s.receiveRemote)
 	m.Soon(s.tick) // a restarted node may lead within a beat, and needs its neighbours' lease by then
 	machine.Every(m, c.Length.beat(), s.tick)
 	m.Soon(s.probe)
@@ -84,7 +84,7 @@ func (s *Service) Holds(term uint64) bool {
 // Standing implements Holder.
 func (s *Service) Standing() Standing {
 	v := s.published.Load()
-	reign, bulletin := v.share.reign, v.share.bulletin
+	failoverTerm, bulletin := v.share.failoverTerm, v.share.bulletin
 	witness := "down"
 	if s.config.Witness == "" {
 		witness = "none"
@@ -92,10 +92,10 @@ func (s *Service) Standing() Standing {
 		witness = "up"
 	}
 	return Standing{
-		Term: reign.GetTerm(), Ruler: reign.GetRuler(), Reason: reign.GetReason(), Elected: reign.GetElected(), Deposed: reign.Deposed(),
-		Ripe: bulletin.GetRipe(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(), VouchedAt: v.share.vouchedAt,
-		Absent: bulletin.GetAbsent(), Doubts: reign.GetDoubts(), Skip: skipOf(reign, v.share.region),
-		LinkUp: v.link.up(s.m.Now()), FarDirectoryUp: bulletin.GetFarUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
+		Term: failoverTerm.GetTerm(), Survivor: failoverTerm.GetSurvivor(), Reason: failoverTerm.GetReason(), Elected: failoverTerm.GetElected(), Deposed: failoverTerm.Deposed(),
+		OldLeaseExpired: bulletin.GetOldLeaseExpired(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(), VouchedAt: v.share.vouchedAt,
+		Absent: bulletin.GetAbsent(), EpochBumps: failoverTerm.GetEpochBumps(), Skip: skipOf(failoverTerm, v.share.region),
+		LinkUp: v.link.up(s.m.Now()), RemoteDirectoryUp: bulletin.GetRemoteUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
 	}
 }
 
@@ -123,7 +123,7 @@ func (s *Service) tick() {
 func (s *Service) probe() {
 	now := s.m.Now()
 	ping := &leasepb.Envelope{Body: &leasepb.Envelope_Ping{Ping: s.stamp(now)}}
-	for _, peer := range s.view.link.targets(now, s.rank(), s.directory.Far()) {
+	for _, peer := range s.view.link.targets(now, s.rank(), s.directory.Remote()) {
 		s.send(peer, ping)
 	}
 	// The witness hears only the directory's leader. If that has fallen silent in a cut, nothing else shows that the region runs.
@@ -154,7 +154,7 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 }
 
 func (s *Service) askShare(peer machine.Peer) {
-	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), Reign: s.view.share.reign, ShardsTerm: s.view.share.shardsTerm}
+	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm}
 	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
 }
 
@@ -163,7 +163,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 	share := &s.view.share
 	switch body := e.GetBody().(type) {
 	case *leasepb.Envelope_ShareAsk:
-		share.learn(body.ShareAsk.GetReign())
+		share.learn(body.ShareAsk.GetFailoverTerm())
 		share.learnShardsTerm(body.ShareAsk.GetShardsTerm())
 		offer := share.offer(s.m.Now(), body.ShareAsk)
 		if s.leadership() != nil {
@@ -179,7 +179,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 	}
 }
 
-func (s *Service) receiveFar(from machine.Sender, e *leasepb.Envelope) {
+func (s *Service) receiveRemote(from machine.Sender, e *leasepb.Envelope) {
 	defer s.publish()
 	switch body := e.GetBody().(type) {
 	case *leasepb.Envelope_Ping:
@@ -204,12 +204,12 @@ func (s *Service) send(to machine.Peer, e *leasepb.Envelope) {
 }
 
 func (s *Service) stamp(at machine.Instant) *leasepb.Stamp {
-	return &leasepb.Stamp{Life: s.m.Self().Life, Instant: int64(at)}
+	return &leasepb.Stamp{BootId: s.m.Self().BootID, Instant: int64(at)}
 }
 
-// stamped reports whether this process made the stamp. An earlier life's clock means nothing here.
+// stamped reports whether this process made the stamp. An earlier boot's clock means nothing here.
 func (s *Service) stamped(stamp *leasepb.Stamp) bool {
-	return stamp.GetLife() == s.m.Self().Life && machine.Instant(stamp.GetInstant()) <= s.m.Now()
+	return stamp.GetBootId() == s.m.Self().BootID && machine.Instant(stamp.GetInstant()) <= s.m.Now()
 }
 
 // rank returns this node's place among its region's members.
@@ -224,7 +224,7 @@ func (s *Service) rank() int {
 	return rank
 }
 
-func directoryPeers(a *directory.Atlas) []machine.Peer {
+func directoryPeers(a *directory.Topology) []machine.Peer {
 	if a == nil {
 		return nil
 	}

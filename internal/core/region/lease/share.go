@@ -9,18 +9,18 @@ import (
 )
 
 // share is one node's part of its region's right to write. It is a value: the loop changes its own
-// and publishes copies.
+// and publishes replicas.
 type share struct {
 	region pb.Region
-	// reign is the highest heard from anyone, so it may be ahead of the directory's charter.
-	reign *leasepb.Reign
-	// floor is the last term in which the region was deposed. It never falls.
-	floor   uint64
-	expires machine.Instant
+	// failoverTerm is the highest heard from anyone, so it may be ahead of the directory's lease record.
+	failoverTerm *leasepb.FailoverTerm
+	// lastDeposedTerm is the last term in which the region was deposed. It never falls.
+	lastDeposedTerm uint64
+	expires         machine.Instant
 	// shardsTerm is the highest that any shard is known to have. It never falls either.
 	shardsTerm uint64
-	// presence is until when the region is known not to have been down. See presence.go.
-	presence machine.Instant
+	// continuousUptime is until when the region is known not to have been down. See uptime.go.
+	continuousUptime machine.Instant
 	// vouchedAt is no later than the last vouch for the region, or zero if none is known.
 	vouchedAt machine.Instant
 
@@ -30,21 +30,21 @@ type share struct {
 }
 
 func (s *share) holds(now machine.Instant, term uint64) bool {
-	return now < s.expires && term >= s.floor
+	return now < s.expires && term >= s.lastDeposedTerm
 }
 
-// learn adopts a higher reign. That may have begun before the latest doubt, which still counts.
-func (s *share) learn(r *leasepb.Reign) {
-	if !r.Outranks(s.reign) {
+// learn adopts a higher failover term. That may have begun before the latest epoch bump, which still counts.
+func (s *share) learn(r *leasepb.FailoverTerm) {
+	if !r.Outranks(s.failoverTerm) {
 		return
 	}
-	s.reign, s.floor = r.WithDoubts(s.reign.GetDoubts()), max(s.floor, r.Floor(s.region))
+	s.failoverTerm, s.lastDeposedTerm = r.WithEpochBumps(s.failoverTerm.GetEpochBumps()), max(s.lastDeposedTerm, r.LastDeposedTerm(s.region))
 	if r.Deposed() == s.region {
 		s.expires = 0
 	}
-	if s.bulletin.GetRipe() {
+	if s.bulletin.GetOldLeaseExpired() {
 		s.bulletin = s.bulletin.CloneVT()
-		s.bulletin.Ripe = false // it was said of another reign
+		s.bulletin.OldLeaseExpired = false // it was said of another failover term
 	}
 }
 
@@ -52,7 +52,7 @@ func (s *share) learnShardsTerm(term uint64) { s.shardsTerm = max(s.shardsTerm, 
 
 // extend takes a lease that counts from asked.
 func (s *share) extend(asked machine.Instant, lasts time.Duration) {
-	if lasts > 0 && s.reign.Deposed() != s.region {
+	if lasts > 0 && s.failoverTerm.Deposed() != s.region {
 		s.expires = max(s.expires, asked.Add(lasts))
 	}
 }
@@ -61,8 +61,8 @@ func (s *share) extend(asked machine.Instant, lasts time.Duration) {
 // lease, wherever in this one it has got to.
 func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share {
 	offer := &leasepb.Share{
-		Asked: ask.GetStamp(), Reign: s.reign,
-		Remaining: int64(max(s.expires.Sub(now), 0)), Presence: int64(max(s.presence.Sub(now), 0)),
+		Asked: ask.GetStamp(), FailoverTerm: s.failoverTerm,
+		Remaining: int64(max(s.expires.Sub(now), 0)), ContinuousUptime: int64(max(s.continuousUptime.Sub(now), 0)),
 	}
 	if s.vouchedAt != 0 {
 		offer.VouchAge = new(int64(now.Sub(s.vouchedAt)))
@@ -70,15 +70,15 @@ func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share
 	return offer
 }
 
-// accept takes another node's offer, which answers an ask of this life.
+// accept takes another node's offer, which answers an ask of this boot.
 func (s *share) accept(offer *leasepb.Share) {
-	if s.reign.Outranks(offer.GetReign()) {
+	if s.failoverTerm.Outranks(offer.GetFailoverTerm()) {
 		return
 	}
-	s.learn(offer.GetReign())
+	s.learn(offer.GetFailoverTerm())
 	asked := machine.Instant(offer.GetAsked().GetInstant())
 	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), Longest.lasts())))
-	s.extendPresence(asked, discount(min(time.Duration(offer.GetPresence()), presenceLasts)))
+	s.extendUptime(asked, discount(min(time.Duration(offer.GetContinuousUptime()), uptimeLasts)))
 	if offer.VouchAge != nil {
 		s.vouchedAt = max(s.vouchedAt, asked.Add(-stretch(max(time.Duration(offer.GetVouchAge()), 0))))
 	}

@@ -32,7 +32,7 @@ func (b backlog) fresh(now machine.Instant) *uint64 {
 // linkCut reports whether the other region is silent and yet no takeover of it is to be expected: either the
 // witness has heard it since it fell silent here, or there is no witness to say that it has died.
 func (k *keeper) linkCut(now machine.Instant) bool {
-	silentSince := max(k.awake, k.farHeard)
+	silentSince := max(k.awake, k.remoteHeard)
 	switch {
 	case now.Sub(silentSince) < sightingLasts || k.rules():
 		return false

@@ -14,13 +14,13 @@ import (
 //  3. East leaves out term 2 and takes over in term 3. Its shards see nothing to do, and write under their old epochs.
 //
 // So each shard checks the count. One that is past the term that was counted from does not take over, and none writes
-// until it has carried out this very takeover. The ruler then sees their terms, and takes over again.
+// until it has carried out this very takeover. The survivor then sees their terms, and takes over again.
 type Skip struct {
 	// ID tells the takeover from a forgotten one of the same term.
 	ID uint64
 	// From is the term that the directory counted from.
 	From uint64
-	// WasAbsent says that the ruler had been down. So it may have an earlier rival, and cannot be sure of passing that one's epochs.
+	// WasAbsent says that the survivor had been down. So it may have an earlier rival, and cannot be sure of passing that one's epochs.
 	WasAbsent bool
 }
 
@@ -28,8 +28,8 @@ type Skip struct {
 // more than one rival can use, and far less than the step by which epochs rise after a power loss.
 const skippedIfAbsent = 100
 
-func skipOf(r *leasepb.Reign, region pb.Region) Skip {
-	if !r.Rules(region) || r.GetSkipped() == 0 {
+func skipOf(r *leasepb.FailoverTerm, region pb.Region) Skip {
+	if !r.IsSurvivor(region) || r.GetSkipped() == 0 {
 		return Skip{}
 	}
 	return Skip{ID: r.GetTakeoverId(), From: r.GetTerm() - r.GetSkipped() - 1, WasAbsent: r.GetSkipped() == skippedIfAbsent}

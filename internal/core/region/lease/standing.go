@@ -10,22 +10,22 @@ import (
 type Standing struct {
 	// Term is 1 in a new cluster and rises with each takeover. It is 0 until the node has heard.
 	Term uint64
-	// Ruler is the region whose takeover began Term.
-	Ruler pb.Region
+	// Survivor is the region whose takeover began Term.
+	Survivor pb.Region
 	// Reason says why it did.
 	Reason string
 	// Elected says that it had the witness's vote. Until it reinstates the other, no rival can have that.
 	Elected bool
-	// Doubts counts the times that a takeover may have been lost with a region's disks. A shard may write
+	// EpochBumps counts the times that a takeover may have been lost with a region's disks. A shard may write
 	// only once it has raised its tenants' epochs for every one of them.
-	Doubts uint64
-	// Skip is zero unless this region rules by a takeover that left out terms.
+	EpochBumps uint64
+	// Skip is zero unless this region is the survivor by a takeover that left out terms.
 	Skip Skip
 	// Deposed is the region that was taken over and is not yet reinstated, if any.
 	Deposed pb.Region
-	// Ripe says that this region is the ruler, that its directory is confirmed, and that the
+	// OldLeaseExpired says that this region is the survivor, that its directory is confirmed, and that the
 	// deposed region's last lease has run out: the shards may now take over.
-	Ripe bool
+	OldLeaseExpired bool
 	// Waiting says that the directory restarted on disks that were not proved current, and has not been confirmed.
 	Waiting bool
 	// Vouched says that an operator has told this region to go on without the other's
@@ -37,8 +37,8 @@ type Standing struct {
 	Absent bool
 	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.
 	LinkUp bool
-	// FarDirectoryUp says that the other region's directory answers this one's, as it must to hold a lease.
-	FarDirectoryUp bool
+	// RemoteDirectoryUp says that the other region's directory answers this one's, as it must to hold a lease.
+	RemoteDirectoryUp bool
 	// LinkCut says that the other region is silent, and that this one does not expect to take it over.
 	LinkCut bool
 	// Witness is "up", "down" or "none".

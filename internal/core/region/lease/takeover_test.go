@@ -15,11 +15,11 @@ func (c *cluster) westTakesOver(limit time.Duration) {
 	c.t.Helper()
 	term := c.leader(pb.West).lease.Standing().Term
 	holdsOn := c.every(pb.West, func(s *lease.Service) bool { return s.Holds(term) })
-	c.within(limit, "west is ripe", func() bool {
+	c.within(limit, "west has outwaited the old lease", func() bool {
 		if !holdsOn() {
 			c.fail("west stopped writing")
 		}
-		return c.every(pb.West, ripe)()
+		return c.every(pb.West, oldLeaseExpired)()
 	})
 }
 
@@ -70,10 +70,10 @@ func TestATakeoverOutlivesItsLeaderAndTheWitness(t *testing.T) {
 		c.within(7*time.Second, "west decides", func() bool { return c.leader(pb.West).lease.Standing().Term == 2 })
 		c.kill(c.leader(pb.West))
 		c.startWitness()
-		c.within(9*time.Second, "west is ripe", c.every(pb.West, ripe))
+		c.within(9*time.Second, "west has outwaited the old lease", c.every(pb.West, oldLeaseExpired))
 		c.heal()
 		c.cut()
-		c.throughout(20*time.Second, "west goes on", c.every(pb.West, ripe))
+		c.throughout(20*time.Second, "west goes on", c.every(pb.West, oldLeaseExpired))
 	})
 }
 
@@ -81,7 +81,7 @@ func TestEastToWestToEast(t *testing.T) {
 	scenario(t, withWitness, func(c *cluster) {
 		for _, survivor := range []pb.Region{pb.West, pb.East, pb.West} {
 			c.must(c.takeOver(survivor, lease.NoWord))
-			c.within(6*time.Second, "the survivor is ripe", c.every(survivor, ripe))
+			c.within(6*time.Second, "the survivor has outwaited the old lease", c.every(survivor, oldLeaseExpired))
 			c.recover()
 		}
 	})
@@ -105,8 +105,8 @@ func TestWithoutTheWitnessATakeoverNeedsTheOperatorsWord(t *testing.T) {
 		c.refused(c.takeOver(pb.West, lease.NoWord))
 		c.refused(c.takeOver(pb.West, lease.RegionDown))
 		c.must(c.takeOver(pb.West, lease.WitnessStoppedToo))
-		c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
-		c.throughout(20*time.Second, "west goes on", c.every(pb.West, ripe))
+		c.within(6*time.Second, "west has outwaited the old lease", c.every(pb.West, oldLeaseExpired))
+		c.throughout(20*time.Second, "west goes on", c.every(pb.West, oldLeaseExpired))
 		c.start(c.nodes...)
 		c.recover()
 	})
@@ -122,7 +122,7 @@ func TestBetweenTwoSitesAFrozenRegionComesBackFenced(t *testing.T) {
 		c.resume(c.region(pb.East)...)
 		c.throughout(10*time.Second, "east is fenced", c.every(pb.East, fenced))
 
-		// So does a frozen ruler: the other region may have taken over in turn.
+		// So does a frozen survivor: the other region may have taken over in turn.
 		c.pause(c.region(pb.West)...)
 		c.wait(6 * time.Second)
 		c.resume(c.region(pb.West)...)
@@ -138,13 +138,13 @@ func TestEastWinsARivalTakeover(t *testing.T) {
 		c.falseWord = true
 		c.must(c.takeOver(pb.West, lease.RegionDown))
 		c.must(c.takeOver(pb.East, lease.RegionDown))
-		c.within(6*time.Second, "both are ripe", func() bool { return c.every(pb.East, ripe)() && c.every(pb.West, ripe)() })
+		c.within(6*time.Second, "both have outwaited the old lease", func() bool { return c.every(pb.East, oldLeaseExpired)() && c.every(pb.West, oldLeaseExpired)() })
 		c.heal()
 		c.within(time.Second, "west yields", c.every(pb.West, func(s *lease.Service) bool {
-			return fenced(s) && s.Standing().Deposed == pb.West && !s.Standing().Ripe
+			return fenced(s) && s.Standing().Deposed == pb.West && !s.Standing().OldLeaseExpired
 		}))
 		c.falseWord = false
-		c.throughout(5*time.Second, "east goes on", c.every(pb.East, ripe))
+		c.throughout(5*time.Second, "east goes on", c.every(pb.East, oldLeaseExpired))
 		c.recover()
 	})
 }
@@ -182,7 +182,7 @@ func TestAVouchEndsWhenTheWitnessIsBack(t *testing.T) {
 	})
 }
 
-func TestTheWitnessDoesNotConfirmARuler(t *testing.T) {
+func TestTheWitnessDoesNotConfirmASurvivor(t *testing.T) {
 	scenario(t, withWitness, func(c *cluster) {
 		restore := c.backUp(pb.West)
 		c.kill(c.region(pb.East)...)
@@ -191,7 +191,7 @@ func TestTheWitnessDoesNotConfirmARuler(t *testing.T) {
 		c.start(c.region(pb.West)...)
 		c.throughout(20*time.Second, "west waits", c.every(pb.West, fenced))
 		c.vouch(pb.West)
-		c.within(12*time.Second, "west rules again", c.every(pb.West, ripe))
+		c.within(12*time.Second, "west rules again", c.every(pb.West, oldLeaseExpired))
 
 		restore()
 		c.start(c.region(pb.West)...)
@@ -212,7 +212,7 @@ func TestAWipedRegionLearnsItsStanding(t *testing.T) {
 		}))
 		c.recover()
 		c.kill(c.region(pb.West)...)
-		c.within(7*time.Second, "east takes over in turn", c.every(pb.East, ripe))
+		c.within(7*time.Second, "east takes over in turn", c.every(pb.East, oldLeaseExpired))
 	})
 }
 
@@ -245,11 +245,11 @@ func TestAVoteOnOldDisksIsNotTrusted(t *testing.T) {
 		c.sever(machine.East, machine.Witness)
 		c.sever(machine.West, machine.Witness)
 		c.start(c.nodes...)
-		c.within(10*time.Second, "west, confirmed by east, takes itself for the ruler", c.every(pb.West, ripe))
+		c.within(10*time.Second, "west, confirmed by east, takes itself for the survivor", c.every(pb.West, oldLeaseExpired))
 
 		c.heal()
 		c.isolate(pb.West)
-		c.within(15*time.Second, "east takes over", c.every(pb.East, ripe))
+		c.within(15*time.Second, "east takes over", c.every(pb.East, oldLeaseExpired))
 	})
 }
 
@@ -275,12 +275,12 @@ func TestARegionThatWasDownGetsNoLeaseFromAWitnessThatMissedTheTakeover(t *testi
 			stop:   func(c *cluster) { c.pause(c.region(pb.East)...) },
 			back:   func(c *cluster) { c.resume(c.region(pb.East)...) },
 		},
-		"a frozen ruler": {
+		"a frozen survivor": {
 			before: (*cluster).eastRules,
 			stop:   func(c *cluster) { c.pause(c.region(pb.East)...) },
 			back:   func(c *cluster) { c.resume(c.region(pb.East)...) },
 		},
-		"a dead ruler": {
+		"a dead survivor": {
 			before: (*cluster).eastRules,
 			stop:   func(c *cluster) { c.kill(c.region(pb.East)...) },
 			back:   func(c *cluster) { c.start(c.region(pb.East)...) },
@@ -296,19 +296,19 @@ func TestARegionThatWasDownGetsNoLeaseFromAWitnessThatMissedTheTakeover(t *testi
 				c.witnessMachine.Kill()
 				c.startWitness()
 				c.must(c.takeOver(pb.West, lease.WitnessStoppedToo))
-				c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
+				c.within(6*time.Second, "west has outwaited the old lease", c.every(pb.West, oldLeaseExpired))
 				story.back(c)
 				c.throughout(30*time.Second, "east is fenced", c.every(pb.East, fenced))
 				c.heal()
-				c.throughout(10*time.Second, "west goes on", c.every(pb.West, ripe))
+				c.throughout(10*time.Second, "west goes on", c.every(pb.West, oldLeaseExpired))
 				c.recover()
 			})
 		})
 	}
 }
 
-// The witness holds a vote for each region, so neither may take its grant for presence, nor a vote for an election.
-func TestAWordIsRecordedAgainstTheRulersVote(t *testing.T) {
+// The witness holds a vote for each region, so neither may take its grant for continuous uptime, nor a vote for an election.
+func TestAWordIsRecordedAgainstTheSurvivorsVote(t *testing.T) {
 	scenario(t, withWitness, func(c *cluster) {
 		c.eastRules()
 		c.pause(c.region(pb.East)...)
@@ -316,8 +316,8 @@ func TestAWordIsRecordedAgainstTheRulersVote(t *testing.T) {
 		c.cut()
 		c.wait(time.Second)
 		c.must(c.takeOver(pb.West, lease.RegionDown))
-		c.sever(machine.West, machine.Witness) // before it has heard of the new reign
-		c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
+		c.sever(machine.West, machine.Witness) // before it has heard of the new failover term
+		c.within(6*time.Second, "west has outwaited the old lease", c.every(pb.West, oldLeaseExpired))
 		if c.leader(pb.West).lease.Standing().Elected {
 			c.fail("west takes itself for elected")
 		}
@@ -326,26 +326,26 @@ func TestAWordIsRecordedAgainstTheRulersVote(t *testing.T) {
 	})
 }
 
-func TestAVouchRevivesARulerThatTheWitnessCannotServe(t *testing.T) {
+func TestAVouchRevivesASurvivorThatTheWitnessCannotServe(t *testing.T) {
 	scenario(t, withWitness, func(c *cluster) {
 		c.eastRules()
 		c.kill(c.region(pb.East)...)
 		c.heal()
 		c.wait(time.Second)
 		c.must(c.takeOver(pb.West, lease.RegionDown))
-		c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
+		c.within(6*time.Second, "west has outwaited the old lease", c.every(pb.West, oldLeaseExpired))
 		c.pause(c.region(pb.West)...)
 		c.wait(6 * time.Second)
 		c.resume(c.region(pb.West)...)
 		c.throughout(10*time.Second, "west is fenced", c.every(pb.West, fenced))
 		c.vouch(pb.West)
-		c.within(7*time.Second, "west is ripe", c.every(pb.West, ripe))
+		c.within(7*time.Second, "west has outwaited the old lease", c.every(pb.West, oldLeaseExpired))
 	})
 }
 
 func (c *cluster) eastRules() {
 	c.isolate(pb.West)
-	c.within(10*time.Second, "east is ripe", c.every(pb.East, ripe))
+	c.within(10*time.Second, "east has outwaited the old lease", c.every(pb.East, oldLeaseExpired))
 }
 
 func TestAVouchDoesNotStandInForAWitnessThatMayYetVote(t *testing.T) {
@@ -369,7 +369,7 @@ func TestARivalThatWinsWaitsForTheLosersLeaseToRunOut(t *testing.T) {
 			c.resume(c.region(survivor)...)
 			c.wait(3 * time.Second)
 			c.must(c.takeOver(survivor, lease.RegionDown))
-			c.within(6*time.Second, "the survivor is ripe", c.every(survivor, ripe))
+			c.within(6*time.Second, "the survivor has outwaited the old lease", c.every(survivor, oldLeaseExpired))
 			if survivor == pb.East {
 				c.pause(c.region(pb.East)...)
 			}
@@ -396,11 +396,11 @@ func TestOfTwoTrueRivalsTheLaterWins(t *testing.T) {
 			c.resume(c.region(survivor)...)
 			c.wait(10 * time.Second)
 			c.must(c.takeOver(survivor, lease.WitnessStoppedToo))
-			c.within(6*time.Second, "the survivor is ripe", c.every(survivor, ripe))
+			c.within(6*time.Second, "the survivor has outwaited the old lease", c.every(survivor, oldLeaseExpired))
 		}
 		c.resume(c.region(pb.East)...)
 		c.heal()
-		c.throughout(10*time.Second, "west goes on", c.every(pb.West, ripe))
+		c.throughout(10*time.Second, "west goes on", c.every(pb.West, oldLeaseExpired))
 	})
 }
 
@@ -412,13 +412,13 @@ func TestTheWitnessShowsThatThereWasNoTakeover(t *testing.T) {
 		c.resume(c.region(pb.East)...)
 		c.within(3*time.Second, "both regions write", c.undisturbed)
 
-		// So it does to a ruler.
+		// So it does to a survivor.
 		c.must(c.takeOver(pb.West, lease.NoWord))
 		c.westTakesOver(6 * time.Second)
 		c.pause(c.region(pb.West)...)
 		c.wait(20 * time.Second)
 		c.resume(c.region(pb.West)...)
-		c.within(12*time.Second, "west rules again", c.every(pb.West, ripe))
+		c.within(12*time.Second, "west rules again", c.every(pb.West, oldLeaseExpired))
 	})
 }
 
@@ -428,12 +428,12 @@ func TestARegionThatWasOnlyCutOffTakesOverFromOneThatDiedMeanwhile(t *testing.T)
 		c.kill(c.region(pb.East)...)
 		c.wait(30 * time.Second)
 		c.heal()
-		c.within(5*time.Second, "west is ripe", c.every(pb.West, ripe))
+		c.within(5*time.Second, "west has outwaited the old lease", c.every(pb.West, oldLeaseExpired))
 	})
 }
 
 // West's shards may have their term from a takeover that East made while West was down.
-func TestARulerThatWasDownDoesNotTakeOverAgain(t *testing.T) {
+func TestASurvivorThatWasDownDoesNotTakeOverAgain(t *testing.T) {
 	scenario(t, lease.Config{}, func(c *cluster) {
 		inTerm := func(term uint64) func() bool {
 			return c.every(pb.West, func(s *lease.Service) bool { return s.Standing().Term == term })
@@ -441,7 +441,7 @@ func TestARulerThatWasDownDoesNotTakeOverAgain(t *testing.T) {
 		c.cut()
 		c.pause(c.region(pb.East)...)
 		c.must(c.takeOver(pb.West, lease.RegionDown))
-		c.within(6*time.Second, "west is ripe", c.every(pb.West, ripe))
+		c.within(6*time.Second, "west has outwaited the old lease", c.every(pb.West, oldLeaseExpired))
 		c.pause(c.region(pb.West)...)
 		c.wait(10 * time.Second)
 		c.resume(c.region(pb.West)...)
@@ -452,7 +452,7 @@ func TestARulerThatWasDownDoesNotTakeOverAgain(t *testing.T) {
 
 		c.vouch(pb.West)
 		c.within(time.Second, "west takes over again", inTerm(6))
-		c.throughout(4*time.Second, "west waits out a lease", c.every(pb.West, func(s *lease.Service) bool { return !ripe(s) }))
-		c.within(2*time.Second, "west is ripe again", c.every(pb.West, ripe))
+		c.throughout(4*time.Second, "west waits out a lease", c.every(pb.West, func(s *lease.Service) bool { return !oldLeaseExpired(s) }))
+		c.within(2*time.Second, "west has outwaited the old lease again", c.every(pb.West, oldLeaseExpired))
 	})
 }

@@ -11,7 +11,7 @@ import (
 //
 // It is a setting of each node, and nodes need not agree. A directory's leader asks for leases of its own
 // length and says so in each ask. Whoever grants one notes when it will surely be over. Whoever cannot
-// know what was granted, such as a new leader or a new life of the witness, waits out the Longest.
+// know what was granted, such as a new leader or a new boot of the witness, waits out the Longest.
 type Length time.Duration
 
 // The lengths that may be set. journal/decisions/the-length-of-a-lease.md has the measurements behind them.
@@ -55,19 +55,19 @@ func stretch(d time.Duration) time.Duration { return d + d/20 }
 // that may be 1% slow. Safety rests on it too. All that follows decides only how soon things happen.
 func discount(remaining time.Duration) time.Duration { return remaining - remaining/50 }
 
-// Silence is how long both the accuser and the witness must have missed every node of a region before it is
+// Silence is how long both the vote requester and the witness must have missed every node of a region before it is
 // taken over unasked. It exceeds WaitOut, so that region has stopped writing by then anyway.
 func (l Length) Silence() time.Duration { return l.lasts() + l.lasts()/5 }
 
 // Lost reports whether a region is to be taken over unasked, given how long ago its directory was heard, and how long ago
 // any of its nodes was. While some node still runs, the directory has probably only stalled, and gets as long as it
-// would with the longest lease. The accuser and the witness each apply this rule to what they have heard.
+// would with the longest lease. The vote requester and the witness each apply this rule to what they have heard.
 func (l Length) Lost(directorySilent, nodesSilent time.Duration) bool {
 	return min(directorySilent, nodesSilent) >= l.Silence() || directorySilent >= Longest.Silence()
 }
 
-// Steady is how long the witness must have heard an accuser without a break before it agrees unasked.
-// Otherwise it may itself have been away, and the accused has yet to be heard again.
+// Steady is how long the witness must have heard a vote requester without a break before it agrees unasked.
+// Otherwise it may itself have been away, and the suspect region has yet to be heard again.
 func (l Length) Steady() time.Duration { return l.Silence() / 2 }
 
 // Gap is how long without a message counts as a break in contact.
@@ -81,7 +81,7 @@ func (l Length) overdue() time.Duration { return 2*l.beat() + l.beat()/2 }
 
 // shareEvery is how often a node with a lease renews it. The leader pays this for every node, so in
 // a large region it is every fourth beat and not every second, for a tenth of the lease less in hand.
-func (l Length) shareEvery(near *directory.Atlas) time.Duration {
+func (l Length) shareEvery(near *directory.Topology) time.Duration {
 	const largeRegion = 128
 	if near != nil && len(near.Members) > largeRegion {
 		return 4*l.beat() - l.beat()/2
@@ -104,7 +104,7 @@ const (
 	linkTimeout = 1600 * time.Millisecond
 	// contactTimeout is the same for the witness and the other region's directory.
 	contactTimeout = 2 * time.Second
-	// listen is how long a leader that has just woken leaves for news of a later reign to reach it.
+	// listen is how long a leader that has just woken leaves for news of a later failover term to reach it.
 	listen = 500 * time.Millisecond
 	// voteWait is how long an operator's order waits for the witness's vote.
 	voteWait = 1500 * time.Millisecond

@@ -20,7 +20,7 @@ func (r *region) formCells(shards []*shard) []*cell {
 	ties := newTies(len(r.nodes), shards)
 	for {
 		nodes := r.gather(loose, ties)
-		if len(nodes) < r.copies {
+		if len(nodes) < r.replicas {
 			break
 		}
 		cells = append(cells, &cell{nodes: nodes})
@@ -50,19 +50,19 @@ func totalCapacity(cells []*cell) (capacity int) {
 
 // keepCells makes cells of the trios that hold the most shards, and returns the nodes left over.
 func (r *region) keepCells(shards []*shard) (cells []*cell, loose []int) {
-	var trios [][Copies]int
-	held := map[[Copies]int]int{}
+	var trios [][Replicas]int
+	held := map[[Replicas]int]int{}
 	for _, s := range shards {
-		if nodes := r.choose(s.nodes); len(nodes) == Copies {
+		if nodes := r.choose(s.nodes); len(nodes) == Replicas {
 			slices.Sort(nodes)
-			trio := [Copies]int(nodes)
+			trio := [Replicas]int(nodes)
 			held[trio]++
 			if held[trio] == 1 {
 				trios = append(trios, trio)
 			}
 		}
 	}
-	slices.SortStableFunc(trios, func(a, b [Copies]int) int { return cmp.Compare(held[b], held[a]) })
+	slices.SortStableFunc(trios, func(a, b [Replicas]int) int { return cmp.Compare(held[b], held[a]) })
 	taken := make([]bool, len(r.nodes))
 	for _, t := range trios {
 		if !taken[t[0]] && !taken[t[1]] && !taken[t[2]] {
@@ -98,7 +98,7 @@ func (r *region) gather(loose []int, ties ties) (nodes []int) {
 	}
 }
 
-// capacity says how many shards the nodes can hold if none has more than six copies. That is two
+// capacity says how many shards the nodes can hold if none has more than six replicas. That is two
 // for each node, unless a zone has too few nodes to take its part of every shard.
 func (r *region) capacity(nodes []int) int {
 	const each = 6
@@ -106,12 +106,12 @@ func (r *region) capacity(nodes []int) int {
 	for _, n := range nodes {
 		inZone[r.zone[n]]++
 	}
-	for shards := each * len(nodes) / r.copies; ; shards-- {
+	for shards := each * len(nodes) / r.replicas; ; shards-- {
 		room := 0
 		for _, count := range inZone {
 			room += min(each*count, r.perZone*shards)
 		}
-		if room >= r.copies*shards {
+		if room >= r.replicas*shards {
 			return shards
 		}
 	}

@@ -6,8 +6,8 @@
 // sends to one of them can share a packet.
 //
 // An arrangement has these properties, in order of precedence:
-//   - a shard has three copies on different nodes, over as many zones as there are;
-//   - cells have shards in proportion to what they can hold, and a cell's nodes share its copies evenly,
+//   - a shard has three replicas on different nodes, over as many zones as there are;
+//   - cells have shards in proportion to what they can hold, and a cell's nodes share its replicas evenly,
 //     while as few as possible lead them;
 //   - what is already in place stays, so arranging an arrangement changes nothing.
 package placement
@@ -17,10 +17,10 @@ import (
 	"slices"
 )
 
-// Copies is how many copies a group has, in a region of at least that many nodes.
-const Copies = 3
+// Replicas is how many replicas a group has, in a region of at least that many nodes.
+const Replicas = 3
 
-// Node may hold copies. A node without a zone is taken to fail on its own.
+// Node may hold replicas. A node without a zone is taken to fail on its own.
 type Node struct {
 	Name, Zone string
 }
@@ -29,7 +29,7 @@ type Node struct {
 // which gives two regions that number their nodes alike the same layout.
 func Compare(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
 
-// Arrange takes the nodes that hold each group, the leader first, and returns those that should. Copies on nodes
+// Arrange takes the nodes that hold each group, the leader first, and returns those that should. Replicas on nodes
 // that are not given are moved to those that are, of which there must be at least one.
 func Arrange(nodes []Node, groups [][]string) [][]string {
 	r := newRegion(nodes)
@@ -42,7 +42,7 @@ func Arrange(nodes []Node, groups [][]string) [][]string {
 		cells := r.formCells(shards)
 		share(cells, shards)
 		for _, c := range cells {
-			r.spreadCopies(c)
+			r.spreadReplicas(c)
 			gatherLeaders(c)
 		}
 		last := goal
@@ -70,12 +70,12 @@ func Mend(nodes []Node, present []string) []string {
 
 // region knows nodes by their index in Compare's order.
 type region struct {
-	nodes   []Node
-	index   map[string]int
-	zone    []int // by node
-	zones   int
-	copies  int
-	perZone int // the most copies of a group that one zone may hold
+	nodes    []Node
+	index    map[string]int
+	zone     []int // by node
+	zones    int
+	replicas int
+	perZone  int // the most replicas of a group that one zone may hold
 }
 
 type shard struct {
@@ -84,7 +84,7 @@ type shard struct {
 }
 
 func newRegion(nodes []Node) *region {
-	r := &region{nodes: slices.Clone(nodes), index: map[string]int{}, copies: min(Copies, len(nodes))}
+	r := &region{nodes: slices.Clone(nodes), index: map[string]int{}, replicas: min(Replicas, len(nodes))}
 	slices.SortFunc(r.nodes, func(a, b Node) int { return Compare(a.Name, b.Name) })
 	numbers := map[string]int{}
 	for i, n := range r.nodes {
@@ -95,7 +95,7 @@ func newRegion(nodes []Node) *region {
 		r.index[n.Name] = i
 		r.zone = append(r.zone, numbers[n.Zone])
 	}
-	r.perZone = (r.copies + r.zones - 1) / r.zones
+	r.perZone = (r.replicas + r.zones - 1) / r.zones
 	return r
 }
 
@@ -123,7 +123,7 @@ func (r *region) names(nodes []int) (names []string) {
 	return names
 }
 
-// fits reports whether a group on these nodes may have a copy on n as well.
+// fits reports whether a group on these nodes may have a replica on n as well.
 func (r *region) fits(nodes []int, n int) bool {
 	inZone := 0
 	for _, other := range nodes {
@@ -134,7 +134,7 @@ func (r *region) fits(nodes []int, n int) bool {
 			inZone++
 		}
 	}
-	return len(nodes) < r.copies && inZone < r.perZone
+	return len(nodes) < r.replicas && inZone < r.perZone
 }
 
 // choose takes each candidate that fits, in order.

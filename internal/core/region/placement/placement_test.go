@@ -24,14 +24,14 @@ func fresh(nodes []Node, shards int) [][]string {
 	return Arrange(nodes, make([][]string, shards))
 }
 
-type tally struct{ copies, leaders, peers []int }
+type tally struct{ replicas, leaders, peers []int }
 
 func count(nodes []Node, layout [][]string) (t tally) {
-	copies, leaders, peers := map[string]int{}, map[string]int{}, map[string]map[string]bool{}
+	replicas, leaders, peers := map[string]int{}, map[string]int{}, map[string]map[string]bool{}
 	for _, names := range layout {
 		leaders[names[0]]++
 		for _, a := range names {
-			if copies[a]++; peers[a] == nil {
+			if replicas[a]++; peers[a] == nil {
 				peers[a] = map[string]bool{}
 			}
 			for _, b := range names {
@@ -40,7 +40,7 @@ func count(nodes []Node, layout [][]string) (t tally) {
 		}
 	}
 	for _, n := range nodes {
-		t.copies, t.leaders = append(t.copies, copies[n.Name]), append(t.leaders, leaders[n.Name])
+		t.replicas, t.leaders = append(t.replicas, replicas[n.Name]), append(t.leaders, leaders[n.Name])
 		t.peers = append(t.peers, max(0, len(peers[n.Name])-1))
 	}
 	return t
@@ -48,7 +48,7 @@ func count(nodes []Node, layout [][]string) (t tally) {
 
 func spread(counts []int) int { return slices.Max(counts) - slices.Min(counts) }
 
-// copied counts the copies that must be made to get from one layout to another.
+// copied counts the replicas that must be made to get from one layout to another.
 func copied(from, to [][]string) (n int) {
 	for i := range to {
 		for _, name := range to[i] {
@@ -68,7 +68,7 @@ func TestNewRegionsAreEvenAndHaveFewPeersAndLeaders(t *testing.T) {
 		nodes := plain(c.nodes)
 		got := count(nodes, fresh(nodes, c.shards))
 		leaders := len(slices.DeleteFunc(slices.Clone(got.leaders), func(led int) bool { return led == 0 }))
-		if spread(got.copies) > 1 || leaders > c.leaders || slices.Max(got.peers) > c.peers {
+		if spread(got.replicas) > 1 || leaders > c.leaders || slices.Max(got.peers) > c.peers {
 			t.Errorf("%d nodes, %d shards: %+v", c.nodes, c.shards, got)
 		}
 	}
@@ -89,10 +89,10 @@ func TestGrowingMovesNoMoreThanTheNewNodesHold(t *testing.T) {
 		before := fresh(plain(c[0]), 1020)
 		after := Arrange(plain(c[1]), before)
 		got, least := count(plain(c[1]), after), 0
-		for _, n := range got.copies[c[0]:] {
+		for _, n := range got.replicas[c[0]:] {
 			least += n
 		}
-		if copied(before, after) != least || spread(got.copies) > 1 || slices.Max(got.peers) > 3 {
+		if copied(before, after) != least || spread(got.replicas) > 1 || slices.Max(got.peers) > 3 {
 			t.Errorf("%v: copied %d, need %d; %+v", c, copied(before, after), least, got)
 		}
 	}
@@ -114,7 +114,7 @@ func TestALostNodeIsRebuiltOnSeveralAndItsCellComesBack(t *testing.T) {
 		t.Errorf("only %v rebuild", slices.Sorted(maps.Keys(receivers)))
 	}
 	got := count(nodes, Arrange(nodes, mended))
-	if spread(got.copies) > 4 || slices.Max(got.peers) > 2 {
+	if spread(got.replicas) > 4 || slices.Max(got.peers) > 2 {
 		t.Errorf("after its return: %+v", got)
 	}
 }
@@ -155,7 +155,7 @@ func checkZones(t *rapid.T, nodes []Node, names []string) {
 			held++
 		}
 	}
-	if len(names) != Copies || held != Copies || len(used) != min(Copies, len(all)) {
+	if len(names) != Replicas || held != Replicas || len(used) != min(Replicas, len(all)) {
 		t.Fatalf("a shard is on %v of %v", names, nodes)
 	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // tolerancePercent is how far a cell may be from its fair share before shards change cells. Such a
-// change moves all three copies, so it is not made for a small gain; but once begun it goes on until
+// change moves all three replicas, so it is not made for a small gain; but once begun it goes on until
 // the cells are even, which leaves room before the next.
 const tolerancePercent = 10
 
@@ -20,7 +20,7 @@ func share(cells []*cell, shards []*shard) {
 	}
 	var homeless []*shard
 	for _, s := range shards {
-		n, found := best(s.nodes, func(n int) []int { return []int{cellOf[n].copiesOf(s), -cellOf[n].weight} })
+		n, found := best(s.nodes, func(n int) []int { return []int{cellOf[n].replicasOf(s), -cellOf[n].weight} })
 		if found {
 			cellOf[n].add(s)
 		} else {
@@ -34,7 +34,7 @@ func share(cells []*cell, shards []*shard) {
 	}
 }
 
-// house gives each cell a contiguous run of the shards that have no copy yet.
+// house gives each cell a contiguous run of the shards that have no replica yet.
 func house(cells []*cell, shards []*shard) {
 	quota := map[*cell]int{}
 	for range shards {
@@ -74,7 +74,7 @@ func shift(cells []*cell) bool {
 		if (2*from.weight-1)*to.capacity <= (2*to.weight+1)*from.capacity {
 			break
 		}
-		s, found := best(from.shards, func(s *shard) []int { return []int{to.copiesOf(s) - from.copiesOf(s)} })
+		s, found := best(from.shards, func(s *shard) []int { return []int{to.replicasOf(s) - from.replicasOf(s)} })
 		if found {
 			from.remove(s)
 			to.add(s)
@@ -100,11 +100,11 @@ func (c *cell) remove(s *shard) {
 	c.weight--
 }
 
-func (c *cell) copiesOf(s *shard) (copies int) {
+func (c *cell) replicasOf(s *shard) (replicas int) {
 	for _, n := range s.nodes {
 		if slices.Contains(c.nodes, n) {
-			copies++
+			replicas++
 		}
 	}
-	return copies
+	return replicas
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 )
 
-// spreadCopies puts every copy of the cell's shards on the cell's nodes, evenly.
-func (r *region) spreadCopies(c *cell) {
+// spreadReplicas puts every replica of the cell's shards on the cell's nodes, evenly.
+func (r *region) spreadReplicas(c *cell) {
 	load := map[int]int{}
 	for _, s := range c.shards {
 		s.nodes = r.choose(slices.DeleteFunc(s.nodes, func(n int) bool { return !slices.Contains(c.nodes, n) }))
@@ -25,13 +25,13 @@ func (r *region) spreadCopies(c *cell) {
 	}
 }
 
-// level moves one copy from a heavier node to a lighter one, if that narrows the gap between them.
+// level moves one replica from a heavier node to a lighter one, if that narrows the gap between them.
 func (r *region) level(c *cell, load map[int]int) (moved bool) {
 	order := lightestFirst(c.nodes, load)
 	for i, from := range slices.Backward(order) {
 		for _, to := range order[:i] {
 			for _, s := range c.shards {
-				if load[from]-load[to] > 1 && r.moveCopy(s, from, to) {
+				if load[from]-load[to] > 1 && r.moveReplica(s, from, to) {
 					load[from], load[to] = load[from]-1, load[to]+1
 					return true
 				}
@@ -41,7 +41,7 @@ func (r *region) level(c *cell, load map[int]int) (moved bool) {
 	return false
 }
 
-func (r *region) moveCopy(s *shard, from, to int) (moved bool) {
+func (r *region) moveReplica(s *shard, from, to int) (moved bool) {
 	at := slices.Index(s.nodes, from)
 	if at < 0 || !r.fits(slices.Delete(slices.Clone(s.nodes), at, at+1), to) {
 		return false

@@ -5,9 +5,9 @@
 //
 //   - While it holds a vote for one region it grants nothing to the other, and casts no vote for it
 //     except to record an operator's word. So its grant proves that the asker has not been taken over.
-//   - Only the accuser's own report of a later attempt releases a vote.
-//   - A life grants and votes only after both directories have registered it, and so after it has
-//     read every decision that an earlier life's vote allowed.
+//   - Only the vote requester's own report of a later attempt releases a vote.
+//   - A boot grants and votes only after both directories have registered it, and so after it has
+//     read every decision that an earlier boot's vote allowed.
 package witness
 
 import (
@@ -18,16 +18,16 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Witness is the shell around the current life's rules.
+// Witness is the shell around the current boot's rules.
 type Witness struct {
 	m     machine.Machine
-	life  *life
+	boot  *boot
 	ready atomic.Bool
 }
 
 // New starts a witness that knows nothing. Call it on the loop.
 func New(m machine.Machine) *Witness {
-	w := &Witness{m: m, life: newLife(m.Random())}
+	w := &Witness{m: m, boot: newBoot(m.Random())}
 	machine.Receive(m, machine.TopicGrant, w.receive)
 	return w
 }
@@ -38,18 +38,18 @@ func (w *Witness) Ready() bool { return w.ready.Load() }
 func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	region, ask := from.Site.Region(), e.GetAsk()
 	if e.GetPing() != nil && region.Valid() {
-		w.life.side(region).pinged = w.m.Now()
+		w.boot.side(region).pinged = w.m.Now()
 	}
 	if ask == nil || !region.Valid() {
 		return
 	}
-	if w.life.displaced(region, ask) {
-		w.m.Log().Warn("a directory names another witness; starting a new life", "region", region.Name())
-		w.life = w.life.successor(w.m.Random())
+	if w.boot.displaced(region, ask) {
+		w.m.Log().Warn("a directory names another witness; taking a new boot ID", "region", region.Name())
+		w.boot = w.boot.successor(w.m.Random())
 	}
-	voted := w.life.side(region).voted
-	answer := w.life.answer(w.m.Now(), region, ask)
-	if held := w.life.side(region).voted; held != voted {
+	voted := w.boot.side(region).voted
+	answer := w.boot.answer(w.m.Now(), region, ask)
+	if held := w.boot.side(region).voted; held != voted {
 		w.m.Log().Info("the vote changed", "for", region.Name(), "held", held, "attempt", answer.GetAttempt())
 	}
 	if w.ready.Swap(answer.GetActive()) != answer.GetActive() && answer.GetActive() {

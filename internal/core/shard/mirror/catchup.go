@@ -14,25 +14,25 @@ import (
 // told to read in the other region meanwhile. A cut alone never counts: when it heals both regions are
 // behind, each still has its own tenants, and clients would have nowhere better to go.
 //
-// This is advice. What a replica may show is decided by its account, in package shard.
+// This is advice. What a replica may show is decided by its shard state, in package shard.
 const (
-	// normalLag allows for a follower, which learns its lag only every marksPeriod.
+	// normalLag allows for a follower, which learns its lag only every lagProbesPeriod.
 	normalLag = 2 * time.Second
 	// answersWithin is a little more than the longest silence of a remote node that is well.
 	answersWithin = probePeriod + probePeriod/2
 )
 
-func (k *marks) catchingUp() bool {
-	a := k.shard.Account()
+func (k *lagProbes) catchingUp() bool {
+	a := k.shard.ShardState()
 	return k.returning || !a.Halted && (!a.Writable() || a.Regaining())
 }
 
 // followReturn keeps a replica catching up for longer than it withholds records. It may show them once it
 // has what the other region had written at its return, but all that was written since is then still to come.
 // If clients came back at that point, they would slow the rest and find their tokens ahead of the replica.
-func (k *marks) followReturn(now machine.Instant) {
-	switch a := k.shard.Account(); {
-	case a.Halted || a.CutOpen():
+func (k *lagProbes) followReturn(now machine.Instant) {
+	switch a := k.shard.ShardState(); {
+	case a.Halted || a.ForkOpen():
 		k.returning = false
 	case a.CatchingUp() || a.MayHaveShown > a.Inbox.End+shortBacklog:
 		k.returning = true
@@ -43,13 +43,13 @@ func (k *marks) followReturn(now machine.Instant) {
 
 // draining returns how long the replica has been working off a backlog. Followers keep count too, for
 // the day that they lead.
-func (k *marks) draining(now machine.Instant) time.Duration {
+func (k *lagProbes) draining(now machine.Instant) time.Duration {
 	return now.Sub(cmp.Or(k.drainBegan, now))
 }
 
 func (mr *Mirror) followCatchUp(now machine.Instant) {
 	linked, remoteCurrent := mr.lease.Standing().LinkUp, mr.RemoteIsCurrent()
-	for _, k := range mr.copies {
+	for _, k := range mr.replicas {
 		k.followReturn(now)
 		k.shard.SetReturning(k.returning && remoteCurrent)
 		if linked && k.lag(now) >= normalLag {
@@ -67,7 +67,7 @@ func (mr *Mirror) followCatchUp(now machine.Instant) {
 
 // CatchingUp reports whether any replica that is placed on this node is.
 func (mr *Mirror) CatchingUp() bool {
-	for _, k := range mr.copies {
+	for _, k := range mr.replicas {
 		if k.catchingUp() && !k.shard.MovedAway() {
 			return true
 		}
@@ -83,9 +83,9 @@ func (mr *Mirror) RemoteIsCurrent() bool {
 
 // RemoteReplicas returns the other region's replicas of a shard that answer this node, the likely leader first.
 func (mr *Mirror) RemoteReplicas(id uint32) (replicas []machine.Peer) {
-	far := mr.geography.Far()
-	for _, member := range copiesOf(far, replica.GroupID(id)) {
-		address := far.Members[member].Peer
+	remote := mr.geography.Remote()
+	for _, member := range replicasOf(remote, replica.GroupID(id)) {
+		address := remote.Members[member].Peer
 		if slices.ContainsFunc(mr.peers, func(p *peer) bool { return p.address == address && p.answers() }) {
 			replicas = append(replicas, address)
 		}
@@ -98,7 +98,7 @@ func (p *peer) answers() bool {
 }
 
 // Lag returns how far this node's replica of a shard is behind the other region, at most.
-func (mr *Mirror) Lag(id uint32) time.Duration { return mr.copies[id].lag(mr.m.Now()) }
+func (mr *Mirror) Lag(id uint32) time.Duration { return mr.replicas[id].lag(mr.m.Now()) }
 
 // catchUpTime estimates how long it will be until a shard's lag is normal. A node's streams drain one
 // after another, so the estimate is for the last of them.

@@ -24,7 +24,7 @@ func (mr *Mirror) AwaitDelivery(id uint32, term ownership.Term, offset uint64, d
 	case s == nil || s.posture.term != uint64(term):
 		done(false)
 	case offset <= s.delivered:
-		by, _ := s.shard.Account().Outbox.StrandedBy(offset)
+		by, _ := s.shard.ShardState().Outbox.StrandedBy(offset)
 		done(by == 0)
 	default:
 		mr.admission.AwaitsDelivery()
@@ -47,7 +47,7 @@ func (s *stream) release() {
 }
 
 // stalledAfter is how long a stream may deliver nothing before clients stop waiting for it. They are first held a second
-// into a stall, so this is within their patience.
+// into a stall, so this is within their timeout.
 const stalledAfter = 3 * time.Second
 
 // counted is the stream's writes that count as undelivered in admission, which holds a flood back by them.

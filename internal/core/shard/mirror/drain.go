@@ -21,12 +21,12 @@ func (mr *Mirror) drain() {
 	if mr.draining {
 		return
 	}
-	lane := mr.admission.Spare
+	turns := mr.admission.Spare
 	mr.draining = true
-	lane.Await(func() {
+	turns.Await(func() {
 		mr.draining = false
 		if s := mr.nextToDrain(); s != nil {
-			s.proposeHeld(lane)
+			s.proposeHeld(turns)
 			s.feed()
 			mr.drain()
 		}

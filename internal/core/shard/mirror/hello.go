@@ -13,7 +13,7 @@ import (
 // helloPeriod is how often a stream greets, for as long as entries cannot flow.
 const helloPeriod = 200 * time.Millisecond
 
-// greet sends the shard's account to its twin or, if that is quiet, to every copy that might now lead.
+// greet sends the shard's state to its peer shard or, if that is quiet, to every replica that might now lead.
 func (s *stream) greet() {
 	s.greeted = s.m.Now()
 	hello := s.hello(false)
@@ -21,56 +21,56 @@ func (s *stream) greet() {
 		s.peer.greet(hello)
 		return
 	}
-	far := s.mirror.geography.Far()
-	for _, member := range copiesOf(far, replica.GroupID(s.shard.ID)) {
-		s.mirror.peer(far.Members[member].Peer).greet(hello)
+	remote := s.mirror.geography.Remote()
+	for _, member := range replicasOf(remote, replica.GroupID(s.shard.ID)) {
+		s.mirror.peer(remote.Members[member].Peer).greet(hello)
 	}
 }
 
 func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 	return &mirrorpb.Hello{
-		Shard: s.shard.ID, RaftTerm: s.raftTerm, Account: s.shard.Account().CloneVT(), Echo: s.twinIncarnation, IsReply: isReply, Expected: s.expected(),
-		Delivered: s.marks.delivered.reached.encode(), Received: s.marks.received.reached.encode(),
+		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.peerShardIncarnation, IsReply: isReply, Expected: s.expected(),
+		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
 		CannotSeed: s.shard.CannotSeed(),
-		Losses:     shard.MergeLosses(nil, s.shard.State().Losses), // a copy, since the hello is encoded later
+		Losses:     shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
 	}
 }
 
-// hearHello takes its sender for the twin, and has the shard act on the twin's account.
+// hearHello takes its sender for the peer shard, and has the shard act on the peer shard's state.
 func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
-	// A lower Raft term is a replaced leader's, unless it is the twin itself, back from lost disks.
-	if h.RaftTerm < s.twinRaftTerm && from != s.peer && s.heardWithin(searchAfter) {
+	// A lower Raft term is a replaced leader's, unless it is the peer shard itself, back from lost disks.
+	if h.RaftTerm < s.peerShardRaftTerm && from != s.peer && s.heardWithin(searchAfter) {
 		return
 	}
-	twin, a := h.Account, s.shard.Account()
-	if from != s.peer || h.RaftTerm != s.twinRaftTerm {
+	peerShard, a := h.ShardState, s.shard.ShardState()
+	if from != s.peer || h.RaftTerm != s.peerShardRaftTerm {
 		s.follow(from)
 	}
-	news := twin.Incarnation != s.twinIncarnation
-	s.heard, s.twinRaftTerm, s.twinIncarnation, s.twinEnd = s.m.Now(), h.RaftTerm, twin.Incarnation, twin.Outbox.End
+	news := peerShard.Incarnation != s.peerShardIncarnation
+	s.heard, s.peerShardRaftTerm, s.peerShardIncarnation, s.peerShardEnd = s.m.Now(), h.RaftTerm, peerShard.Incarnation, peerShard.Outbox.End
 	if !h.IsReply || news {
 		from.greet(s.hello(true))
 	}
-	s.marks.receive(sent.decode(h.Delivered))
+	s.lagProbes.receive(sent.decode(h.Delivered))
 	s.hearLosses(h, sent)
-	meet := &shardpb.Meet{Twin: twin, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
-	if shard.Judge(a, meet) != ownership.CarryOn && !s.meeting {
-		s.meeting = true
-		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Meet{Meet: meet}}, func(shard.Result) { s.meeting = false })
+	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
+	if shard.Judge(a, reconcile) != ownership.CarryOn && !s.reconciling {
+		s.reconciling = true
+		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: reconcile}}, func(shard.Result) { s.reconciling = false })
 	}
-	met := s.agreed
-	s.hearInbox(twin.Term, twin.Readable(), twin.Inbox.Head().Incarnation, twin.Inbox.End)
-	if !met && s.agreed && h.Expected <= a.Outbox.End+1 {
+	reconciled := s.agreed
+	s.hearInbox(peerShard.Term, peerShard.Readable(), peerShard.Inbox.Head().Incarnation, peerShard.Inbox.End)
+	if !reconciled && s.agreed && h.Expected <= a.Outbox.End+1 {
 		// It is still committing what the last leader sent. Should that fail, it reports a gap.
 		s.next = max(s.next, h.Expected)
 	}
 }
 
-// follow turns to a new leader of the twin.
+// follow turns to a new leader of the peer shard.
 func (s *stream) follow(leader *peer) {
-	// Far writes that a dead twin has yet to answer are better retried with its successor.
+	// Remote writes that a dead peer shard has yet to answer are better retried with its successor.
 	if old := s.peer; old != nil && old != leader && old.silent() {
-		s.m.Soon(func() { s.mirror.far.GiveUp(old.address) })
+		s.m.Soon(func() { s.mirror.remote.GiveUp(old.address) })
 	}
 	s.attach(leader)
 	s.rewind(0) // what is in flight went to another; its first word says where to start

@@ -9,55 +9,57 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-const marksRemembered = 128
+const lagProbesRemembered = 128
 
-// A mark says that a log had got no further than an entry at an instant. Lag is the age of the newest
-// mark of the twin's log that the inbox has reached: true while a backlog drains, and growing when the
+// A lag probe says that a log had got no further than an entry at an instant. Lag is the age of the newest
+// lag probe of the peer shard's log that the inbox has reached: true while a backlog drains, and growing when the
 // link is dead even if nobody writes.
 //
-// A mark stays true whatever happens later, so any copy may pass one to any other (marks.go), and the
+// A lag probe stays true whatever happens later, so any replica may pass one to any other (lag_probes.go), and the
 // newest wins. Each passing can only age it. No calendar and no disk can say how long a process was
-// away, so marks live in running processes alone, and a copy that has reached none does not know its lag.
-type mark struct {
+// away, so lag probes live in running processes alone, and a replica that has reached none does not know its lag.
+type lagProbe struct {
 	incarnation, end uint64
-	// at is on this process's clock, perhaps from before it started. It is zero for no mark.
+	// at is on this process's clock, perhaps from before it started. It is zero for no lag probe.
 	at machine.Instant
 }
 
-func markOf(log *ownership.Log, at machine.Instant) mark {
-	return mark{log.Head().Incarnation, log.End, at}
+func lagProbeOf(log *ownership.Log, at machine.Instant) lagProbe {
+	return lagProbe{log.Head().Incarnation, log.End, at}
 }
 
-func (m mark) in(log *ownership.Log) bool { return log.Has(m.incarnation, m.end) }
+func (m lagProbe) in(log *ownership.Log) bool { return log.Has(m.incarnation, m.end) }
 
-func (m mark) newerThan(other mark) bool { return m.at != 0 && (other.at == 0 || m.at > other.at) }
+func (m lagProbe) newerThan(other lagProbe) bool {
+	return m.at != 0 && (other.at == 0 || m.at > other.at)
+}
 
-func (m mark) encode() *mirrorpb.Mark {
+func (m lagProbe) encode() *mirrorpb.LagProbe {
 	if m.at == 0 {
 		return nil
 	}
-	return &mirrorpb.Mark{Incarnation: m.incarnation, End: m.end, At: int64(m.at)}
+	return &mirrorpb.LagProbe{Incarnation: m.incarnation, End: m.end, At: int64(m.at)}
 }
 
 // A dating ties a message to this process's clock, which read at least ours when the sender's read
 // theirs. So a message that was held up, by TCP or in a frozen process, is never taken for news.
 type dating struct{ theirs, ours machine.Instant }
 
-func (d dating) decode(m *mirrorpb.Mark) mark {
+func (d dating) decode(m *mirrorpb.LagProbe) lagProbe {
 	if m == nil || d.ours == 0 {
-		return mark{}
+		return lagProbe{}
 	}
-	return mark{m.Incarnation, m.End, d.ours.Add(machine.Instant(m.At).Sub(d.theirs))}
+	return lagProbe{m.Incarnation, m.End, d.ours.Add(machine.Instant(m.At).Sub(d.theirs))}
 }
 
-// A trail is the marks of one log, as far as they concern the region that receives it.
+// A trail is the lag probes of one log, as far as they concern the region that receives it.
 type trail struct {
-	reached mark
-	ahead   []mark // by rising end and time
+	reached lagProbe
+	ahead   []lagProbe // by rising end and time
 }
 
-// add notes a mark, given the receiver's inbox.
-func (t *trail) add(m mark, inbox *ownership.Log) {
+// add notes a lag probe, given the receiver's inbox.
+func (t *trail) add(m lagProbe, inbox *ownership.Log) {
 	t.advance(inbox)
 	switch n := len(t.ahead); {
 	case !m.newerThan(t.reached):
@@ -68,12 +70,12 @@ func (t *trail) add(m mark, inbox *ownership.Log) {
 	}
 }
 
-func (t *trail) await(m mark) {
+func (t *trail) await(m lagProbe) {
 	n := len(t.ahead)
 	for n > 0 && t.ahead[n-1].end >= m.end {
 		n--
 	}
-	if n == marksRemembered {
+	if n == lagProbesRemembered {
 		n /= 2
 		for i := range n {
 			t.ahead[i] = t.ahead[2*i]
@@ -90,7 +92,7 @@ func (t *trail) advance(inbox *ownership.Log) {
 	}
 }
 
-// lag returns the age of the newest mark that the inbox has reached, allowing for a clock that is 1%
+// lag returns the age of the newest lag probe that the inbox has reached, allowing for a clock that is 1%
 // slow. It asks the inbox each time, since a re-seed replaces it.
 func (t *trail) lag(inbox *ownership.Log, now machine.Instant) time.Duration {
 	t.advance(inbox)

@@ -15,13 +15,13 @@ type lossSharing struct {
 	peerLosses    []*shardpb.LossRecord
 	mergingLosses bool
 	// beforeRestart is the last that the peer shard had heard of the outbox, before this shard restarted.
-	beforeRestart mark
+	beforeRestart lagProbe
 }
 
 func (s *stream) hearLosses(h *mirrorpb.Hello, sent dating) {
 	s.peerLosses = h.Losses
-	// A shard that waits has made no mark since it restarted. A later mark would hide the window.
-	if m := sent.decode(h.Received); s.shard.Account().Waiting && m.newerThan(s.beforeRestart) {
+	// A shard that waits has made no lag probe since it restarted. A later lag probe would hide the window.
+	if m := sent.decode(h.Received); s.shard.ShardState().Waiting && m.newerThan(s.beforeRestart) {
 		s.beforeRestart = m
 	}
 }
@@ -55,7 +55,7 @@ func (s *stream) mergeLosses() {
 
 // mayDate reports whether a record is this shard's to date, and there is no more to learn by waiting.
 func (s *stream) mayDate(record *shardpb.LossRecord) bool {
-	heardAll := s.beforeRestart.at != 0 || !s.shard.Account().Waiting || s.m.Now().Sub(s.began) >= aloneAfter
+	heardAll := s.beforeRestart.at != 0 || !s.shard.ShardState().Waiting || s.m.Now().Sub(s.began) >= aloneAfter
 	return record.Loss.Region == s.mirror.region && record.Loss.Window.ToUnixMs == 0 && heardAll
 }
 
@@ -64,7 +64,7 @@ func (s *stream) mayDate(record *shardpb.LossRecord) bool {
 func (s *stream) dated(record *shardpb.LossRecord) *shardpb.LossRecord {
 	record = record.CloneVT()
 	window, now, m := record.Loss.Window, s.m.Wall(), s.beforeRestart
-	if m.at != 0 && m.end == window.AfterOffset && m.in(s.shard.Account().Outbox) {
+	if m.at != 0 && m.end == window.AfterOffset && m.in(s.shard.ShardState().Outbox) {
 		age := s.m.Now().Sub(m.at)
 		window.FromUnixMs = now.Add(-age - age/50 - time.Millisecond).UnixMilli() // clocks drift by 1% each way
 	}

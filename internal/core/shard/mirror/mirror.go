@@ -1,13 +1,13 @@
 // Package mirror is the link between the regions. For each shard that this node leads it keeps a
-// stream to the shard's twin: the leader of the same shard in the other region.
+// stream to the shard's peer shard: the leader of the same shard in the other region.
 //
-// A stream ships the outbox and feeds the inbox, carries far writes, and proposes
-// whatever the twin's account or the region's standing calls for: a takeover, the steps of a rejoin,
+// A stream ships the outbox and feeds the inbox, carries remote writes, and proposes
+// whatever the peer shard's state or the region's standing calls for: a takeover, the steps of a rejoin,
 // a re-seed, a trim. It decides nothing. Every proposal is judged again where it is applied, so a
 // stream may be wrong, late or one of two, and all its state is lost without harm with its leadership.
 //
-// Streams whose twins are on one node share that node's envelopes, heartbeats and timers. Every copy,
-// whether it leads or not, keeps the marks that its lag is measured by (lag.go).
+// Streams whose peer shards are on one node share that node's envelopes, heartbeats and timers. Every replica,
+// whether it leads or not, keeps the lag probes that its lag is measured by (lag.go).
 package mirror
 
 import (
@@ -28,9 +28,9 @@ import (
 )
 
 const (
-	// pulsePeriod is how often a stream looks around, and an idle pair of nodes exchanges heartbeats.
-	pulsePeriod = 50 * time.Millisecond
-	// A twin that has been quiet for searchAfter is looked for among the shard's other copies, and
+	// heartbeatPeriod is how often a stream looks around, and an idle pair of nodes exchanges heartbeats.
+	heartbeatPeriod = 50 * time.Millisecond
+	// A peer shard that has been quiet for searchAfter is looked for among the shard's other replicas, and
 	// one quiet for lostAfter is sent nothing. That is sooner than a region reports the link down.
 	searchAfter = 400 * time.Millisecond
 	lostAfter   = time.Second
@@ -56,48 +56,48 @@ type Mirror struct {
 	geography directory.Geography
 	lease     *lease.Service
 	admission *admission.Control
-	// ServeFar carries out the writes that the other region forwards.
-	ServeFar func(w FarWrite, answer func(FarOutcome))
-	// Met tells that a shard has just become Linked.
-	Met func(shard uint32)
+	// ServeRemote carries out the writes that the other region forwards.
+	ServeRemote func(w RemoteWrite, answer func(RemoteOutcome))
+	// Reconciled tells that a shard has just become Linked.
+	Reconciled func(shard uint32)
 	// CallRoll has the shards that this node leads find out whether they still do.
 	CallRoll func()
 
-	marksAsked machine.Instant
-	copies     map[uint32]*marks // of the shards on this node
-	streams    []*stream         // by shard number
-	peers      []*peer
-	readers    readers
-	draining   bool // it waits for a turn of spare capacity
+	lagProbesAsked machine.Instant
+	replicas       map[uint32]*lagProbes // of the shards on this node
+	streams        []*stream             // by shard number
+	peers          []*peer
+	readers        readers
+	draining       bool // it waits for a turn of spare capacity
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[replica.GroupID]machine.Instant
 	bodies      bodies
 	forecast    forecast
-	far         *call.Line[mirrorpb.FarWrite, mirrorpb.FarAnswer, *mirrorpb.FarWrite, *mirrorpb.FarAnswer]
-	uploads     *call.Line[mirrorpb.FarBody, mirrorpb.FarBodyReceipt, *mirrorpb.FarBody, *mirrorpb.FarBodyReceipt]
+	remote      *call.Line[mirrorpb.RemoteWrite, mirrorpb.RemoteAnswer, *mirrorpb.RemoteWrite, *mirrorpb.RemoteAnswer]
+	uploads     *call.Line[mirrorpb.RemoteBody, mirrorpb.RemoteBodyAck, *mirrorpb.RemoteBody, *mirrorpb.RemoteBodyAck]
 	seeds       *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
-	near        *call.Line[mirrorpb.MarksQuestion, mirrorpb.MarksAnswer, *mirrorpb.MarksQuestion, *mirrorpb.MarksAnswer]
+	near        *call.Line[mirrorpb.LagProbesQuestion, mirrorpb.LagProbesAnswer, *mirrorpb.LagProbesQuestion, *mirrorpb.LagProbesAnswer]
 }
 
 // New starts a node's end of the link.
 func New(m machine.Machine, geography directory.Geography, holder *lease.Service, control *admission.Control, config Config) *Mirror {
 	mr := &Mirror{
 		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
-		copies: map[uint32]*marks{}, failedUntil: map[replica.GroupID]machine.Instant{}, readers: readers{m: m},
+		replicas: map[uint32]*lagProbes{}, failedUntil: map[replica.GroupID]machine.Instant{}, readers: readers{m: m},
 	}
-	mr.near = call.NewLine(m, machine.TopicMarks, mr.showMarks)
-	mr.far = call.NewLine(m, machine.TopicFarWrite, mr.receiveFarWrite)
+	mr.near = call.NewLine(m, machine.TopicLagProbes, mr.showLagProbes)
+	mr.remote = call.NewLine(m, machine.TopicRemoteWrite, mr.receiveRemoteWrite)
 	mr.bodies = bodies{m: m, byID: map[uint64]storedBody{}, memory: quota.NewMemory(storedBodyBytes)}
-	mr.uploads = call.NewLine(m, machine.TopicFarBody, mr.bodies.store)
+	mr.uploads = call.NewLine(m, machine.TopicRemoteBody, mr.bodies.store)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
 	m.Handle(machine.TopicMirror, mr.receive)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)
-	machine.Every(m, pulsePeriod, func() {
+	machine.Every(m, heartbeatPeriod, func() {
 		mr.CallRoll()
-		m.After(rollCallLead, mr.pulse)
+		m.After(rollCallLead, mr.heartbeat)
 	})
 	machine.Every(m, probePeriod, mr.probe)
-	machine.Every(m, pulsePeriod, mr.askMarks)
+	machine.Every(m, heartbeatPeriod, mr.askLagProbes)
 	return mr
 }
 
@@ -113,11 +113,13 @@ func (mr *Mirror) stream(id uint32) *stream {
 	return nil
 }
 
-// Opened tells of a new copy of a shard on this node.
-func (mr *Mirror) Opened(sh *shard.Shard) { mr.copies[sh.ID] = &marks{shard: sh, opened: mr.m.Now()} }
+// Opened tells of a new replica of a shard on this node.
+func (mr *Mirror) Opened(sh *shard.Shard) {
+	mr.replicas[sh.ID] = &lagProbes{shard: sh, opened: mr.m.Now()}
+}
 
 // Closed implements shard.Observer, as do Changed and Applied.
-func (mr *Mirror) Closed(sh *shard.Shard) { delete(mr.copies, sh.ID) }
+func (mr *Mirror) Closed(sh *shard.Shard) { delete(mr.replicas, sh.ID) }
 
 func (mr *Mirror) Changed(sh *shard.Shard) {
 	i, had := mr.find(sh.ID)
@@ -142,28 +144,28 @@ func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
 	}
 }
 
-func (mr *Mirror) pulse() {
+func (mr *Mirror) heartbeat() {
 	standing := mr.lease.Standing()
 	for _, s := range slices.Clone(mr.streams) {
-		s.pulse(standing)
+		s.heartbeat(standing)
 	}
 	mr.followCatchUp(mr.m.Now())
-	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.pulse() })
+	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.heartbeat() })
 }
 
-// Linked reports whether this node leads a shard and can exchange entries with its twin.
+// Linked reports whether this node leads a shard and can exchange entries with its peer shard.
 func (mr *Mirror) Linked(id uint32) bool {
 	s := mr.stream(id)
 	return s != nil && s.flowing()
 }
 
-// Report describes a copy: its own lag, and the rest of what concerns the link if this node leads it.
+// Report describes a replica: its own lag, and the rest of what concerns the link if this node leads it.
 func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
-	report, a := sh.Report(), sh.Account()
-	report.LagSeconds = mr.copies[sh.ID].lag(mr.m.Now()).Seconds()
-	report.CatchingUp = mr.copies[sh.ID].catchingUp()
+	report, a := sh.Report(), sh.ShardState()
+	report.LagSeconds = mr.replicas[sh.ID].lag(mr.m.Now()).Seconds()
+	report.CatchingUp = mr.replicas[sh.ID].catchingUp()
 	report.CatchUpSeconds = mr.catchUpTime(sh.ID).Seconds()
-	report.DrainingSeconds = mr.copies[sh.ID].draining(mr.m.Now()).Seconds()
+	report.DrainingSeconds = mr.replicas[sh.ID].draining(mr.m.Now()).Seconds()
 	if s := mr.stream(sh.ID); s != nil {
 		report.Linked = s.heardWithin(lostAfter)
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)

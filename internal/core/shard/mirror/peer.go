@@ -17,7 +17,7 @@ const (
 	// beatSlack is how long heartbeats may ride only with data before one goes by the control lane.
 	beatSlack = 200 * time.Millisecond
 	// silentAfter is less than the silence after which a leader is replaced, so its successor finds it silent.
-	silentAfter = beatSlack + pulsePeriod
+	silentAfter = beatSlack + heartbeatPeriod
 	forgetAfter = time.Minute
 )
 
@@ -27,7 +27,7 @@ type peer struct {
 	address machine.Peer
 	name    string // once it has been heard
 	clock   machine.PeerClock
-	streams []*stream // whose twins it leads
+	streams []*stream // whose peer shards it leads
 	hellos  []*mirrorpb.Hello
 	// attempts counts the writes that are being forwarded to it.
 	attempts int
@@ -95,8 +95,8 @@ func (p *peer) sendData() {
 	p.sent = p.mirror.m.Now()
 }
 
-// pulse sends a heartbeat if one is due, and reports whether the peer is worth remembering.
-func (p *peer) pulse() bool {
+// heartbeat sends a heartbeat if one is due, and reports whether the peer is worth remembering.
+func (p *peer) heartbeat() bool {
 	if p.attempts > 0 {
 		p.probe()
 	}
@@ -104,7 +104,7 @@ func (p *peer) pulse() bool {
 	if len(p.streams) == 0 {
 		return p.attempts > 0 || now.Sub(p.used) < forgetAfter
 	}
-	if now.Sub(p.sent) >= pulsePeriod/2 || now.Sub(p.beaten) >= beatSlack {
+	if now.Sub(p.sent) >= heartbeatPeriod/2 || now.Sub(p.beaten) >= beatSlack {
 		envelope := &mirrorpb.Envelope{}
 		for _, s := range p.streams {
 			if s.heardWithin(lostAfter) {
@@ -122,7 +122,7 @@ func (p *peer) pulse() bool {
 func (p *peer) send(topic machine.Topic, e *mirrorpb.Envelope) {
 	m := p.mirror.m
 	now := m.Now()
-	e.Clock, e.YourClock, e.YourLife = int64(now), int64(p.clock.AtLeast(now)), p.clock.Life
+	e.Clock, e.YourClock, e.YourBootId = int64(now), int64(p.clock.AtLeast(now)), p.clock.BootID
 	e.Echo = p.newest
 	m.Send(p.address, topic, codec.Encode(e))
 }
@@ -135,10 +135,10 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	}
 	p, now := mr.peer(from.Peer), mr.m.Now()
 	p.name = from.Name
-	if from.Life != p.clock.Life || e.Clock > p.newest {
+	if from.BootID != p.clock.BootID || e.Clock > p.newest {
 		p.newest = e.Clock
 	}
-	p.clock.Observe(from.Life, machine.Instant(e.Clock), now)
+	p.clock.Observe(from.BootID, machine.Instant(e.Clock), now)
 	p.heard = now
 	if len(body) >= batchBytes {
 		p.poured = now
@@ -146,7 +146,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	p.hearProbe(&e)
 	sent := dating{theirs: machine.Instant(e.Clock)}
 	var echo machine.Instant
-	if e.YourLife == mr.m.Self().Life {
+	if e.YourBootId == mr.m.Self().BootID {
 		sent.ours, echo = machine.Instant(e.YourClock), machine.Instant(e.Echo)
 	}
 	p.hearHellos(e.Hellos, sent)
@@ -167,11 +167,11 @@ func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
 	mr := p.mirror
 	var referrals []*mirrorpb.Referral
 	for _, h := range hellos {
-		if h.Account.GetRegion() != mr.region.Other() || h.Account.Outbox == nil || h.Account.Inbox == nil {
+		if h.ShardState.GetRegion() != mr.region.Other() || h.ShardState.Outbox == nil || h.ShardState.Inbox == nil {
 			continue
 		}
-		if k := mr.copies[h.Shard]; k != nil && !h.CannotSeed {
-			k.seeder, k.seederHeard = h.Account, mr.m.Now()
+		if k := mr.replicas[h.Shard]; k != nil && !h.CannotSeed {
+			k.seeder, k.seederHeard = h.ShardState, mr.m.Now()
 		}
 		if r := mr.refer(h.Shard); r != nil {
 			referrals = append(referrals, r)

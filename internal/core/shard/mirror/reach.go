@@ -10,36 +10,36 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Any copy of a group may come to lead it, on either side. So a node probes every far copy of the
-// groups that it holds, which in cells is three nodes. That tells which copy here is best placed to
+// Any replica of a group may come to lead it, on either side. So a node probes every remote replica of the
+// groups that it holds, which in cells is three nodes. That tells which replica here is best placed to
 // lead, and it keeps open the connections that a new leader will need.
 const (
 	probePeriod = 500 * time.Millisecond
-	// A far node is out of reach once three probes in a row have gone unanswered.
+	// A remote node is out of reach once three probes in a row have gone unanswered.
 	reachLasts = 3*probePeriod + probePeriod/2
 )
 
-// copiesOf returns the members that hold a group.
-func copiesOf(atlas *directory.Atlas, id replica.GroupID) []int {
+// replicasOf returns the members that hold a group.
+func replicasOf(topology *directory.Topology, id replica.GroupID) []int {
 	switch {
-	case atlas == nil:
+	case topology == nil:
 	case id == replica.DirectoryGroup:
-		return atlas.Directory
-	case int(id) < len(atlas.Shards):
-		return atlas.Shards[id]
+		return topology.Directory
+	case int(id) < len(topology.Shards):
+		return topology.Shards[id]
 	}
 	return nil
 }
 
-// sharers returns the members of an atlas, near or far, that hold any of the groups.
-func sharers(atlas *directory.Atlas, groups []replica.GroupID) (peers []machine.Peer) {
+// sharers returns the members of a topology, near or far, that hold any of the groups.
+func sharers(topology *directory.Topology, groups []replica.GroupID) (peers []machine.Peer) {
 	var members []int
 	for _, id := range groups {
-		members = append(members, copiesOf(atlas, id)...)
+		members = append(members, replicasOf(topology, id)...)
 	}
 	slices.Sort(members)
 	for _, member := range slices.Compact(members) {
-		peers = append(peers, atlas.Members[member].Peer)
+		peers = append(peers, topology.Members[member].Peer)
 	}
 	return peers
 }
@@ -51,8 +51,8 @@ func (mr *Mirror) placed() (shards []replica.GroupID, seated bool) {
 		return nil, false
 	}
 	self := slices.IndexFunc(near.Members, func(m directory.Member) bool { return m.Name == mr.m.Self().Name })
-	for id, copies := range near.Shards {
-		if slices.Contains(copies, self) {
+	for id, replicas := range near.Shards {
+		if slices.Contains(replicas, self) {
 			shards = append(shards, replica.GroupID(id))
 		}
 	}
@@ -64,7 +64,7 @@ func (mr *Mirror) probe() {
 	if seated {
 		groups = append(groups, replica.DirectoryGroup)
 	}
-	for _, address := range sharers(mr.geography.Far(), groups) {
+	for _, address := range sharers(mr.geography.Remote(), groups) {
 		mr.peer(address).probe()
 	}
 }
@@ -86,17 +86,17 @@ func (p *peer) hearProbe(e *mirrorpb.Envelope) {
 	if e.Probe {
 		p.send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Probed: e.Clock, CatchingUp: p.mirror.CatchingUp()})
 	}
-	if e.Probed != 0 && e.YourLife == p.mirror.m.Self().Life {
+	if e.Probed != 0 && e.YourBootId == p.mirror.m.Self().BootID {
 		p.reachedAt = max(p.reachedAt, machine.Instant(e.Probed))
 	}
 }
 
-// unreached counts the far copies of a group that do not answer this node. In a cut, or if they are
-// dead, every copy here has the same count.
+// unreached counts the remote replicas of a group that do not answer this node. In a cut, or if they are
+// dead, every replica here has the same count.
 func (mr *Mirror) unreached(id replica.GroupID) (count uint32) {
-	far := mr.geography.Far()
-	for _, member := range copiesOf(far, id) {
-		if !slices.ContainsFunc(mr.peers, func(p *peer) bool { return p.address == far.Members[member].Peer && p.reached() }) {
+	remote := mr.geography.Remote()
+	for _, member := range replicasOf(remote, id) {
+		if !slices.ContainsFunc(mr.peers, func(p *peer) bool { return p.address == remote.Members[member].Peer && p.reached() }) {
 			count++
 		}
 	}

@@ -15,10 +15,10 @@ const (
 	recordBytes = 320
 )
 
-// receiver proposes the twin's batches to the inbox, without waiting for each to be applied.
+// receiver proposes the peer shard's batches to the inbox, without waiting for each to be applied.
 //
 // It is the receiver that paces a drain, since its clients are those who feel it. It holds batches
-// until they are admitted, and the sender's window does the rest. As many entries as the twin's
+// until they are admitted, and the sender's window does the rest. As many entries as the peer shard's
 // clients are writing go by the live lane, and only the others by spare capacity. So however little
 // is spare, a backlog shrinks.
 type receiver struct {
@@ -28,21 +28,21 @@ type receiver struct {
 	// accepted is the last offset of the batches that are held or proposed, if any are.
 	accepted  uint64
 	proposals int
-	// fresh counts the entries that the twin was seen to write, less those that went by the live lane.
+	// fresh counts the entries that the peer shard was seen to write, less those that went by the live lane.
 	fresh uint64
-	seen  mark
+	seen  lagProbe
 
-	// acknowledged is the end of the inbox as the twin was last told.
+	// acknowledged is the end of the inbox as the peer shard was last told.
 	acknowledged uint64
 	gap          *mirrorpb.Gap
 }
 
-// watch follows the end of the twin's log. What it wrote during a silence is backlog, unless it is little.
-func (s *stream) watch(h mark) {
+// watch follows the end of the peer shard's log. What it wrote during a silence is backlog, unless it is little.
+func (s *stream) watch(h lagProbe) {
 	switch {
 	case h.at.Sub(s.seen.at) > searchAfter:
 		s.fresh, s.seen = 0, h
-		if end := s.shard.Account().Inbox.End; end <= h.end && h.end <= end+shortBacklog {
+		if end := s.shard.ShardState().Inbox.End; end <= h.end && h.end <= end+shortBacklog {
 			s.fresh = h.end - end
 		}
 	case h.end >= s.seen.end:
@@ -50,20 +50,22 @@ func (s *stream) watch(h mark) {
 	}
 }
 
-// missing counts the entries that the twin is known to have written, and that have not been applied here.
-func (s *stream) missing() uint64 { return s.twinEnd - min(s.shard.Account().Inbox.End, s.twinEnd) }
+// missing counts the entries that the peer shard is known to have written, and that have not been applied here.
+func (s *stream) missing() uint64 {
+	return s.peerShardEnd - min(s.shard.ShardState().Inbox.End, s.peerShardEnd)
+}
 
 // expected returns the offset at which the next batch must start.
 func (s *stream) expected() uint64 {
 	if s.proposals+len(s.held) > 0 {
 		return s.accepted + 1
 	}
-	return s.shard.Account().Inbox.End + 1
+	return s.shard.ShardState().Inbox.End + 1
 }
 
 func (s *stream) accept(b *mirrorpb.Beat) {
 	for _, batch := range b.Batches {
-		if s.ended || s.shard.Account().Halted {
+		if s.ended || s.shard.ShardState().Halted {
 			return
 		}
 		expected := s.expected()
@@ -86,19 +88,19 @@ func (s *stream) feed() {
 	if !s.backlogged() {
 		return
 	}
-	// What is still held when a takeover comes is stranded, so with the twin gone there is no waiting.
+	// What is still held when a takeover comes is stranded, so with the peer shard gone there is no waiting.
 	if !s.takeFresh() && s.heardWithin(lostAfter) {
 		s.mirror.drain()
 		return
 	}
-	lane := s.mirror.admission.Live
+	turns := s.mirror.admission.Live
 	s.awaiting = true
-	lane.Await(func() {
+	turns.Await(func() {
 		// A turn is for so many bytes. Were it for one batch, a quiet shard would get one write through for each
 		// few hundred of a flooded one's, and would fall further behind than that.
 		for size := 0; len(s.held) > 0 && (size == 0 || size+s.held[0].SizeVT() <= batchBytes && s.takeFresh()); {
 			size += s.held[0].SizeVT()
-			s.proposeHeld(lane)
+			s.proposeHeld(turns)
 		}
 		s.awaiting = false
 		s.feed()
@@ -118,18 +120,18 @@ func (s *stream) takeFresh() bool {
 // backlogged reports whether the stream holds batches, and is not about to propose one in the live lane.
 func (s *stream) backlogged() bool { return len(s.held) > 0 && !s.awaiting }
 
-func (s *stream) proposeHeld(lane *admission.Lane) {
+func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	batch, size := s.held[0], s.held[0].SizeVT()
 	s.held[0], s.held, s.heldSize = nil, s.held[1:], s.heldSize-size
 	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
-	lane.Begin(cost)
+	turns.Begin(cost)
 	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {
 		s.proposals--
 		if r.Response != nil {
 			s.dropHeld() // they would be refused too
 		}
-		lane.End(cost)
+		turns.End(cost)
 	})
 }
 
@@ -137,14 +139,14 @@ func (s *stream) dropHeld() { s.held, s.heldSize = nil, 0 }
 
 // proposeSpare proposes a command once the node has capacity to spare for it.
 func (s *stream) proposeSpare(cost admission.Cost, c *shardpb.Command, done func(shard.Result)) {
-	lane := s.mirror.admission.Spare
-	lane.Await(func() {
+	turns := s.mirror.admission.Spare
+	turns.Await(func() {
 		if s.ended {
 			return
 		}
-		lane.Begin(cost)
+		turns.Begin(cost)
 		s.shard.Propose(c, func(r shard.Result) {
-			lane.End(cost)
+			turns.End(cost)
 			done(r)
 		})
 	})

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	seedPatience = 10 * time.Second
+	seedTimeout = 10 * time.Second
 	// keysPerWrite of a snapshot cost about as much as one write.
 	keysPerWrite = 4
 	// A shard takes room on the disk twice while its snapshot arrives. So a node stages snapshots for one
@@ -30,31 +30,31 @@ type seeding struct {
 	// salvagedIn is the term in which the salvage was handed over, while the shard waits for its turn to pull.
 	salvagedIn uint64
 
-	// At the ruler.
+	// At the survivor.
 	snapshot *shard.Snapshot
 	reading  bool
 	asked    machine.Instant
 }
 
-// CanReseed implements replica.Config.CanReseed. A twin greets every replica while the shard has no leader, and answers the
+// CanReseed implements replica.Config.CanReseed. A peer shard greets every replica while the shard has no leader, and answers the
 // greetings of a leader that is damaged.
 func (mr *Mirror) CanReseed(id replica.GroupID, summary []byte) bool {
-	k, own := mr.copies[uint32(id)], mr.summarized(summary)
+	k, own := mr.replicas[uint32(id)], mr.summarized(summary)
 	return k != nil && k.seeder != nil && mr.m.Now().Sub(k.seederHeard) < lostAfter && own != nil && k.seeder.CanReseed(own)
 }
 
 // Unsent implements replica.Config.Unsent.
 func (mr *Mirror) Unsent(id replica.GroupID, summaries [][]byte) replica.Checklist {
-	var own []*ownership.Account
+	var own []*ownership.ShardState
 	for _, summary := range summaries {
 		own = append(own, mr.summarized(summary))
 	}
-	return shard.Unsent(id, mr.copies[uint32(id)].seeder, own)
+	return shard.Unsent(id, mr.replicas[uint32(id)].seeder, own)
 }
 
 // summarized decodes a shard's summary, or returns nil. A replica that has never made a checkpoint has an empty one.
-func (mr *Mirror) summarized(summary []byte) *ownership.Account {
-	a := ownership.NewAccount(mr.region)
+func (mr *Mirror) summarized(summary []byte) *ownership.ShardState {
+	a := ownership.NewShardState(mr.region)
 	if a.UnmarshalVT(summary) != nil {
 		return nil
 	}
@@ -63,14 +63,14 @@ func (mr *Mirror) summarized(summary []byte) *ownership.Account {
 
 // reseed takes the next step of a re-seed, if the shard needs one and no step is under way.
 func (s *stream) reseed() {
-	if s.snapshot != nil && s.m.Now().Sub(s.asked) > seedPatience {
+	if s.snapshot != nil && s.m.Now().Sub(s.asked) > seedTimeout {
 		s.closeSnapshot()
 	}
 	if s.reseeding {
 		return
 	}
 	s.pulling = false
-	switch a, state := s.shard.Account(), s.shard.State(); {
+	switch a, state := s.shard.ShardState(), s.shard.State(); {
 	case a.Phase == ownership.Phase_PHASE_SEEDING:
 		// The transfer broke off, here or at an earlier leader. None is ever resumed, so its pieces
 		// only take up the disk, and another shard's turn.
@@ -93,23 +93,23 @@ func (s *stream) reseed() {
 // behind: its shards do not count until they have new leaders, which delete what was staged.
 func (mr *Mirror) mayStageAnother() bool {
 	staging := 0
-	for id, replica := range mr.copies {
-		a, s := replica.shard.Account(), mr.stream(id)
+	for id, replica := range mr.replicas {
+		a, s := replica.shard.ShardState(), mr.stream(id)
 		begun := a.Phase == ownership.Phase_PHASE_SEEDING && replica.shard.Status().Leader != "" || s != nil && s.pulling
 		if begun && !a.Hollow {
 			staging++
 		}
 	}
-	return staging < max(len(mr.copies)/stagedShare, leastStaged)
+	return staging < max(len(mr.replicas)/stagedShare, leastStaged)
 }
 
 func (s *stream) needsSeed() bool {
-	return !s.ended && s.shard.Account().Phase >= ownership.Phase_PHASE_SALVAGING && s.heardWithin(lostAfter)
+	return !s.ended && s.shard.ShardState().Phase >= ownership.Phase_PHASE_SALVAGING && s.heardWithin(lostAfter)
 }
 
-// salvage hands the outbox over from an offset on, and then what the ruler has forgotten of its own log.
+// salvage hands the outbox over from an offset on, and then what the survivor has forgotten of its own log.
 func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
-	if first > s.shard.Account().Log(origin).End {
+	if first > s.shard.ShardState().Log(origin).End {
 		if origin == s.mirror.region {
 			s.salvage(term, origin.Other(), s.shard.State().InboxCommon+1)
 		} else {
@@ -151,14 +151,14 @@ func (s *stream) pull(term, snapshot uint64) {
 	})
 }
 
-// ask calls next with the ruler's answer, or ends this attempt at a re-seed.
+// ask calls next with the survivor's answer, or ends this attempt at a re-seed.
 func (s *stream) ask(q *mirrorpb.SeedQuestion, next func(*shardpb.Seed)) {
-	wanted := func() bool { return s.needsSeed() && s.shard.Account().Term == q.Term }
+	wanted := func() bool { return s.needsSeed() && s.shard.ShardState().Term == q.Term }
 	if s.reseeding = wanted(); !s.reseeding {
 		return
 	}
 	q.Shard = s.shard.ID
-	s.mirror.seeds.Ask(s.peer.address, q, s.m.Now().Add(seedPatience/2), func(a *mirrorpb.SeedAnswer) {
+	s.mirror.seeds.Ask(s.peer.address, q, s.m.Now().Add(seedTimeout/2), func(a *mirrorpb.SeedAnswer) {
 		if s.reseeding = a != nil && !a.Refused && (q.Salvage != nil || a.Piece != nil) && wanted(); s.reseeding {
 			next(a.Piece)
 		}
@@ -168,7 +168,7 @@ func (s *stream) ask(q *mirrorpb.SeedQuestion, next func(*shardpb.Seed)) {
 func (mr *Mirror) serveSeed(_ machine.Sender, q *mirrorpb.SeedQuestion, answer func(*mirrorpb.SeedAnswer)) {
 	s := mr.stream(q.Shard)
 	switch {
-	case s == nil || s.shard.Account().Term != q.Term || !s.shard.Account().CutOpen() || !s.shard.Account().Writable():
+	case s == nil || s.shard.ShardState().Term != q.Term || !s.shard.ShardState().ForkOpen() || !s.shard.ShardState().Writable():
 		answer(&mirrorpb.SeedAnswer{Refused: true})
 	case q.Salvage != nil:
 		cost := admission.CostOf(len(q.Salvage.Entries), q.Salvage.SizeVT())

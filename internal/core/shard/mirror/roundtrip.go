@@ -3,7 +3,7 @@ package mirror
 import "tidewell.dev/homeport/internal/machine"
 
 // roundTripLasts is how long a round trip counts as proof of the link. It covers two lost heartbeats.
-const roundTripLasts = 3 * pulsePeriod
+const roundTripLasts = 3 * heartbeatPeriod
 
 // roundTrip is the latest in which the peer shard's leader answered something that this node sent.
 type roundTrip struct{ began, ended machine.Instant }

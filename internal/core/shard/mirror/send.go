@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// batchBytes bounds one commit of the twin's, and so how long its clients wait behind one.
+	// batchBytes bounds one commit of the peer shard's, and so how long its clients wait behind one.
 	batchBytes = 16 << 10
 	// windowBytes bounds what one stream has in flight, and tailBytes what it keeps in memory to send.
 	windowBytes = 2 << 20
@@ -25,10 +25,10 @@ const (
 	askAfter = 2 * time.Second
 )
 
-// sender ships the outbox. It sends ahead of acknowledgements, and goes back only when the twin
-// reports a gap or has a new leader. It never skips: the twin takes only the next offset.
+// sender ships the outbox. It sends ahead of acknowledgements, and goes back only when the peer shard
+// reports a gap or has a new leader. It never skips: the peer shard takes only the next offset.
 type sender struct {
-	// delivered is how far the twin's inbox is known to reach, and next is the first offset not yet sent.
+	// delivered is how far the peer shard's inbox is known to reach, and next is the first offset not yet sent.
 	delivered, next uint64
 	attempt         uint64
 	flights         []flight
@@ -53,18 +53,18 @@ type flight struct {
 func (s *stream) resetSender() {
 	waiters := s.waiters
 	s.counted.forget()
-	s.sender = sender{delivered: s.shard.Account().UndoFloor, attempt: s.attempt + 1, fetching: s.fetching}
+	s.sender = sender{delivered: s.shard.ShardState().UndoFloor, attempt: s.attempt + 1, fetching: s.fetching}
 	for _, w := range waiters {
 		w.done(false)
 	}
 }
 
-// hearInbox learns how far the twin has this outbox. Its word counts only within this term: past a
-// cut the twin takes entries too, but into its ledger.
+// hearInbox learns how far the peer shard has this outbox. Its word counts only within this term: past a
+// cut the peer shard takes entries too, but into its ledger.
 func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
-	a, was := s.shard.Account(), s.agreed
+	a, was := s.shard.ShardState(), s.agreed
 	if was && term == a.Term && open && end < s.delivered && end >= a.Outbox.Trimmed {
-		return // overtaken by a later word; if the twin has really gone back, it reports a gap
+		return // overtaken by a later word; if the peer shard has really gone back, it reports a gap
 	}
 	s.agreed = term == a.Term && open && a.Readable() && a.Outbox.Has(incarnation, end) && end >= a.Outbox.Trimmed
 	if !s.agreed {
@@ -78,7 +78,7 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 		if a.Outbox.End-end <= shortBacklog {
 			s.backlogWindow = windowBytes
 		}
-		s.mirror.Met(s.shard.ID)
+		s.mirror.Reconciled(s.shard.ID)
 	}
 	s.delivered = end
 	if s.next <= end {
@@ -97,7 +97,7 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 	}
 }
 
-// hearAppetite comes before hearInbox. A twin that holds batches has lost none, and one that has run
+// hearAppetite comes before hearInbox. A peer shard that holds batches has lost none, and one that has run
 // out of them could take more.
 func (s *stream) hearAppetite(b *mirrorpb.Beat) {
 	if b.Holding {
@@ -108,7 +108,7 @@ func (s *stream) hearAppetite(b *mirrorpb.Beat) {
 }
 
 func (s *stream) hearGap(gap *mirrorpb.Gap) {
-	if a := s.shard.Account(); gap != nil && gap.Attempt == s.attempt && s.agreed && gap.Expected > a.Outbox.Trimmed && gap.Expected <= a.Outbox.End+1 {
+	if a := s.shard.ShardState(); gap != nil && gap.Attempt == s.attempt && s.agreed && gap.Expected > a.Outbox.Trimmed && gap.Expected <= a.Outbox.End+1 {
 		s.delivered = min(s.delivered, gap.Expected-1)
 		s.rewind(gap.Expected)
 		s.peer.data.Kick()
@@ -120,17 +120,17 @@ func (s *stream) rewind(to uint64) {
 	s.next, s.flights, s.flying, s.fetched, s.progressed = to, nil, 0, nil, s.m.Now()
 }
 
-// watchFlights runs at every pulse.
+// watchFlights runs at every heartbeat.
 func (s *stream) watchFlights() {
 	s.release()
 	if !s.flowing() {
-		s.agreed = false // until the twin's next word
+		s.agreed = false // until the peer shard's next word
 	} else if s.m.Now().Sub(s.progressed) > askAfter {
 		s.askForGap()
 	}
 }
 
-// askForGap sends an empty batch behind all that is in flight. If any of that was lost, the twin reports a gap.
+// askForGap sends an empty batch behind all that is in flight. If any of that was lost, the peer shard reports a gap.
 //
 // Silence alone is no reason to send entries again. Say twelve streams have 1 MB each on a link that carries
 // 1 MB a second. The last waits 12 s for its acknowledgement. If each sent its megabyte again every 2 s, the
@@ -168,7 +168,7 @@ func (s *stream) ship() (batches []*shardpb.Batch) {
 		return nil
 	}
 	batches, s.fetched = s.fetched, nil
-	a := s.shard.Account()
+	a := s.shard.ShardState()
 	for s.next <= a.Outbox.End && s.flying < windowBytes {
 		if s.behindTail() {
 			s.fetch()
@@ -188,7 +188,7 @@ func (s *stream) launch(entries [][]byte, strandedBy uint64) *shardpb.Batch {
 	for size := 0; n < len(entries) && size < batchBytes; n++ {
 		size += len(entries[n])
 	}
-	b := shard.NewBatch(s.shard.Account(), s.next, slices.Clone(entries[:n]))
+	b := shard.NewBatch(s.shard.ShardState(), s.next, slices.Clone(entries[:n]))
 	b.StrandedBy = strandedBy
 	if len(s.flights) == 0 {
 		s.progressed = s.m.Now()
@@ -224,4 +224,6 @@ func (s *stream) fetch() {
 	})
 }
 
-func (s *stream) behindTail() bool { return s.next+uint64(len(s.tail)) <= s.shard.Account().Outbox.End }
+func (s *stream) behindTail() bool {
+	return s.next+uint64(len(s.tail)) <= s.shard.ShardState().Outbox.End
+}

@@ -12,7 +12,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Probes (reach.go) find most bad links, but not all. If every node here misses a different far node,
+// Probes (reach.go) find most bad links, but not all. If every node here misses a different remote node,
 // all have the same count, though only one of them misses the leader of the peer shard. And a path that
 // loses only large packets answers every probe. So a stream also watches the outcome. If it stays
 // stalled while the link between the regions is up, its node raises an alarm and takes a handicap
@@ -59,20 +59,20 @@ func (s *stream) stalled() bool {
 	return s.flowing() && (s.starved() || s.peerStarved)
 }
 
-// watchStall runs at every pulse.
+// watchStall runs at every heartbeat.
 func (s *stream) watchStall(linkUp bool) {
-	now, a := s.m.Now(), s.shard.Account()
+	now, a := s.m.Now(), s.shard.ShardState()
 	if !s.flowing() || a.Halted || s.missing() == 0 || s.proposals+len(s.held) > 0 || a.Inbox.End != s.fedTo {
 		s.fedAt, s.fedTo = now, a.Inbox.End
 	}
 	if !linkUp || !s.stalled() {
 		s.movedAt = now
 	}
-	patience := eastGivesWayAfter
+	timeout := eastGivesWayAfter
 	if s.mirror.region == pb.West {
-		patience = westGivesWayAfter
+		timeout = westGivesWayAfter
 	}
-	if id := replica.GroupID(s.shard.ID); now.Sub(s.movedAt) >= patience {
+	if id := replica.GroupID(s.shard.ID); now.Sub(s.movedAt) >= timeout {
 		if now >= s.mirror.failedUntil[id] {
 			s.m.Log().Warn("the shard is stalled on a link that is up; offering its lead to another node", "shard", id, "peer", s.peerName())
 		}
@@ -90,7 +90,7 @@ func (s *stream) peerName() string {
 // refer answers a hello that has come to a follower. A sender that hears only such answers knows
 // that the peer shard has a leader, and that the fault is on the path to it.
 func (mr *Mirror) refer(id uint32) *mirrorpb.Referral {
-	if k := mr.copies[id]; k != nil {
+	if k := mr.replicas[id]; k != nil {
 		if leader := k.shard.Status().Leader; leader != "" && leader != mr.m.Self().Name {
 			return &mirrorpb.Referral{Shard: id, Leader: leader}
 		}
@@ -107,7 +107,7 @@ func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
 	return mr.unreached(id)
 }
 
-// Alarms names the stalled shards that this node leads, and the far node that each cannot exchange entries with.
+// Alarms names the stalled shards that this node leads, and the remote node that each cannot exchange entries with.
 func (mr *Mirror) Alarms() (alarms []string) {
 	stalled := map[string][]uint32{}
 	for _, s := range mr.streams {
@@ -115,9 +115,9 @@ func (mr *Mirror) Alarms() (alarms []string) {
 			stalled[s.peerName()] = append(stalled[s.peerName()], s.shard.ID)
 		}
 	}
-	for _, far := range slices.Sorted(maps.Keys(stalled)) {
+	for _, remote := range slices.Sorted(maps.Keys(stalled)) {
 		alarms = append(alarms, fmt.Sprintf("shards %v are stalled though the link is up; check the network between %s and %s, with large packets too",
-			stalled[far], mr.m.Self().Name, far))
+			stalled[remote], mr.m.Self().Name, remote))
 	}
 	return alarms
 }

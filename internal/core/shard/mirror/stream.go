@@ -13,29 +13,29 @@ import (
 
 // stream is one shard's end of the link, for as long as one leadership lasts.
 type stream struct {
-	mirror   *Mirror
-	m        machine.Machine
-	shard    *shard.Shard
-	raftTerm uint64
-	began    machine.Instant
-	ended    bool
-	marks    *marks
+	mirror    *Mirror
+	m         machine.Machine
+	shard     *shard.Shard
+	raftTerm  uint64
+	began     machine.Instant
+	ended     bool
+	lagProbes *lagProbes
 	// The shard as it was when last looked at, to notice a change.
 	posture posture
 
-	// The twin.
-	peer            *peer
-	heard, greeted  machine.Instant
-	twinRaftTerm    uint64
-	twinIncarnation uint64
-	twinEnd         uint64
-	// introduced says that a hello has gone by the lane that data takes. A twin ignores a stranger's data.
+	// The peer shard.
+	peer                 *peer
+	heard, greeted       machine.Instant
+	peerShardRaftTerm    uint64
+	peerShardIncarnation uint64
+	peerShardEnd         uint64
+	// introduced says that a hello has gone by the lane that data takes. A peer shard ignores a stranger's data.
 	introduced bool
-	// agreed says that the twin's last word was that it is open, in this term, with an inbox that this outbox can continue.
+	// agreed says that the peer shard's last word was that it is open, in this term, with an inbox that this outbox can continue.
 	agreed bool
-	// meeting says that a proposal to act on its account is out.
-	meeting   bool
-	roundTrip roundTrip
+	// reconciling says that a proposal to act on its shard state is out.
+	reconciling bool
+	roundTrip   roundTrip
 
 	sender
 	receiver
@@ -45,22 +45,22 @@ type stream struct {
 	stall
 }
 
-// posture is the part of an account whose change starts everything afresh.
+// posture is the part of a shard state whose change starts everything afresh.
 type posture struct {
 	term, incarnation uint64
 	phase             ownership.Phase
 	waiting           bool
 }
 
-func postureOf(a *ownership.Account) posture {
+func postureOf(a *ownership.ShardState) posture {
 	return posture{a.Term, a.Incarnation, a.Phase, a.Waiting}
 }
 
 func newStream(mr *Mirror, sh *shard.Shard) *stream {
 	now := mr.m.Now()
 	s := &stream{
-		mirror: mr, m: mr.m, shard: sh, marks: mr.copies[sh.ID],
-		raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.Account()),
+		mirror: mr, m: mr.m, shard: sh, lagProbes: mr.replicas[sh.ID],
+		raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.ShardState()),
 	}
 	s.ticked = now
 	s.stall = stall{movedAt: now, fedAt: now}
@@ -97,20 +97,20 @@ func (s *stream) heardWithin(d time.Duration) bool {
 
 // flowing reports whether entries can be sent.
 func (s *stream) flowing() bool {
-	return s.agreed && s.shard.Account().Readable() && s.heardWithin(lostAfter)
+	return s.agreed && s.shard.ShardState().Readable() && s.heardWithin(lostAfter)
 }
 
 // settled reports whether nothing is left to do about the last takeover, on either side.
 func (s *stream) settled() bool {
-	a := s.shard.Account()
-	return s.flowing() && a.Writable() && !a.CutOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared() &&
+	a := s.shard.ShardState()
+	return s.flowing() && a.Writable() && !a.ForkOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared() &&
 		s.shard.State().MatchFrom == nil
 }
 
 func (s *stream) applied(appended [][]byte) {
-	a := s.shard.Account()
+	a := s.shard.ShardState()
 	if now := postureOf(a); now != s.posture {
-		s.m.Log().Info("shard changed", "shard", s.shard.ID, "term", ownership.Term(a.Term), "phase", a.Phase, "waiting", a.Waiting, "cut", a.Cut)
+		s.m.Log().Info("shard changed", "shard", s.shard.ID, "term", ownership.Term(a.Term), "phase", a.Phase, "waiting", a.Waiting, "cut", a.ForkOffset)
 		s.posture, s.agreed = now, false
 		s.drop()
 		s.greet()
@@ -122,25 +122,25 @@ func (s *stream) applied(appended [][]byte) {
 	}
 }
 
-func (s *stream) pulse(standing lease.Standing) {
+func (s *stream) heartbeat(standing lease.Standing) {
 	if s.ended {
 		return
 	}
 	if (!s.flowing() || !s.heardWithin(searchAfter) || !s.lossesShared() || s.shard.CannotSeed()) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
 	}
-	s.markOutbox()
+	s.probeOutbox()
 	s.watchStall(standing.LinkUp)
 	s.watchFlights()
 	s.feed()
-	s.mirror.lease.ShardAt(ownership.Term(s.shard.Account().Term).Number())
+	s.mirror.lease.ShardAt(ownership.Term(s.shard.ShardState().Term).Number())
 	s.tend(standing)
 	s.reseed()
 	s.mergeLosses()
 }
 
 func (s *stream) beat() *mirrorpb.Beat {
-	a := s.shard.Account()
+	a := s.shard.ShardState()
 	b := &mirrorpb.Beat{
 		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(),
 		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.shard.LedAt()), Starved: s.starved(),
@@ -154,13 +154,13 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 	s.heard, s.peerStarved = s.m.Now(), b.Starved
 	s.hearAppetite(b)
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
-	if a := s.shard.Account(); b.Term == a.Term && b.Open && a.Readable() {
-		s.twinEnd = b.OutboxEnd
+	if a := s.shard.ShardState(); b.Term == a.Term && b.Open && a.Readable() {
+		s.peerShardEnd = b.OutboxEnd
 		if b.LedAt != 0 {
-			s.marks.receive(sent.decode(&mirrorpb.Mark{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt}))
+			s.lagProbes.receive(sent.decode(&mirrorpb.LagProbe{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt}))
 		}
 		s.hearGap(b.Gap)
-		s.watch(mark{b.OutboxIncarnation, b.OutboxEnd, sent.ours})
+		s.watch(lagProbe{b.OutboxIncarnation, b.OutboxEnd, sent.ours})
 		s.accept(b)
 		s.feed()
 	}

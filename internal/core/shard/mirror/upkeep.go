@@ -13,7 +13,7 @@ import (
 
 const (
 	tickPeriod = 10 * time.Second
-	// aloneAfter is how long a restarted shard listens for its twin before it may go on without it.
+	// aloneAfter is how long a restarted shard listens for its peer shard before it may go on without it.
 	aloneAfter = time.Second
 )
 
@@ -22,20 +22,20 @@ type upkeep struct {
 	tending bool
 	ticked  machine.Instant
 	grown   uint64 // bytes added to the outbox since then
-	// vouchedFor is the directory's term in which an operator said that the twin is gone for good.
+	// vouchedFor is the directory's term in which an operator said that the peer shard is gone for good.
 	vouchedFor uint64
 }
 
 // VouchDisks is an operator's word that this region's disks are all that is left. Where the region
-// has taken over from a ruler that was re-seeding a shard, the shard stops waiting for it.
+// has taken over from a survivor that was re-seeding a shard, the shard stops waiting for it.
 //
 // This is not replica.Host.Vouched, which is about machines here and lasts for a time. Giving up a
-// re-seed loses what the ruler wrote. So the word reaches only shards that were already waiting as it was
-// given, in that term, and is void once the twin is heard.
+// re-seed loses what the survivor wrote. So the word reaches only shards that were already waiting as it was
+// given, in that term, and is void once the peer shard is heard.
 func (mr *Mirror) VouchDisks() {
 	standing := mr.lease.Standing()
 	for _, s := range mr.streams {
-		if standing.Deposed == mr.region.Other() && !standing.LinkUp && s.shard.Account().AwaitsSeed() {
+		if standing.Deposed == mr.region.Other() && !standing.LinkUp && s.shard.ShardState().AwaitsSeed() {
 			s.vouchedFor = standing.Term
 		}
 	}
@@ -53,7 +53,7 @@ func (s *stream) tend(standing lease.Standing) {
 	case failover.Rejoin:
 		s.step(shard.UndoStep)
 	case failover.Resume:
-		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: s.shard.Account().Incarnation}}})
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: s.shard.ShardState().Incarnation}}})
 	case failover.TakeOver:
 		s.takeOver(standing, 0)
 	case failover.TakeOverUnseeded:
@@ -64,13 +64,13 @@ func (s *stream) tend(standing lease.Standing) {
 }
 
 func (s *stream) facts(standing lease.Standing) failover.Facts {
-	a := s.shard.Account()
+	a := s.shard.ShardState()
 	return failover.Facts{
 		Shard:          a,
 		Standing:       standing,
 		HoldsLease:     s.mirror.lease.Holds(standing.Term),
 		PeerSilent:     !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter,
-		Opened:         s.marks.opened,
+		Opened:         s.lagProbes.opened,
 		DisksVouchedIn: s.vouchedFor,
 		UndoLost:       a.Phase == ownership.Phase_PHASE_UNDOING && s.shard.UndoLost(),
 	}
@@ -78,9 +78,9 @@ func (s *stream) facts(standing lease.Standing) failover.Facts {
 
 // routine proposes the most urgent of the tasks that change no owner.
 func (s *stream) routine(standing lease.Standing) {
-	switch a := s.shard.Account(); {
-	case a.Writable() && a.Outbox.Doubts < standing.Doubts && standing.Deposed != a.Region:
-		s.propose(&shardpb.Command{Body: &shardpb.Command_Doubts{Doubts: standing.Doubts}})
+	switch a := s.shard.ShardState(); {
+	case a.Writable() && a.Outbox.EpochBumps < standing.EpochBumps && standing.Deposed != a.Region:
+		s.propose(&shardpb.Command{Body: &shardpb.Command_EpochBumps{EpochBumps: standing.EpochBumps}})
 	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
 		s.tick(standing)
 	case a.Writable() && s.shard.State().MatchFrom != nil:
@@ -90,7 +90,7 @@ func (s *stream) routine(standing lease.Standing) {
 
 func (s *stream) takeOver(standing lease.Standing, vouchedIncarnation uint64) {
 	takeover := &shardpb.Takeover{
-		Term: uint64(ownership.TermOf(standing.Term, standing.Ruler)), Reason: standing.Reason,
+		Term: uint64(ownership.TermOf(standing.Term, standing.Survivor)), Reason: standing.Reason,
 		Id: standing.Skip.ID, CountedFrom: standing.Skip.From, VouchedIncarnation: vouchedIncarnation,
 	}
 	s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
@@ -113,13 +113,13 @@ func (s *stream) step(command func(entries uint32) *shardpb.Command) {
 }
 
 // outboxLost reports whether the outbox is to be dropped. That cannot wait for the next tick, since a shard that sends
-// nothing soon changes its leader. It waits for the inbox, because the re-seed strands whatever the twin has yet to send.
+// nothing soon changes its leader. It waits for the inbox, because the re-seed strands whatever the peer shard has yet to send.
 func (s *stream) outboxLost() bool {
-	return s.flowing() && s.missing() == 0 && s.shard.Account().Outbox.Trimmed <= s.delivered && s.shard.OutboxLost(s.delivered)
+	return s.flowing() && s.missing() == 0 && s.shard.ShardState().Outbox.Trimmed <= s.delivered && s.shard.OutboxLost(s.delivered)
 }
 
 func (s *stream) tick(standing lease.Standing) {
-	now, a := s.m.Now(), s.shard.Account()
+	now, a := s.m.Now(), s.shard.ShardState()
 	tick := &shardpb.Tick{
 		Term: a.Term, ElapsedMs: uint64(now.Sub(s.ticked).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
 		Delivered:  s.delivered,
@@ -128,10 +128,10 @@ func (s *stream) tick(standing lease.Standing) {
 	s.ticked = now
 	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.
 	if !s.heardWithin(lostAfter) && standing.Elected && standing.Deposed == a.Region.Other() {
-		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(len(s.mirror.copies), 1))
+		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(len(s.mirror.replicas), 1))
 	}
 	s.grown = 0
 	if s.shard.Retains() {
-		s.propose(s.shard.Tick(tick, len(s.mirror.copies)))
+		s.propose(s.shard.Tick(tick, len(s.mirror.replicas)))
 	}
 }

@@ -3,8 +3,8 @@
 //
 // An epoch belongs to a tenant and counts its owners. A term belongs to a shard and counts
 // takeovers. A position names one entry of one log for ever, and a token is a position that a client
-// holds. An Account is all that one region's shard needs to know of the other's, and Meet is the one
-// place where two accounts are compared.
+// holds. An ShardState is all that one region's shard needs to know of the other's, and Reconcile is the one
+// place where two shard states are compared.
 package ownership
 
 import pb "tidewell.dev/homeport/proto/homeportv1"

@@ -64,10 +64,10 @@ func TestEachStrandedEntryIsUndoneOnceNewestFirst(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		l := entries{}.grow(t, 0).log()
 		strandedBy := make([]Term, l.End+1)
-		for i, cut := range rapid.SliceOfN(rapid.Uint64Max(l.End), 1, 3).Draw(t, "cuts") {
+		for i, forkOffset := range rapid.SliceOfN(rapid.Uint64Max(l.End), 1, 3).Draw(t, "cuts") {
 			term := FirstTerm + Term(i+1)
-			l.StrandPast(cut, term)
-			for offset := l.End; offset > cut; offset-- {
+			l.StrandPast(forkOffset, term)
+			for offset := l.End; offset > forkOffset; offset-- {
 				if strandedBy[offset] != 0 {
 					continue
 				}
@@ -79,7 +79,7 @@ func TestEachStrandedEntryIsUndoneOnceNewestFirst(t *testing.T) {
 				in.ToUndo--
 			}
 			if in, next := l.NextToUndo(); in != nil {
-				t.Fatalf("%d is left to undo after a cut at %d: %v", next, cut, l)
+				t.Fatalf("%d is left to undo after a cut at %d: %v", next, forkOffset, l)
 			}
 		}
 		for first := uint64(1); first <= l.End; first++ {

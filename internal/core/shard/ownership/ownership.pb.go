@@ -27,11 +27,11 @@ type Phase int32
 const (
 	// The records are a prefix of every tenant's order.
 	Phase_PHASE_SOUND Phase = 0
-	// Deposed, and undoing what it wrote past the cut.
+	// Deposed, and undoing what it wrote past the fork offset.
 	Phase_PHASE_UNDOING Phase = 1
 	// It has found that it lacks what it once had, and waits for the other region to take over.
 	Phase_PHASE_SURRENDERED Phase = 2
-	// Deposed and unable to undo: it hands over what it holds past the cut.
+	// Deposed and unable to undo: it hands over what it holds past the fork offset.
 	Phase_PHASE_SALVAGING Phase = 3
 	// It is receiving the other region's snapshot, and keeps all that it had until that is whole.
 	Phase_PHASE_SEEDING Phase = 4
@@ -92,8 +92,8 @@ type Log struct {
 	// By rising first offset. They outlive the entries that they describe.
 	Spans      []*Span      `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	Strandings []*Stranding `protobuf:"bytes,4,rep,name=strandings,proto3" json:"strandings,omitempty"`
-	// The count of doubts that the epochs of its region's tenants allow for, as of its last entry.
-	Doubts uint64 `protobuf:"varint,10,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	// The count of epoch bumps that the epochs of its region's tenants allow for, as of its last entry.
+	EpochBumps uint64 `protobuf:"varint,10,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
 	// Identifies the request that made its last write.
 	LastRequest   uint64 `protobuf:"fixed64,11,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -158,9 +158,9 @@ func (x *Log) GetStrandings() []*Stranding {
 	return nil
 }
 
-func (x *Log) GetDoubts() uint64 {
+func (x *Log) GetEpochBumps() uint64 {
 	if x != nil {
-		return x.Doubts
+		return x.EpochBumps
 	}
 	return 0
 }
@@ -372,14 +372,14 @@ func (x *Stranding) GetLost() bool {
 	return false
 }
 
-// Account is what a shard tells its twin in the other region about itself.
-type Account struct {
+// ShardState is what a shard tells its peer shard in the other region about itself.
+type ShardState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Region homeportv1.Region      `protobuf:"varint,1,opt,name=region,proto3,enum=homeport.v1.Region" json:"region,omitempty"`
 	Term   uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// How far the term's ruler had applied the deposed region's log.
-	Cut   uint64 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
-	Phase Phase  `protobuf:"varint,4,opt,name=phase,proto3,enum=homeport.ownership.Phase" json:"phase,omitempty"`
+	// How far the term's survivor had applied the deposed region's log.
+	ForkOffset uint64 `protobuf:"varint,3,opt,name=fork_offset,json=forkOffset,proto3" json:"fork_offset,omitempty"`
+	Phase      Phase  `protobuf:"varint,4,opt,name=phase,proto3,enum=homeport.ownership.Phase" json:"phase,omitempty"`
 	// Drawn afresh whenever the shard may have forgotten entries.
 	Incarnation uint64 `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// It restarted as a whole, and nobody has confirmed it since.
@@ -397,14 +397,14 @@ type Account struct {
 	UndoFloor uint64 `protobuf:"varint,12,opt,name=undo_floor,json=undoFloor,proto3" json:"undo_floor,omitempty"`
 	// The outbox's latest entry that marks a salvage. What that put in the ledger cannot be undone either.
 	SalvagedAt uint64 `protobuf:"varint,13,opt,name=salvaged_at,json=salvagedAt,proto3" json:"salvaged_at,omitempty"`
-	// Where the twin's log ended when it confirmed a restart. The disks may be old, and until the inbox
-	// is there again the shard may know less of the twin's tenants than it has already shown.
+	// Where the peer shard's log ended when it confirmed a restart. The disks may be old, and until the inbox
+	// is there again the shard may know less of the peer shard's tenants than it has already shown.
 	MayHaveShown uint64 `protobuf:"varint,14,opt,name=may_have_shown,json=mayHaveShown,proto3" json:"may_have_shown,omitempty"`
 	// It is waiting, but every restart since it was last confirmed was on disks that were proved current.
 	Proved bool `protobuf:"varint,20,opt,name=proved,proto3" json:"proved,omitempty"`
 	// The outbox's latest entry that replaced a lost record, and so can never be undone.
 	IrreversibleAt uint64 `protobuf:"varint,40,opt,name=irreversible_at,json=irreversibleAt,proto3" json:"irreversible_at,omitempty"`
-	// Its keys were put together from damaged replicas, and are of use only to hand over what the twin lacks.
+	// Its keys were put together from damaged replicas, and are of use only to hand over what the peer shard lacks.
 	Damaged bool `protobuf:"varint,41,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// Names the last takeover that it carried out for its directory, if that one left out terms.
 	TakeoverId uint64 `protobuf:"fixed64,42,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
@@ -416,20 +416,20 @@ type Account struct {
 	sizeCache        protoimpl.SizeCache
 }
 
-func (x *Account) Reset() {
-	*x = Account{}
+func (x *ShardState) Reset() {
+	*x = ShardState{}
 	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Account) String() string {
+func (x *ShardState) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Account) ProtoMessage() {}
+func (*ShardState) ProtoMessage() {}
 
-func (x *Account) ProtoReflect() protoreflect.Message {
+func (x *ShardState) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_ownership_ownership_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -441,145 +441,145 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Account.ProtoReflect.Descriptor instead.
-func (*Account) Descriptor() ([]byte, []int) {
+// Deprecated: Use ShardState.ProtoReflect.Descriptor instead.
+func (*ShardState) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_ownership_ownership_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Account) GetRegion() homeportv1.Region {
+func (x *ShardState) GetRegion() homeportv1.Region {
 	if x != nil {
 		return x.Region
 	}
 	return homeportv1.Region(0)
 }
 
-func (x *Account) GetTerm() uint64 {
+func (x *ShardState) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Account) GetCut() uint64 {
+func (x *ShardState) GetForkOffset() uint64 {
 	if x != nil {
-		return x.Cut
+		return x.ForkOffset
 	}
 	return 0
 }
 
-func (x *Account) GetPhase() Phase {
+func (x *ShardState) GetPhase() Phase {
 	if x != nil {
 		return x.Phase
 	}
 	return Phase_PHASE_SOUND
 }
 
-func (x *Account) GetIncarnation() uint64 {
+func (x *ShardState) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Account) GetWaiting() bool {
+func (x *ShardState) GetWaiting() bool {
 	if x != nil {
 		return x.Waiting
 	}
 	return false
 }
 
-func (x *Account) GetHollow() bool {
+func (x *ShardState) GetHollow() bool {
 	if x != nil {
 		return x.Hollow
 	}
 	return false
 }
 
-func (x *Account) GetHalted() bool {
+func (x *ShardState) GetHalted() bool {
 	if x != nil {
 		return x.Halted
 	}
 	return false
 }
 
-func (x *Account) GetSurrenderedTo() uint64 {
+func (x *ShardState) GetSurrenderedTo() uint64 {
 	if x != nil {
 		return x.SurrenderedTo
 	}
 	return 0
 }
 
-func (x *Account) GetOutbox() *Log {
+func (x *ShardState) GetOutbox() *Log {
 	if x != nil {
 		return x.Outbox
 	}
 	return nil
 }
 
-func (x *Account) GetInbox() *Log {
+func (x *ShardState) GetInbox() *Log {
 	if x != nil {
 		return x.Inbox
 	}
 	return nil
 }
 
-func (x *Account) GetUndoFloor() uint64 {
+func (x *ShardState) GetUndoFloor() uint64 {
 	if x != nil {
 		return x.UndoFloor
 	}
 	return 0
 }
 
-func (x *Account) GetSalvagedAt() uint64 {
+func (x *ShardState) GetSalvagedAt() uint64 {
 	if x != nil {
 		return x.SalvagedAt
 	}
 	return 0
 }
 
-func (x *Account) GetMayHaveShown() uint64 {
+func (x *ShardState) GetMayHaveShown() uint64 {
 	if x != nil {
 		return x.MayHaveShown
 	}
 	return 0
 }
 
-func (x *Account) GetProved() bool {
+func (x *ShardState) GetProved() bool {
 	if x != nil {
 		return x.Proved
 	}
 	return false
 }
 
-func (x *Account) GetIrreversibleAt() uint64 {
+func (x *ShardState) GetIrreversibleAt() uint64 {
 	if x != nil {
 		return x.IrreversibleAt
 	}
 	return 0
 }
 
-func (x *Account) GetDamaged() bool {
+func (x *ShardState) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
 	}
 	return false
 }
 
-func (x *Account) GetTakeoverId() uint64 {
+func (x *ShardState) GetTakeoverId() uint64 {
 	if x != nil {
 		return x.TakeoverId
 	}
 	return 0
 }
 
-func (x *Account) GetEntrusted() *Entrusted {
+func (x *ShardState) GetEntrusted() *Entrusted {
 	if x != nil {
 		return x.Entrusted
 	}
 	return nil
 }
 
-func (x *Account) GetUnsentDictionary() uint32 {
+func (x *ShardState) GetUnsentDictionary() uint32 {
 	if x != nil {
 		return x.UnsentDictionary
 	}
@@ -658,16 +658,17 @@ var File_internal_core_shard_ownership_ownership_proto protoreflect.FileDescript
 
 const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\n" +
-	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xdb\x01\n" +
+	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xe4\x01\n" +
 	"\x03Log\x12\x18\n" +
 	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12.\n" +
 	"\x05spans\x18\x03 \x03(\v2\x18.homeport.ownership.SpanR\x05spans\x12=\n" +
 	"\n" +
 	"strandings\x18\x04 \x03(\v2\x1d.homeport.ownership.StrandingR\n" +
-	"strandings\x12\x16\n" +
-	"\x06doubts\x18\n" +
-	" \x01(\x04R\x06doubts\x12!\n" +
+	"strandings\x12\x1f\n" +
+	"\vepoch_bumps\x18\n" +
+	" \x01(\x04R\n" +
+	"epochBumps\x12!\n" +
 	"\flast_request\x18\v \x01(\x06R\vlastRequest\"\x94\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
@@ -685,11 +686,13 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
 	"\tcreations\x18\b \x01(\x04R\tcreations\x12\x16\n" +
 	"\x06quotas\x18P \x01(\x04R\x06quotas\x12\x12\n" +
-	"\x04lost\x18Z \x01(\bR\x04lost\"\xcc\x05\n" +
-	"\aAccount\x12+\n" +
+	"\x04lost\x18Z \x01(\bR\x04lost\"\xde\x05\n" +
+	"\n" +
+	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\x04R\x03cut\x12/\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vfork_offset\x18\x03 \x01(\x04R\n" +
+	"forkOffset\x12/\n" +
 	"\x05phase\x18\x04 \x01(\x0e2\x19.homeport.ownership.PhaseR\x05phase\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\awaiting\x18\x06 \x01(\bR\awaiting\x12\x16\n" +
@@ -742,18 +745,18 @@ var file_internal_core_shard_ownership_ownership_proto_goTypes = []any{
 	(*Log)(nil),            // 1: homeport.ownership.Log
 	(*Span)(nil),           // 2: homeport.ownership.Span
 	(*Stranding)(nil),      // 3: homeport.ownership.Stranding
-	(*Account)(nil),        // 4: homeport.ownership.Account
+	(*ShardState)(nil),     // 4: homeport.ownership.ShardState
 	(*Entrusted)(nil),      // 5: homeport.ownership.Entrusted
 	(homeportv1.Region)(0), // 6: homeport.v1.Region
 }
 var file_internal_core_shard_ownership_ownership_proto_depIdxs = []int32{
 	2, // 0: homeport.ownership.Log.spans:type_name -> homeport.ownership.Span
 	3, // 1: homeport.ownership.Log.strandings:type_name -> homeport.ownership.Stranding
-	6, // 2: homeport.ownership.Account.region:type_name -> homeport.v1.Region
-	0, // 3: homeport.ownership.Account.phase:type_name -> homeport.ownership.Phase
-	1, // 4: homeport.ownership.Account.outbox:type_name -> homeport.ownership.Log
-	1, // 5: homeport.ownership.Account.inbox:type_name -> homeport.ownership.Log
-	5, // 6: homeport.ownership.Account.entrusted:type_name -> homeport.ownership.Entrusted
+	6, // 2: homeport.ownership.ShardState.region:type_name -> homeport.v1.Region
+	0, // 3: homeport.ownership.ShardState.phase:type_name -> homeport.ownership.Phase
+	1, // 4: homeport.ownership.ShardState.outbox:type_name -> homeport.ownership.Log
+	1, // 5: homeport.ownership.ShardState.inbox:type_name -> homeport.ownership.Log
+	5, // 6: homeport.ownership.ShardState.entrusted:type_name -> homeport.ownership.Entrusted
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
 	7, // [7:7] is the sub-list for extension type_name

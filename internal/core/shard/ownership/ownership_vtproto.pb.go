@@ -28,7 +28,7 @@ func (m *Log) CloneVT() *Log {
 	r := new(Log)
 	r.Trimmed = m.Trimmed
 	r.End = m.End
-	r.Doubts = m.Doubts
+	r.EpochBumps = m.EpochBumps
 	r.LastRequest = m.LastRequest
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
@@ -106,14 +106,14 @@ func (m *Stranding) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Account) CloneVT() *Account {
+func (m *ShardState) CloneVT() *ShardState {
 	if m == nil {
-		return (*Account)(nil)
+		return (*ShardState)(nil)
 	}
-	r := new(Account)
+	r := new(ShardState)
 	r.Region = m.Region
 	r.Term = m.Term
-	r.Cut = m.Cut
+	r.ForkOffset = m.ForkOffset
 	r.Phase = m.Phase
 	r.Incarnation = m.Incarnation
 	r.Waiting = m.Waiting
@@ -138,7 +138,7 @@ func (m *Account) CloneVT() *Account {
 	return r
 }
 
-func (m *Account) CloneMessageVT() proto.Message {
+func (m *ShardState) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -198,8 +198,8 @@ func (m *Log) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x59
 	}
-	if m.Doubts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubts))
+	if m.EpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochBumps))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -395,7 +395,7 @@ func (m *Stranding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Account) MarshalVT() (dAtA []byte, err error) {
+func (m *ShardState) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -408,12 +408,12 @@ func (m *Account) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Account) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ShardState) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -565,8 +565,8 @@ func (m *Account) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Cut != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cut))
+	if m.ForkOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkOffset))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -662,8 +662,8 @@ func (m *Log) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Doubts != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubts))
+	if m.EpochBumps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochBumps))
 	}
 	if m.LastRequest != 0 {
 		n += 9
@@ -738,7 +738,7 @@ func (m *Stranding) SizeVT() (n int) {
 	return n
 }
 
-func (m *Account) SizeVT() (n int) {
+func (m *ShardState) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -750,8 +750,8 @@ func (m *Account) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
-	if m.Cut != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cut))
+	if m.ForkOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForkOffset))
 	}
 	if m.Phase != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Phase))
@@ -970,9 +970,9 @@ func (m *Log) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumps", wireType)
 			}
-			m.Doubts = 0
+			m.EpochBumps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -982,7 +982,7 @@ func (m *Log) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Doubts |= uint64(b&0x7F) << shift
+				m.EpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1395,7 +1395,7 @@ func (m *Stranding) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Account) UnmarshalVT(dAtA []byte) error {
+func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1418,10 +1418,10 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Account: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShardState: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Account: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShardState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1464,9 +1464,9 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkOffset", wireType)
 			}
-			m.Cut = 0
+			m.ForkOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1476,7 +1476,7 @@ func (m *Account) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Cut |= uint64(b&0x7F) << shift
+				m.ForkOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2101,9 +2101,9 @@ func (m *Log) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumps", wireType)
 			}
-			m.Doubts = 0
+			m.EpochBumps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2113,7 +2113,7 @@ func (m *Log) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Doubts |= uint64(b&0x7F) << shift
+				m.EpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2523,7 +2523,7 @@ func (m *Stranding) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2546,10 +2546,10 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Account: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShardState: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Account: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShardState: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -2592,9 +2592,9 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkOffset", wireType)
 			}
-			m.Cut = 0
+			m.ForkOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2604,7 +2604,7 @@ func (m *Account) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Cut |= uint64(b&0x7F) << shift
+				m.ForkOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -21,18 +21,18 @@ const (
 )
 
 // TermOf returns the term that a region's takeover gives every shard.
-func TermOf(number uint64, ruler pb.Region) Term {
+func TermOf(number uint64, survivor pb.Region) Term {
 	t := Term(number << numberShift)
-	if ruler == pb.East {
+	if survivor == pb.East {
 		t |= eastWon | eastRules
 	}
 	return t
 }
 
 // NextRound returns the term of a takeover of one shard alone.
-func (t Term) NextRound(ruler pb.Region) Term {
+func (t Term) NextRound(survivor pb.Region) Term {
 	t = t&^eastRules + round
-	if ruler == pb.East {
+	if survivor == pb.East {
 		t |= eastRules
 	}
 	return t
@@ -65,8 +65,8 @@ func (t Term) Tolerates(region pb.Region) uint64 {
 	return t.Number()
 }
 
-// Ruler returns the region whose takeover began the term. The first has none.
-func (t Term) Ruler() pb.Region {
+// Survivor returns the region whose takeover began the term. The first has none.
+func (t Term) Survivor() pb.Region {
 	switch {
 	case t <= FirstTerm:
 		return pb.Region_REGION_UNSPECIFIED
@@ -78,5 +78,5 @@ func (t Term) Ruler() pb.Region {
 }
 
 func (t Term) String() string {
-	return fmt.Sprintf("%d.%d%s", t.Number(), t.Round(), t.Ruler().Name())
+	return fmt.Sprintf("%d.%d%s", t.Number(), t.Round(), t.Survivor().Name())
 }

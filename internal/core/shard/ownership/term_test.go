@@ -20,17 +20,17 @@ func TestNoEpochHasTwoWriters(t *testing.T) {
 
 func TestTermsOrderAllTakeovers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		number, ruler := rapid.Uint64Range(2, 1<<30).Draw(t, "number"), regions.Draw(t, "ruler")
-		term, outranking := TermOf(number, ruler), TermOf(number+1, pb.West)
-		if ruler == pb.West {
+		number, survivor := rapid.Uint64Range(2, 1<<30).Draw(t, "number"), regions.Draw(t, "survivor")
+		term, outranking := TermOf(number, survivor), TermOf(number+1, pb.West)
+		if survivor == pb.West {
 			outranking = TermOf(number, pb.East) // East wins a tie
 		}
 		before := FirstTerm
-		for _, next := range append(rapid.SliceOf(regions).Draw(t, "rounds"), ruler) {
-			if term <= before || term >= outranking || term.Number() != number || term.Ruler() != ruler {
-				t.Fatalf("%s's term %v comes after %v and must yield to %v", ruler.Name(), term, before, outranking)
+		for _, next := range append(rapid.SliceOf(regions).Draw(t, "rounds"), survivor) {
+			if term <= before || term >= outranking || term.Number() != number || term.Survivor() != survivor {
+				t.Fatalf("%s's term %v comes after %v and must yield to %v", survivor.Name(), term, before, outranking)
 			}
-			before, term, ruler = term, term.NextRound(next), next
+			before, term, survivor = term, term.NextRound(next), next
 		}
 	})
 }

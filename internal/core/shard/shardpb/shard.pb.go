@@ -35,7 +35,7 @@ const (
 	Kind_KIND_RESOLUTION Kind = 5
 	Kind_KIND_REJOIN     Kind = 6
 	Kind_KIND_RESTART    Kind = 7
-	// The ruler has filed what a shard handed over before its re-seed.
+	// The survivor has filed what a shard handed over before its re-seed.
 	Kind_KIND_SALVAGE Kind = 8
 	Kind_KIND_QUOTA   Kind = 9
 	// Requests that the Raft log gave up go to the ledger.
@@ -114,7 +114,7 @@ type Command struct {
 	//	*Command_Move
 	//	*Command_Resolve
 	//	*Command_Tick
-	//	*Command_Meet
+	//	*Command_Reconcile
 	//	*Command_Vouch
 	//	*Command_Takeover
 	//	*Command_UndoStep
@@ -124,7 +124,7 @@ type Command struct {
 	//	*Command_AbandonedSnapshot
 	//	*Command_Losses
 	//	*Command_ClearLosses
-	//	*Command_Doubts
+	//	*Command_EpochBumps
 	//	*Command_SetQuota
 	//	*Command_MatchStep
 	//	*Command_Rescue
@@ -133,7 +133,7 @@ type Command struct {
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
 	// Random. It becomes the shard's, if that has none yet.
 	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
-	// Of a commit's operations, before they were packed.
+	// Of a commit's operations, before they were compressed.
 	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// Rides with any command.
 	Delivery *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
@@ -248,10 +248,10 @@ func (x *Command) GetTick() *Tick {
 	return nil
 }
 
-func (x *Command) GetMeet() *Meet {
+func (x *Command) GetReconcile() *Reconcile {
 	if x != nil {
-		if x, ok := x.Body.(*Command_Meet); ok {
-			return x.Meet
+		if x, ok := x.Body.(*Command_Reconcile); ok {
+			return x.Reconcile
 		}
 	}
 	return nil
@@ -338,10 +338,10 @@ func (x *Command) GetClearLosses() *ClearLosses {
 	return nil
 }
 
-func (x *Command) GetDoubts() uint64 {
+func (x *Command) GetEpochBumps() uint64 {
 	if x != nil {
-		if x, ok := x.Body.(*Command_Doubts); ok {
-			return x.Doubts
+		if x, ok := x.Body.(*Command_EpochBumps); ok {
+			return x.EpochBumps
 		}
 	}
 	return 0
@@ -414,7 +414,7 @@ type isCommand_Body interface {
 }
 
 type Command_Commit struct {
-	// Its documents are packed.
+	// Its documents are compressed.
 	Commit *homeportv1.CommitRequest `protobuf:"bytes,3,opt,name=commit,proto3,oneof"`
 }
 
@@ -438,8 +438,8 @@ type Command_Tick struct {
 	Tick *Tick `protobuf:"bytes,8,opt,name=tick,proto3,oneof"`
 }
 
-type Command_Meet struct {
-	Meet *Meet `protobuf:"bytes,9,opt,name=meet,proto3,oneof"`
+type Command_Reconcile struct {
+	Reconcile *Reconcile `protobuf:"bytes,9,opt,name=reconcile,proto3,oneof"`
 }
 
 type Command_Vouch struct {
@@ -463,7 +463,7 @@ type Command_Seed struct {
 }
 
 type Command_Dictionary struct {
-	// To pack documents with from now on.
+	// To compress documents with from now on.
 	Dictionary []byte `protobuf:"bytes,16,opt,name=dictionary,proto3,oneof"`
 }
 
@@ -481,9 +481,9 @@ type Command_ClearLosses struct {
 	ClearLosses *ClearLosses `protobuf:"bytes,61,opt,name=clear_losses,json=clearLosses,proto3,oneof"`
 }
 
-type Command_Doubts struct {
-	// The region's count of doubts, for which to raise the tenants' epochs.
-	Doubts uint64 `protobuf:"varint,50,opt,name=doubts,proto3,oneof"`
+type Command_EpochBumps struct {
+	// The region's count of epoch bumps, for which to raise the tenants' epochs.
+	EpochBumps uint64 `protobuf:"varint,50,opt,name=epoch_bumps,json=epochBumps,proto3,oneof"`
 }
 
 type Command_SetQuota struct {
@@ -510,7 +510,7 @@ func (*Command_Resolve) isCommand_Body() {}
 
 func (*Command_Tick) isCommand_Body() {}
 
-func (*Command_Meet) isCommand_Body() {}
+func (*Command_Reconcile) isCommand_Body() {}
 
 func (*Command_Vouch) isCommand_Body() {}
 
@@ -530,7 +530,7 @@ func (*Command_Losses) isCommand_Body() {}
 
 func (*Command_ClearLosses) isCommand_Body() {}
 
-func (*Command_Doubts) isCommand_Body() {}
+func (*Command_EpochBumps) isCommand_Body() {}
 
 func (*Command_SetQuota) isCommand_Body() {}
 
@@ -1129,10 +1129,10 @@ func (x *Tick) GetOutboxLost() bool {
 	return false
 }
 
-type Meet struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Twin  *ownership.Account     `protobuf:"bytes,1,opt,name=twin,proto3" json:"twin,omitempty"`
-	// This shard's incarnation, as the twin knew it.
+type Reconcile struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	PeerShard *ownership.ShardState  `protobuf:"bytes,1,opt,name=peer_shard,json=peerShard,proto3" json:"peer_shard,omitempty"`
+	// This shard's incarnation, as the peer shard knew it.
 	Echo uint64 `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The rejoin that is under way cannot be finished, since some write or what undoes it is lost.
 	UndoLost      bool `protobuf:"varint,3,opt,name=undo_lost,json=undoLost,proto3" json:"undo_lost,omitempty"`
@@ -1140,20 +1140,20 @@ type Meet struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Meet) Reset() {
-	*x = Meet{}
+func (x *Reconcile) Reset() {
+	*x = Reconcile{}
 	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Meet) String() string {
+func (x *Reconcile) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Meet) ProtoMessage() {}
+func (*Reconcile) ProtoMessage() {}
 
-func (x *Meet) ProtoReflect() protoreflect.Message {
+func (x *Reconcile) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1165,33 +1165,33 @@ func (x *Meet) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Meet.ProtoReflect.Descriptor instead.
-func (*Meet) Descriptor() ([]byte, []int) {
+// Deprecated: Use Reconcile.ProtoReflect.Descriptor instead.
+func (*Reconcile) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Meet) GetTwin() *ownership.Account {
+func (x *Reconcile) GetPeerShard() *ownership.ShardState {
 	if x != nil {
-		return x.Twin
+		return x.PeerShard
 	}
 	return nil
 }
 
-func (x *Meet) GetEcho() uint64 {
+func (x *Reconcile) GetEcho() uint64 {
 	if x != nil {
 		return x.Echo
 	}
 	return 0
 }
 
-func (x *Meet) GetUndoLost() bool {
+func (x *Reconcile) GetUndoLost() bool {
 	if x != nil {
 		return x.UndoLost
 	}
 	return false
 }
 
-// Vouch ends a wait without the twin's word.
+// Vouch ends a wait without the peer shard's word.
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -1369,7 +1369,7 @@ func (x *Step) GetEntries() uint32 {
 	return 0
 }
 
-// Salvage is what a shard that is about to be re-seeded still holds past the cut.
+// Salvage is what a shard that is about to be re-seeded still holds past the fork offset.
 type Salvage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1378,7 +1378,7 @@ type Salvage struct {
 	Entries []*Entry `protobuf:"bytes,3,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The incarnation of the entry before the first.
 	Follows uint64 `protobuf:"fixed64,4,opt,name=follows,proto3" json:"follows,omitempty"`
-	// Whose log they are of: its own, or that of a ruler that came back from old disks.
+	// Whose log they are of: its own, or that of a survivor that came back from old disks.
 	Origin homeportv1.Region `protobuf:"varint,5,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
 	// The earlier takeover that had already stranded them all, if one had.
 	StrandedBy uint64 `protobuf:"varint,6,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
@@ -1521,7 +1521,7 @@ func (x *Rescue) GetItems() []*Item {
 	return nil
 }
 
-// Seed is a piece of the ruler's snapshot.
+// Seed is a piece of the survivor's snapshot.
 type Seed struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -1627,7 +1627,7 @@ type Entry struct {
 	Tenant string `protobuf:"bytes,3,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Epoch  uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Seq    uint64 `protobuf:"varint,5,opt,name=seq,proto3" json:"seq,omitempty"`
-	// Their documents are packed.
+	// Their documents are compressed.
 	Ops            []*homeportv1.Op `protobuf:"bytes,6,rep,name=ops,proto3" json:"ops,omitempty"`
 	IdempotencyKey string           `protobuf:"bytes,7,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	Fingerprint    uint64           `protobuf:"fixed64,16,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
@@ -1644,11 +1644,11 @@ type Entry struct {
 	Term        uint64 `protobuf:"varint,12,opt,name=term,proto3" json:"term,omitempty"`
 	TokenKey    []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// Of a takeover or rejoin.
-	Reason string                 `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
-	Cut    uint64                 `protobuf:"varint,14,opt,name=cut,proto3" json:"cut,omitempty"`
-	Loss   *homeportv1.LossWindow `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
-	// Of a raise, a takeover or a creation: the count of doubts that its epochs allow for.
-	Doubts uint64 `protobuf:"varint,50,opt,name=doubts,proto3" json:"doubts,omitempty"`
+	Reason     string                 `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
+	ForkOffset uint64                 `protobuf:"varint,14,opt,name=fork_offset,json=forkOffset,proto3" json:"fork_offset,omitempty"`
+	Loss       *homeportv1.LossWindow `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Of a raise, a takeover or a creation: the count of epoch bumps that its epochs allow for.
+	EpochBumps uint64 `protobuf:"varint,50,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
 	// Of a write: how it changed the size of its tenant.
 	RecordsAdded int64 `protobuf:"zigzag64,19,opt,name=records_added,json=recordsAdded,proto3" json:"records_added,omitempty"`
 	BytesAdded   int64 `protobuf:"zigzag64,20,opt,name=bytes_added,json=bytesAdded,proto3" json:"bytes_added,omitempty"`
@@ -1811,9 +1811,9 @@ func (x *Entry) GetReason() string {
 	return ""
 }
 
-func (x *Entry) GetCut() uint64 {
+func (x *Entry) GetForkOffset() uint64 {
 	if x != nil {
-		return x.Cut
+		return x.ForkOffset
 	}
 	return 0
 }
@@ -1825,9 +1825,9 @@ func (x *Entry) GetLoss() *homeportv1.LossWindow {
 	return nil
 }
 
-func (x *Entry) GetDoubts() uint64 {
+func (x *Entry) GetEpochBumps() uint64 {
 	if x != nil {
-		return x.Doubts
+		return x.EpochBumps
 	}
 	return 0
 }
@@ -2450,8 +2450,8 @@ func (x *Namesakes) GetItems() [][]byte {
 // State is all of a shard that is not per tenant or per entry. The ends of its logs are stored only
 // now and then; the last entries' keys have the truth.
 type State struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Account *ownership.Account     `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShardState *ownership.ShardState  `protobuf:"bytes,1,opt,name=shard_state,json=shardState,proto3" json:"shard_state,omitempty"`
 	// Counts the ledger's open items, and those of them that are creations.
 	StrandedOpen  uint64 `protobuf:"varint,2,opt,name=stranded_open,json=strandedOpen,proto3" json:"stranded_open,omitempty"`
 	CreationsOpen uint64 `protobuf:"varint,45,opt,name=creations_open,json=creationsOpen,proto3" json:"creations_open,omitempty"`
@@ -2475,10 +2475,10 @@ type State struct {
 	// The sum of all ticks.
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// Where the logs ended at each tick of the replay window, and at the last one before it.
-	Milestones        []*Milestone `protobuf:"bytes,7,rep,name=milestones,proto3" json:"milestones,omitempty"`
-	ReceiptGeneration uint32       `protobuf:"varint,8,opt,name=receipt_generation,json=receiptGeneration,proto3" json:"receipt_generation,omitempty"`
-	GenerationBeganMs uint64       `protobuf:"varint,9,opt,name=generation_began_ms,json=generationBeganMs,proto3" json:"generation_began_ms,omitempty"`
-	// While it is re-seeded: where its outbox and its inbox part from the ruler's copies, what it is known to have lost, and the next piece.
+	Milestones            []*Milestone `protobuf:"bytes,7,rep,name=milestones,proto3" json:"milestones,omitempty"`
+	IdempotencyGeneration uint32       `protobuf:"varint,8,opt,name=idempotency_generation,json=idempotencyGeneration,proto3" json:"idempotency_generation,omitempty"`
+	GenerationBeganMs     uint64       `protobuf:"varint,9,opt,name=generation_began_ms,json=generationBeganMs,proto3" json:"generation_began_ms,omitempty"`
+	// While it is re-seeded: where its outbox and its inbox part from the survivor's replicas, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
 	Loss        *homeportv1.LossWindow `protobuf:"bytes,12,opt,name=loss,proto3" json:"loss,omitempty"`
@@ -2497,7 +2497,7 @@ type State struct {
 	NotedEnd   uint64 `protobuf:"varint,24,opt,name=noted_end,json=notedEnd,proto3" json:"noted_end,omitempty"`
 	// Set from when the keys were reassembled until the re-seed begins. See reassembled.go.
 	Replay *Replay `protobuf:"bytes,90,opt,name=replay,proto3" json:"replay,omitempty"`
-	// What the leader packs with, and the last few that the outbox has carried.
+	// What the leader compresses with, and the last few that the outbox has carried.
 	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -2534,9 +2534,9 @@ func (*State) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
-func (x *State) GetAccount() *ownership.Account {
+func (x *State) GetShardState() *ownership.ShardState {
 	if x != nil {
-		return x.Account
+		return x.ShardState
 	}
 	return nil
 }
@@ -2632,9 +2632,9 @@ func (x *State) GetMilestones() []*Milestone {
 	return nil
 }
 
-func (x *State) GetReceiptGeneration() uint32 {
+func (x *State) GetIdempotencyGeneration() uint32 {
 	if x != nil {
-		return x.ReceiptGeneration
+		return x.IdempotencyGeneration
 	}
 	return 0
 }
@@ -3191,7 +3191,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xdb\t\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xf3\t\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -3200,8 +3200,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06create\x18\x05 \x01(\v2\x16.homeport.shard.CreateH\x00R\x06create\x12*\n" +
 	"\x04move\x18\x06 \x01(\v2\x14.homeport.shard.MoveH\x00R\x04move\x123\n" +
 	"\aresolve\x18\a \x01(\v2\x17.homeport.shard.ResolveH\x00R\aresolve\x12*\n" +
-	"\x04tick\x18\b \x01(\v2\x14.homeport.shard.TickH\x00R\x04tick\x12*\n" +
-	"\x04meet\x18\t \x01(\v2\x14.homeport.shard.MeetH\x00R\x04meet\x12-\n" +
+	"\x04tick\x18\b \x01(\v2\x14.homeport.shard.TickH\x00R\x04tick\x129\n" +
+	"\treconcile\x18\t \x01(\v2\x19.homeport.shard.ReconcileH\x00R\treconcile\x12-\n" +
 	"\x05vouch\x18\n" +
 	" \x01(\v2\x15.homeport.shard.VouchH\x00R\x05vouch\x126\n" +
 	"\btakeover\x18\v \x01(\v2\x18.homeport.shard.TakeoverH\x00R\btakeover\x123\n" +
@@ -3213,8 +3213,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"dictionary\x12/\n" +
 	"\x12abandoned_snapshot\x18\x1e \x01(\x06H\x00R\x11abandonedSnapshot\x120\n" +
 	"\x06losses\x18< \x01(\v2\x16.homeport.shard.LossesH\x00R\x06losses\x12@\n" +
-	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12\x18\n" +
-	"\x06doubts\x182 \x01(\x04H\x00R\x06doubts\x127\n" +
+	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12!\n" +
+	"\vepoch_bumps\x182 \x01(\x04H\x00R\n" +
+	"epochBumps\x127\n" +
 	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x125\n" +
 	"\n" +
 	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x120\n" +
@@ -3275,9 +3276,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"h\n" +
-	"\x04Meet\x12/\n" +
-	"\x04twin\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\x04twin\x12\x12\n" +
+	"outboxLost\"{\n" +
+	"\tReconcile\x12=\n" +
+	"\n" +
+	"peer_shard\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\tpeerShard\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1b\n" +
 	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\")\n" +
 	"\x05Vouch\x12 \n" +
@@ -3314,7 +3316,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x14 \x01(\fR\n" +
-	"dictionary\"\x9c\a\n" +
+	"dictionary\"\xb4\a\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -3333,10 +3335,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vincarnation\x18\v \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\f \x01(\x04R\x04term\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x16\n" +
-	"\x06reason\x18\r \x01(\tR\x06reason\x12\x10\n" +
-	"\x03cut\x18\x0e \x01(\x04R\x03cut\x12+\n" +
-	"\x04loss\x18\x0f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x16\n" +
-	"\x06doubts\x182 \x01(\x04R\x06doubts\x12#\n" +
+	"\x06reason\x18\r \x01(\tR\x06reason\x12\x1f\n" +
+	"\vfork_offset\x18\x0e \x01(\x04R\n" +
+	"forkOffset\x12+\n" +
+	"\x04loss\x18\x0f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1f\n" +
+	"\vepoch_bumps\x182 \x01(\x04R\n" +
+	"epochBumps\x12#\n" +
 	"\rrecords_added\x18\x13 \x01(\x12R\frecordsAdded\x12\x1f\n" +
 	"\vbytes_added\x18\x14 \x01(\x12R\n" +
 	"bytesAdded\x12 \n" +
@@ -3394,9 +3398,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xbb\t\n" +
-	"\x05State\x125\n" +
-	"\aaccount\x18\x01 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12#\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xcd\t\n" +
+	"\x05State\x12?\n" +
+	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
+	"shardState\x12#\n" +
 	"\rstranded_open\x18\x02 \x01(\x04R\fstrandedOpen\x12%\n" +
 	"\x0ecreations_open\x18- \x01(\x04R\rcreationsOpen\x12'\n" +
 	"\x0fstranded_states\x18( \x01(\rR\x0estrandedStates\x12\x1a\n" +
@@ -3412,8 +3417,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x129\n" +
 	"\n" +
 	"milestones\x18\a \x03(\v2\x19.homeport.shard.MilestoneR\n" +
-	"milestones\x12-\n" +
-	"\x12receipt_generation\x18\b \x01(\rR\x11receiptGeneration\x12.\n" +
+	"milestones\x125\n" +
+	"\x16idempotency_generation\x18\b \x01(\rR\x15idempotencyGeneration\x12.\n" +
 	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
@@ -3513,7 +3518,7 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Resolve)(nil),                    // 7: homeport.shard.Resolve
 	(*Batch)(nil),                      // 8: homeport.shard.Batch
 	(*Tick)(nil),                       // 9: homeport.shard.Tick
-	(*Meet)(nil),                       // 10: homeport.shard.Meet
+	(*Reconcile)(nil),                  // 10: homeport.shard.Reconcile
 	(*Vouch)(nil),                      // 11: homeport.shard.Vouch
 	(*Takeover)(nil),                   // 12: homeport.shard.Takeover
 	(*Step)(nil),                       // 13: homeport.shard.Step
@@ -3541,7 +3546,7 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(homeportv1.Region)(0),             // 35: homeport.v1.Region
 	(*homeportv1.SetQuotaRequest)(nil), // 36: homeport.v1.SetQuotaRequest
 	(*homeportv1.ResolveRequest)(nil),  // 37: homeport.v1.ResolveRequest
-	(*ownership.Account)(nil),          // 38: homeport.ownership.Account
+	(*ownership.ShardState)(nil),       // 38: homeport.ownership.ShardState
 	(*homeportv1.Op)(nil),              // 39: homeport.v1.Op
 	(*homeportv1.LossWindow)(nil),      // 40: homeport.v1.LossWindow
 	(homeportv1.StrandedState)(0),      // 41: homeport.v1.StrandedState
@@ -3554,7 +3559,7 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
 	7,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
 	9,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	10, // 6: homeport.shard.Command.meet:type_name -> homeport.shard.Meet
+	10, // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
 	11, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
 	12, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
 	13, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
@@ -3572,7 +3577,7 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	35, // 21: homeport.shard.Move.to:type_name -> homeport.v1.Region
 	37, // 22: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
 	35, // 23: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	38, // 24: homeport.shard.Meet.twin:type_name -> homeport.ownership.Account
+	38, // 24: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	17, // 25: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
 	35, // 26: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
 	21, // 27: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
@@ -3595,7 +3600,7 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	41, // 44: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
 	23, // 45: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
 	24, // 46: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	38, // 47: homeport.shard.State.account:type_name -> homeport.ownership.Account
+	38, // 47: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
 	28, // 48: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
 	29, // 49: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
 	31, // 50: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
@@ -3624,7 +3629,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Move)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Tick)(nil),
-		(*Command_Meet)(nil),
+		(*Command_Reconcile)(nil),
 		(*Command_Vouch)(nil),
 		(*Command_Takeover)(nil),
 		(*Command_UndoStep)(nil),
@@ -3634,7 +3639,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_AbandonedSnapshot)(nil),
 		(*Command_Losses)(nil),
 		(*Command_ClearLosses)(nil),
-		(*Command_Doubts)(nil),
+		(*Command_EpochBumps)(nil),
 		(*Command_SetQuota)(nil),
 		(*Command_MatchStep)(nil),
 		(*Command_Rescue)(nil),

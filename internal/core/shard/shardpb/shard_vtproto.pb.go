@@ -121,12 +121,12 @@ func (m *Command_Tick) CloneVT() isCommand_Body {
 	return r
 }
 
-func (m *Command_Meet) CloneVT() isCommand_Body {
+func (m *Command_Reconcile) CloneVT() isCommand_Body {
 	if m == nil {
-		return (*Command_Meet)(nil)
+		return (*Command_Reconcile)(nil)
 	}
-	r := new(Command_Meet)
-	r.Meet = m.Meet.CloneVT()
+	r := new(Command_Reconcile)
+	r.Reconcile = m.Reconcile.CloneVT()
 	return r
 }
 
@@ -215,12 +215,12 @@ func (m *Command_ClearLosses) CloneVT() isCommand_Body {
 	return r
 }
 
-func (m *Command_Doubts) CloneVT() isCommand_Body {
+func (m *Command_EpochBumps) CloneVT() isCommand_Body {
 	if m == nil {
-		return (*Command_Doubts)(nil)
+		return (*Command_EpochBumps)(nil)
 	}
-	r := new(Command_Doubts)
-	r.Doubts = m.Doubts
+	r := new(Command_EpochBumps)
+	r.EpochBumps = m.EpochBumps
 	return r
 }
 
@@ -443,18 +443,18 @@ func (m *Tick) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Meet) CloneVT() *Meet {
+func (m *Reconcile) CloneVT() *Reconcile {
 	if m == nil {
-		return (*Meet)(nil)
+		return (*Reconcile)(nil)
 	}
-	r := new(Meet)
+	r := new(Reconcile)
 	r.Echo = m.Echo
 	r.UndoLost = m.UndoLost
-	if rhs := m.Twin; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.Account }); ok {
-			r.Twin = vtpb.CloneVT()
+	if rhs := m.PeerShard; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
+			r.PeerShard = vtpb.CloneVT()
 		} else {
-			r.Twin = proto.Clone(rhs).(*ownership.Account)
+			r.PeerShard = proto.Clone(rhs).(*ownership.ShardState)
 		}
 	}
 	if len(m.unknownFields) > 0 {
@@ -464,7 +464,7 @@ func (m *Meet) CloneVT() *Meet {
 	return r
 }
 
-func (m *Meet) CloneMessageVT() proto.Message {
+func (m *Reconcile) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -641,8 +641,8 @@ func (m *Entry) CloneVT() *Entry {
 	r.Incarnation = m.Incarnation
 	r.Term = m.Term
 	r.Reason = m.Reason
-	r.Cut = m.Cut
-	r.Doubts = m.Doubts
+	r.ForkOffset = m.ForkOffset
+	r.EpochBumps = m.EpochBumps
 	r.RecordsAdded = m.RecordsAdded
 	r.BytesAdded = m.BytesAdded
 	r.Incomplete = m.Incomplete
@@ -938,7 +938,7 @@ func (m *State) CloneVT() *State {
 	r.Watching = m.Watching
 	r.Alarm = m.Alarm
 	r.AgeMs = m.AgeMs
-	r.ReceiptGeneration = m.ReceiptGeneration
+	r.IdempotencyGeneration = m.IdempotencyGeneration
 	r.GenerationBeganMs = m.GenerationBeganMs
 	r.Common = m.Common
 	r.InboxCommon = m.InboxCommon
@@ -952,11 +952,11 @@ func (m *State) CloneVT() *State {
 	r.NotedEnd = m.NotedEnd
 	r.Replay = m.Replay.CloneVT()
 	r.Dictionary = m.Dictionary
-	if rhs := m.Account; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.Account }); ok {
-			r.Account = vtpb.CloneVT()
+	if rhs := m.ShardState; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
+			r.ShardState = vtpb.CloneVT()
 		} else {
-			r.Account = proto.Clone(rhs).(*ownership.Account)
+			r.ShardState = proto.Clone(rhs).(*ownership.ShardState)
 		}
 	}
 	if rhs := m.ReviewWatchesAt; rhs != nil {
@@ -1436,15 +1436,15 @@ func (m *Command_Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Command_Meet) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_Reconcile) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_Meet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	if m.Meet != nil {
-		size, err := m.Meet.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Reconcile != nil {
+		size, err := m.Reconcile.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1605,14 +1605,14 @@ func (m *Command_AbandonedSnapshot) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	dAtA[i] = 0xf1
 	return len(dAtA) - i, nil
 }
-func (m *Command_Doubts) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Command_EpochBumps) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Command_Doubts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Command_EpochBumps) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
-	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubts))
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochBumps))
 	i--
 	dAtA[i] = 0x3
 	i--
@@ -2279,7 +2279,7 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Meet) MarshalVT() (dAtA []byte, err error) {
+func (m *Reconcile) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -2292,12 +2292,12 @@ func (m *Meet) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Meet) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Reconcile) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Meet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2325,8 +2325,8 @@ func (m *Meet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x11
 	}
-	if m.Twin != nil {
-		if vtmsg, ok := interface{}(m.Twin).(interface {
+	if m.PeerShard != nil {
+		if vtmsg, ok := interface{}(m.PeerShard).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -2336,7 +2336,7 @@ func (m *Meet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Twin)
+			encoded, err := proto.Marshal(m.PeerShard)
 			if err != nil {
 				return 0, err
 			}
@@ -2797,8 +2797,8 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.Doubts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubts))
+	if m.EpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochBumps))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -2871,8 +2871,8 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x7a
 	}
-	if m.Cut != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Cut))
+	if m.ForkOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForkOffset))
 		i--
 		dAtA[i] = 0x70
 	}
@@ -3682,8 +3682,8 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.ReceiptGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiptGeneration))
+	if m.IdempotencyGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdempotencyGeneration))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -3740,8 +3740,8 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Account != nil {
-		if vtmsg, ok := interface{}(m.Account).(interface {
+	if m.ShardState != nil {
+		if vtmsg, ok := interface{}(m.ShardState).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -3751,7 +3751,7 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Account)
+			encoded, err := proto.Marshal(m.ShardState)
 			if err != nil {
 				return 0, err
 			}
@@ -4298,14 +4298,14 @@ func (m *Command_Tick) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Command_Meet) SizeVT() (n int) {
+func (m *Command_Reconcile) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Meet != nil {
-		l = m.Meet.SizeVT()
+	if m.Reconcile != nil {
+		l = m.Reconcile.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -4401,13 +4401,13 @@ func (m *Command_AbandonedSnapshot) SizeVT() (n int) {
 	n += 10
 	return n
 }
-func (m *Command_Doubts) SizeVT() (n int) {
+func (m *Command_EpochBumps) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	n += 2 + protohelpers.SizeOfVarint(uint64(m.Doubts))
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.EpochBumps))
 	return n
 }
 func (m *Command_Losses) SizeVT() (n int) {
@@ -4691,19 +4691,19 @@ func (m *Tick) SizeVT() (n int) {
 	return n
 }
 
-func (m *Meet) SizeVT() (n int) {
+func (m *Reconcile) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Twin != nil {
-		if size, ok := interface{}(m.Twin).(interface {
+	if m.PeerShard != nil {
+		if size, ok := interface{}(m.PeerShard).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Twin)
+			l = proto.Size(m.PeerShard)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4929,8 +4929,8 @@ func (m *Entry) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Cut != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Cut))
+	if m.ForkOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForkOffset))
 	}
 	if m.Loss != nil {
 		if size, ok := interface{}(m.Loss).(interface {
@@ -4960,8 +4960,8 @@ func (m *Entry) SizeVT() (n int) {
 	if m.BytesAdded != 0 {
 		n += 2 + protohelpers.SizeOfZigzag(uint64(m.BytesAdded))
 	}
-	if m.Doubts != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Doubts))
+	if m.EpochBumps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EpochBumps))
 	}
 	l = len(m.TokenKey)
 	if l > 0 {
@@ -5193,13 +5193,13 @@ func (m *State) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Account != nil {
-		if size, ok := interface{}(m.Account).(interface {
+	if m.ShardState != nil {
+		if size, ok := interface{}(m.ShardState).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Account)
+			l = proto.Size(m.ShardState)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5231,8 +5231,8 @@ func (m *State) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ReceiptGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReceiptGeneration))
+	if m.IdempotencyGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdempotencyGeneration))
 	}
 	if m.GenerationBeganMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GenerationBeganMs))
@@ -5803,7 +5803,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Meet", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconcile", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5830,16 +5830,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Command_Meet); ok {
-				if err := oneof.Meet.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Command_Reconcile); ok {
+				if err := oneof.Reconcile.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Meet{}
+				v := &Reconcile{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Command_Meet{Meet: v}
+				m.Body = &Command_Reconcile{Reconcile: v}
 			}
 			iNdEx = postIndex
 		case 10:
@@ -6139,7 +6139,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			m.Body = &Command_AbandonedSnapshot{AbandonedSnapshot: v}
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumps", wireType)
 			}
 			var v uint64
 			for shift := uint(0); ; shift += 7 {
@@ -6156,7 +6156,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Body = &Command_Doubts{Doubts: v}
+			m.Body = &Command_EpochBumps{EpochBumps: v}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
@@ -7665,7 +7665,7 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Meet) UnmarshalVT(dAtA []byte) error {
+func (m *Reconcile) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7688,15 +7688,15 @@ func (m *Meet) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Meet: wiretype end group for non-group")
+			return fmt.Errorf("proto: Reconcile: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Meet: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Reconcile: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Twin", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerShard", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7723,17 +7723,17 @@ func (m *Meet) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Twin == nil {
-				m.Twin = &ownership.Account{}
+			if m.PeerShard == nil {
+				m.PeerShard = &ownership.ShardState{}
 			}
-			if unmarshal, ok := interface{}(m.Twin).(interface {
+			if unmarshal, ok := interface{}(m.PeerShard).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Twin); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PeerShard); err != nil {
 					return err
 				}
 			}
@@ -9003,9 +9003,9 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkOffset", wireType)
 			}
-			m.Cut = 0
+			m.ForkOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9015,7 +9015,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Cut |= uint64(b&0x7F) << shift
+				m.ForkOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9170,9 +9170,9 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			m.BytesAdded = int64(v)
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumps", wireType)
 			}
-			m.Doubts = 0
+			m.EpochBumps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9182,7 +9182,7 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Doubts |= uint64(b&0x7F) << shift
+				m.EpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10573,7 +10573,7 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardState", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -10600,17 +10600,17 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Account == nil {
-				m.Account = &ownership.Account{}
+			if m.ShardState == nil {
+				m.ShardState = &ownership.ShardState{}
 			}
-			if unmarshal, ok := interface{}(m.Account).(interface {
+			if unmarshal, ok := interface{}(m.ShardState).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Account); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ShardState); err != nil {
 					return err
 				}
 			}
@@ -10789,9 +10789,9 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptGeneration", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyGeneration", wireType)
 			}
-			m.ReceiptGeneration = 0
+			m.IdempotencyGeneration = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -10801,7 +10801,7 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReceiptGeneration |= uint32(b&0x7F) << shift
+				m.IdempotencyGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12585,7 +12585,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Meet", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Reconcile", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -12612,16 +12612,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if oneof, ok := m.Body.(*Command_Meet); ok {
-				if err := oneof.Meet.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if oneof, ok := m.Body.(*Command_Reconcile); ok {
+				if err := oneof.Reconcile.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				v := &Meet{}
+				v := &Reconcile{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
-				m.Body = &Command_Meet{Meet: v}
+				m.Body = &Command_Reconcile{Reconcile: v}
 			}
 			iNdEx = postIndex
 		case 10:
@@ -12920,7 +12920,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Body = &Command_AbandonedSnapshot{AbandonedSnapshot: v}
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumps", wireType)
 			}
 			var v uint64
 			for shift := uint(0); ; shift += 7 {
@@ -12937,7 +12937,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Body = &Command_Doubts{Doubts: v}
+			m.Body = &Command_EpochBumps{EpochBumps: v}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
@@ -14458,7 +14458,7 @@ func (m *Tick) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Meet) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *Reconcile) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -14481,15 +14481,15 @@ func (m *Meet) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Meet: wiretype end group for non-group")
+			return fmt.Errorf("proto: Reconcile: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Meet: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Reconcile: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Twin", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerShard", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -14516,17 +14516,17 @@ func (m *Meet) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Twin == nil {
-				m.Twin = &ownership.Account{}
+			if m.PeerShard == nil {
+				m.PeerShard = &ownership.ShardState{}
 			}
-			if unmarshal, ok := interface{}(m.Twin).(interface {
+			if unmarshal, ok := interface{}(m.PeerShard).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Twin); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.PeerShard); err != nil {
 					return err
 				}
 			}
@@ -15804,9 +15804,9 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 14:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Cut", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkOffset", wireType)
 			}
-			m.Cut = 0
+			m.ForkOffset = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15816,7 +15816,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Cut |= uint64(b&0x7F) << shift
+				m.ForkOffset |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15970,9 +15970,9 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.BytesAdded = int64(v)
 		case 50:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumps", wireType)
 			}
-			m.Doubts = 0
+			m.EpochBumps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -15982,7 +15982,7 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Doubts |= uint64(b&0x7F) << shift
+				m.EpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17370,7 +17370,7 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardState", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -17397,17 +17397,17 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Account == nil {
-				m.Account = &ownership.Account{}
+			if m.ShardState == nil {
+				m.ShardState = &ownership.ShardState{}
 			}
-			if unmarshal, ok := interface{}(m.Account).(interface {
+			if unmarshal, ok := interface{}(m.ShardState).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Account); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ShardState); err != nil {
 					return err
 				}
 			}
@@ -17590,9 +17590,9 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReceiptGeneration", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IdempotencyGeneration", wireType)
 			}
-			m.ReceiptGeneration = 0
+			m.IdempotencyGeneration = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -17602,7 +17602,7 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ReceiptGeneration |= uint32(b&0x7F) << shift
+				m.IdempotencyGeneration |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -5,7 +5,7 @@ import "math/bits"
 const longestCode = 10 // bits
 
 // code is a Huffman code for the symbols that are common in one context. Any other is written as the
-// escape and its number. Bits are packed lowest first.
+// escape and its number. Bits are compressed lowest first.
 type code struct {
 	// By symbol: its code above 4 bits of the code's length, or zero.
 	words [symbols]uint16

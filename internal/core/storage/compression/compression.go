@@ -1,16 +1,16 @@
 // Package compression compresses documents one at a time.
 //
-// A document is packed once, by the leader that accepts it. The Raft log, the link, both logs, the
-// records, unsaved changes and the cache then all hold the packed bytes, no compaction compresses them
-// again, and a read unpacks only what it returns.
+// A document is compressed once, by the leader that accepts it. The Raft log, the link, both logs, the
+// records, unsaved changes and the cache then all hold the compressed bytes, no compaction compresses them
+// again, and a read decompresses only what it returns.
 //
 // A few hundred bytes of JSON repeat nothing of their own; what they repeat is each other. So small
 // documents are coded with a Dictionary that was trained on their like, and large ones with zstd.
 //
 // Invariants:
-//   - Unpack returns exactly the bytes that were packed, whatever they were, with any dictionary.
+//   - Decompress returns exactly the bytes that were compressed, whatever they were, with any dictionary.
 //   - A dictionary never changes, and is named by the hash of its bytes.
-//   - A JSON document is also its own packed form, since none starts with one of our markers.
+//   - A JSON document is also its own compressed form, since none starts with one of our markers.
 package compression
 
 import (
@@ -24,20 +24,20 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 )
 
-// The first byte of a packed document, unless it is plain. Its length follows, as a varint.
+// The first byte of a compressed document, unless it is plain. Its length follows, as a varint.
 const (
-	markVerbatim   = 0 // then the document, which begins with a marker itself
-	markDictionary = 1 // then the dictionary's ID, and the codes
-	markZstd       = 2 // then a frame
+	tagVerbatim   = 0 // then the document, which begins with a marker itself
+	tagDictionary = 1 // then the dictionary's ID, and the codes
+	tagZstd       = 2 // then a frame
 )
 
-// LargeBytes is the size from which a document is packed without a dictionary.
+// LargeBytes is the size from which a document is compressed without a dictionary.
 const LargeBytes = 4 << 10
 
 // ErrMalformed is returned for bytes that this package did not write.
 var ErrMalformed = errors.New("a packed document or a dictionary is malformed")
 
-// encoders is how many large documents can be packed at once. Each keeps a few megabytes once it has been used.
+// encoders is how many large documents can be compressed at once. Each keeps a few megabytes once it has been used.
 const encoders = 4
 
 // Neither constructor can fail with these options.
@@ -53,73 +53,73 @@ var (
 	})
 )
 
-// Pack returns a document's packed form, which may be the document itself. d may be nil.
-func Pack(d *Dictionary, document []byte) []byte {
-	start := func(mark byte) []byte {
-		return binary.AppendUvarint(append(make([]byte, 0, 16+len(document)/2), mark), uint64(len(document)))
+// Compress returns a document's compressed form, which may be the document itself. d may be nil.
+func Compress(d *Dictionary, document []byte) []byte {
+	start := func(tag byte) []byte {
+		return binary.AppendUvarint(append(make([]byte, 0, 16+len(document)/2), tag), uint64(len(document)))
 	}
-	var packed []byte
+	var compressed []byte
 	switch {
 	case len(document) == 0:
 	case len(document) >= LargeBytes:
-		packed = zstdEncoder().EncodeAll(document, start(markZstd))
+		compressed = zstdEncoder().EncodeAll(document, start(tagZstd))
 	case d != nil:
-		packed = d.encode(binary.BigEndian.AppendUint32(start(markDictionary), uint32(d.id)), document)
+		compressed = d.encode(binary.BigEndian.AppendUint32(start(tagDictionary), uint32(d.id)), document)
 	}
 	switch {
-	case packed != nil && len(packed) < len(document):
-		return packed
+	case compressed != nil && len(compressed) < len(document):
+		return compressed
 	case isPlain(document):
 		return document
 	default:
-		return append(start(markVerbatim), document...)
+		return append(start(tagVerbatim), document...)
 	}
 }
 
-func isPlain(packed []byte) bool { return len(packed) == 0 || packed[0] > markZstd }
+func isPlain(compressed []byte) bool { return len(compressed) == 0 || compressed[0] > tagZstd }
 
-// split returns the length of the document, and what follows it in a packed form that is not plain.
-func split(packed []byte) (size int, body []byte) {
-	n, width := binary.Uvarint(packed[1:])
+// split returns the length of the document, and what follows it in a compressed form that is not plain.
+func split(compressed []byte) (size int, body []byte) {
+	n, width := binary.Uvarint(compressed[1:])
 	if width <= 0 || n > limits.RecordBytes {
 		return 0, nil
 	}
-	return int(n), packed[1+width:]
+	return int(n), compressed[1+width:]
 }
 
 // Size returns the length of the document.
-func Size(packed []byte) int {
-	if isPlain(packed) {
-		return len(packed)
+func Size(compressed []byte) int {
+	if isPlain(compressed) {
+		return len(compressed)
 	}
-	size, _ := split(packed)
+	size, _ := split(compressed)
 	return size
 }
 
-// Needs returns the dictionary that a document was packed with, or zero if there is none.
-func Needs(packed []byte) ID {
-	if len(packed) > 0 && packed[0] == markDictionary {
-		if _, body := split(packed); len(body) >= 4 {
+// Needs returns the dictionary that a document was compressed with, or zero if there is none.
+func Needs(compressed []byte) ID {
+	if len(compressed) > 0 && compressed[0] == tagDictionary {
+		if _, body := split(compressed); len(body) >= 4 {
 			return ID(binary.BigEndian.Uint32(body))
 		}
 	}
 	return 0
 }
 
-// Unpack appends the document to a buffer, which may be nil. d is the dictionary that it Needs, or nil.
-func Unpack(to []byte, d *Dictionary, packed []byte) ([]byte, error) {
-	if isPlain(packed) {
-		return append(to, packed...), nil
+// Decompress appends the document to a buffer, which may be nil. d is the dictionary that it Needs, or nil.
+func Decompress(to []byte, d *Dictionary, compressed []byte) ([]byte, error) {
+	if isPlain(compressed) {
+		return append(to, compressed...), nil
 	}
 	var longer []byte
 	var err error
-	size, body := split(packed)
+	size, body := split(compressed)
 	switch {
-	case packed[0] == markVerbatim:
+	case compressed[0] == tagVerbatim:
 		longer = append(to, body...)
-	case packed[0] == markZstd:
+	case compressed[0] == tagZstd:
 		longer, err = zstdDecoder().DecodeAll(body, slices.Grow(to, size)[:len(to):len(to)+size])
-	case d != nil && d.id == Needs(packed):
+	case d != nil && d.id == Needs(compressed):
 		longer = d.decode(to, body[4:], size)
 	}
 	if err != nil || size == 0 || len(longer) != len(to)+size {

@@ -48,15 +48,15 @@ func contacts(seed uint64, n int) (documents [][]byte) {
 	return documents
 }
 
-func roundTrip(t interface{ Fatalf(string, ...any) }, d *compression.Dictionary, document []byte) (packed []byte) {
-	packed = compression.Pack(d, document)
-	if compression.Needs(packed) == 0 {
+func roundTrip(t interface{ Fatalf(string, ...any) }, d *compression.Dictionary, document []byte) (compressed []byte) {
+	compressed = compression.Compress(d, document)
+	if compression.Needs(compressed) == 0 {
 		d = nil
 	}
-	if got, err := compression.Unpack([]byte("kept"), d, packed); err != nil || string(got) != "kept"+string(document) || compression.Size(packed) != len(document) {
-		t.Fatalf("%q came back as %q, of size %d: %v", document, got, compression.Size(packed), err)
+	if got, err := compression.Decompress([]byte("kept"), d, compressed); err != nil || string(got) != "kept"+string(document) || compression.Size(compressed) != len(document) {
+		t.Fatalf("%q came back as %q, of size %d: %v", document, got, compression.Size(compressed), err)
 	}
-	return packed
+	return compressed
 }
 
 func TestAnyBytesComeBack(t *testing.T) {
@@ -70,8 +70,8 @@ func TestAnyBytesComeBack(t *testing.T) {
 		}
 		for _, document := range append(samples, text.Draw(t, "other"), bytes.Repeat(slices.Concat(samples...), 20)) {
 			roundTrip(t, nil, document)
-			if !bytes.Equal(roundTrip(t, d, document), compression.Pack(trained, document)) {
-				t.Fatalf("a dictionary packs differently once stored")
+			if !bytes.Equal(roundTrip(t, d, document), compression.Compress(trained, document)) {
+				t.Fatalf("a dictionary compresses differently once stored")
 			}
 		}
 	})
@@ -79,11 +79,11 @@ func TestAnyBytesComeBack(t *testing.T) {
 
 func TestLikeDocumentsShrink(t *testing.T) {
 	for name, kind := range map[string]func(uint64, int) [][]byte{"orders": orders, "contacts": contacts} {
-		d, plain, packed := compression.Train(kind(1, 128)), 0, 0
+		d, plain, compressed := compression.Train(kind(1, 128)), 0, 0
 		for _, document := range kind(2, 500) {
-			plain, packed = plain+len(document), packed+len(roundTrip(t, d, document))
+			plain, compressed = plain+len(document), compressed+len(roundTrip(t, d, document))
 		}
-		if ratio := float64(plain) / float64(packed); ratio < 2.5 {
+		if ratio := float64(plain) / float64(compressed); ratio < 2.5 {
 			t.Errorf("%s shrink only %.2f times", name, ratio)
 		}
 		if compression.Train(kind(1, 128)).ID() != d.ID() {
@@ -93,32 +93,32 @@ func TestLikeDocumentsShrink(t *testing.T) {
 }
 
 func TestAnotherDictionaryIsRefused(t *testing.T) {
-	packed := compression.Pack(compression.Train(orders(1, 20)), orders(2, 1)[0])
-	if _, err := compression.Unpack(nil, compression.Train(contacts(1, 20)), packed); err == nil {
-		t.Fatal("it was unpacked")
+	compressed := compression.Compress(compression.Train(orders(1, 20)), orders(2, 1)[0])
+	if _, err := compression.Decompress(nil, compression.Train(contacts(1, 20)), compressed); err == nil {
+		t.Fatal("it was decompressed")
 	}
 }
 
-func FuzzUnpack(f *testing.F) {
+func FuzzDecompress(f *testing.F) {
 	d := compression.Train(orders(1, 20))
-	f.Add(d.Bytes(), compression.Pack(d, orders(2, 1)[0]))
-	f.Add([]byte{}, compression.Pack(nil, make([]byte, compression.LargeBytes)))
-	f.Fuzz(func(t *testing.T, stored, packed []byte) {
+	f.Add(d.Bytes(), compression.Compress(d, orders(2, 1)[0]))
+	f.Add([]byte{}, compression.Compress(nil, make([]byte, compression.LargeBytes)))
+	f.Fuzz(func(t *testing.T, stored, compressed []byte) {
 		d, _ := compression.Parse(stored)
-		if document, err := compression.Unpack(nil, d, packed); err == nil {
+		if document, err := compression.Decompress(nil, d, compressed); err == nil {
 			roundTrip(t, d, document)
 		}
 	})
 }
 
-// BenchmarkPacking sets our dictionary beside zstd's, each trained on the same documents.
-func BenchmarkPacking(b *testing.B) {
+// BenchmarkCompression sets our dictionary beside zstd's, each trained on the same documents.
+func BenchmarkCompression(b *testing.B) {
 	for name, kind := range map[string]func(uint64, int) [][]byte{"orders": orders, "contacts": contacts} {
 		samples, documents := kind(1, 128), kind(2, 2000)
 		d := compression.Train(samples)
 		compare(b, name+"/ours", documents,
-			func(document []byte) []byte { return compression.Pack(d, document) },
-			func(packed []byte) ([]byte, error) { return compression.Unpack(nil, d, packed) })
+			func(document []byte) []byte { return compression.Compress(d, document) },
+			func(compressed []byte) ([]byte, error) { return compression.Decompress(nil, d, compressed) })
 
 		theirs, err := zstd.BuildDict(zstd.BuildDictOptions{ID: 1, Contents: samples[16:], History: slices.Concat(samples[:16]...), Offsets: [3]int{1, 4, 8}})
 		if err != nil {
@@ -128,7 +128,7 @@ func BenchmarkPacking(b *testing.B) {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderDicts(theirs), zstd.WithDecoderConcurrency(1))
 		compare(b, name+"/zstd", documents,
 			func(document []byte) []byte { return encoder.EncodeAll(document, nil) },
-			func(packed []byte) ([]byte, error) { return decoder.DecodeAll(packed, nil) })
+			func(compressed []byte) ([]byte, error) { return decoder.DecodeAll(compressed, nil) })
 		b.Run(name+"/train", func(b *testing.B) {
 			for b.Loop() {
 				compression.Train(samples)
@@ -137,40 +137,40 @@ func BenchmarkPacking(b *testing.B) {
 	}
 }
 
-func compare(b *testing.B, name string, documents [][]byte, pack func([]byte) []byte, unpack func([]byte) ([]byte, error)) {
-	var packed [][]byte
+func compare(b *testing.B, name string, documents [][]byte, compress func([]byte) []byte, decompress func([]byte) ([]byte, error)) {
+	var compressed [][]byte
 	for _, document := range documents {
-		packed = append(packed, pack(document))
+		compressed = append(compressed, compress(document))
 	}
 	b.Run(name+"/pack", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
-			pack(documents[i%len(documents)])
+			compress(documents[i%len(documents)])
 		}
-		b.ReportMetric(float64(len(slices.Concat(documents...)))/float64(len(slices.Concat(packed...))), "ratio")
+		b.ReportMetric(float64(len(slices.Concat(documents...)))/float64(len(slices.Concat(compressed...))), "ratio")
 	})
 	b.Run(name+"/unpack", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
-			if _, err := unpack(packed[i%len(packed)]); err != nil {
+			if _, err := decompress(compressed[i%len(compressed)]); err != nil {
 				b.Fatal(err)
 			}
 		}
 	})
 }
 
-// BenchmarkUnpackCold is closer to a node, where other work has pushed a dictionary's tables out of
+// BenchmarkDecompressCold is closer to a node, where other work has pushed a dictionary's tables out of
 // the processor's nearer caches by the time that it is next used.
-func BenchmarkUnpackCold(b *testing.B) {
+func BenchmarkDecompressCold(b *testing.B) {
 	trained := compression.Train(orders(1, 200))
-	var packed [][]byte
+	var compressed [][]byte
 	for _, document := range orders(2, 2000) {
-		packed = append(packed, compression.Pack(trained, document))
+		compressed = append(compressed, compression.Compress(trained, document))
 	}
 	copies := make([]*compression.Dictionary, 1000)
 	for i := range copies {
 		copies[i], _ = compression.Parse(trained.Bytes())
 	}
 	for i := 0; b.Loop(); i++ {
-		if _, err := compression.Unpack(nil, copies[i*37%len(copies)], packed[i%len(packed)]); err != nil {
+		if _, err := compression.Decompress(nil, copies[i*37%len(copies)], compressed[i%len(compressed)]); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -16,7 +16,7 @@ const (
 )
 
 // Library has a node's shards use the same dictionaries wherever that costs little. One that is in
-// constant use stays in the processor's cache, and then a document unpacks in half the time.
+// constant use stays in the processor's cache, and then a document decompresses in half the time.
 // The zero value is empty. It is safe from any goroutine.
 type Library struct {
 	mu sync.Mutex
@@ -72,11 +72,11 @@ func (l *Library) Improve(current *Dictionary, samples [][]byte) *Dictionary {
 	return nil
 }
 
-// beats reports whether d packs the documents clearly smaller than another does. Either may be nil.
+// beats reports whether d compresses the documents clearly smaller than another does. Either may be nil.
 func beats(d, other *Dictionary, documents [][]byte) bool {
 	ours, theirs := 0, 0
 	for _, document := range documents {
-		ours, theirs = ours+len(Pack(d, document)), theirs+len(Pack(other, document))
+		ours, theirs = ours+len(Compress(d, document)), theirs+len(Compress(other, document))
 	}
 	return 100*ours <= (100-leastGainPercent)*theirs
 }

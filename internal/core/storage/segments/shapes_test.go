@@ -32,15 +32,15 @@ var shapes = []shape{
 
 // What a shard stores for a write, in bytes or in checkpoints, as at the peak.
 const (
-	writesPerSave      = 10_000
-	recordBytes        = 210
-	rowBytes           = 40
-	receiptBytes       = 16
-	runBytes           = 1500
-	writesPerRun       = 6
-	savesInLog         = 15
-	savesPerGeneration = 48 // of idempotency records
-	keptGenerations    = 4
+	writesPerSave          = 10_000
+	recordBytes            = 210
+	rowBytes               = 40
+	idempotencyRecordBytes = 16
+	runBytes               = 1500
+	writesPerRun           = 6
+	savesInLog             = 15
+	savesPerGeneration     = 48 // of idempotency records
+	keptGenerations        = 4
 )
 
 // shard makes up one space's keys. Its records are numbered in the order of their keys.
@@ -94,7 +94,7 @@ func (s *shard) writes() (pairs []pair, dropped []engine.Range) {
 	for i := range records {
 		records[i] = s.random.IntN(s.size)
 		hash := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(s.numbered('k', generation), s.random.Uint64()), s.random.Uint32())
-		pairs = append(pairs, pair{hash, s.value(i, receiptBytes)})
+		pairs = append(pairs, pair{hash, s.value(i, idempotencyRecordBytes)})
 	}
 	slices.SortFunc(pairs, func(a, b pair) int { return bytes.Compare(a.key, b.key) })
 	for i := range runs {

@@ -23,7 +23,7 @@ func TestFaults(t *testing.T) {
 	}{
 		{"AChangeMayFailAtAnyOperation", 8, failEverywhere((*trial).failingChange)},
 		{"ACompactionMayFailAtAnyOperation", 3, failEverywhere((*trial).failingCompaction)},
-		{"LifeAfterLifeEndsInAFailure", 4, lifeAfterLife},
+		{"LifeAfterLifeEndsInAFailure", 4, bootAfterBoot},
 		{"DamageIsNeverAnsweredOrCopied", 60, spreadDamage},
 		{"ViewsOutlastSavesAndCompactions", 2, race},
 		{"RoomAndFilesAreGivenBack", 2, giveBack},
@@ -133,8 +133,8 @@ func (r *trial) survive(disk *faultyDisk, m mishap) {
 	r.recovers(disk.afterPowerLoss(), 0, nil)
 }
 
-// lifeAfterLife keeps one disk through many failures, so that each start meets what the last ones left behind.
-func lifeAfterLife(t *testing.T, seed uint64) {
+// bootAfterBoot keeps one disk through many failures, so that each start meets what the last ones left behind.
+func bootAfterBoot(t *testing.T, seed uint64) {
 	disk := newFaultyDisk(memfs.NewCrashable(), rand.New(rand.NewPCG(seed, 1)))
 	r := newTrial(t, seed, disk)
 	for range 15 {

@@ -2,7 +2,7 @@
 //
 // There are a few slots, one fewer than the node has processors, and all work for callers is done in a [Turn] that
 // holds one. However many callers come, Go's scheduler then has only a few goroutines to run besides the core's.
-// A turn is timed and charged to its payer, and a free slot goes to the payer that has lately used least. Nobody
+// A turn is timed and charged to its quota account, and a free slot goes to the quota account that has lately used least. Nobody
 // waits while there is a slot for them, and nothing has a price: whatever runs in a turn is paid for.
 //
 // CockroachDB's admission control is the model, both for the slots and for adding to them while processors are idle.
@@ -40,7 +40,7 @@ const (
 	manyGoroutines = 16
 	lookPeriod     = 5 * time.Millisecond
 	// A turn may be inside gRPC or net/http, waiting for something that its caller controls. So unless it is Reading, it loses
-	// its slot after stuckTurn if threads are idle, and after longestTurn in any case. Its payer is charged for all of the time.
+	// its slot after stuckTurn if threads are idle, and after longestTurn in any case. Its quota account is charged for all of the time.
 	stuckTurn   = 20 * time.Millisecond
 	longestTurn = 500 * time.Millisecond
 )
@@ -105,12 +105,12 @@ func (g *Gate) Holding(kind Kind) int {
 }
 
 // Overloaded reports whether reads have been arriving faster than they are served, for longer than a burst lasts, and
-// further ones of a payer are waiting. One whose read was only delayed by the flood of others is not overloaded.
-func (g *Gate) Overloaded(payer quota.Payer) bool {
+// further ones of a quota account are waiting. One whose read was only delayed by the flood of others is not overloaded.
+func (g *Gate) Overloaded(account quota.Account) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.backlog.Observe(g.queues[Reading].waiting, g.now())
-	return g.backlog.Overloaded() && g.queues[Reading].Has(payer)
+	return g.backlog.Overloaded() && g.queues[Reading].Has(account)
 }
 
 // Turn is one line of work, which holds a slot between each Begin and End. It is safe from any goroutine.
@@ -125,7 +125,7 @@ type Turn struct {
 	// abandoned is set once its caller has gone. It may still be in a queue, and is dropped when it comes up.
 	abandoned bool
 	kind      Kind
-	payer     quota.Payer
+	account   quota.Account
 	began     machine.Instant
 }
 
@@ -140,7 +140,7 @@ func (g *Gate) NewTurn(gone <-chan struct{}) *Turn { return &Turn{gate: g, gone:
 // callers who pass a slot from one to the next would keep a processor to themselves, since Go runs a goroutine that was
 // just woken before all others. And on one thread no slot would ever be found taken, so that 300 callers would each run
 // for their 10 ms in front of the core's loop. As it is they find the slots taken, and leave Go's queue for the gate's.
-func (t *Turn) Begin(kind Kind, payer quota.Payer) bool {
+func (t *Turn) Begin(kind Kind, account quota.Account) bool {
 	t.beginning.Lock()
 	defer t.beginning.Unlock()
 	select {
@@ -149,7 +149,7 @@ func (t *Turn) Begin(kind Kind, payer quota.Payer) bool {
 		return false
 	default:
 	}
-	if t.tryBegin(kind, payer) {
+	if t.tryBegin(kind, account) {
 		if !t.gate.wide && t.gate.crowded() {
 			runtime.Gosched()
 		}
@@ -181,14 +181,14 @@ func (g *Gate) crowded() bool {
 }
 
 // tryBegin joins the queue if it reports false.
-func (t *Turn) tryBegin(kind Kind, payer quota.Payer) bool {
+func (t *Turn) tryBegin(kind Kind, account quota.Account) bool {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if t.running {
 		return true
 	}
-	t.kind, t.payer = kind, payer
+	t.kind, t.account = kind, account
 	if q := &g.queues[kind]; len(g.holders) < g.slots && q.holding < q.most { // Then nobody of this kind waits.
 		g.seat(t)
 		return true
@@ -196,7 +196,7 @@ func (t *Turn) tryBegin(kind Kind, payer quota.Payer) bool {
 	if t.granted == nil {
 		t.granted = make(chan struct{}, 1)
 	}
-	g.queues[kind].Push(payer, t)
+	g.queues[kind].Push(account, t)
 	g.queues[kind].waiting++
 	if !g.watching {
 		g.watchSoon()
@@ -204,14 +204,14 @@ func (t *Turn) tryBegin(kind Kind, payer quota.Payer) bool {
 	return false
 }
 
-// ChargeTo has another payer pay for the rest of the turn.
-func (t *Turn) ChargeTo(payer quota.Payer) {
+// ChargeTo has another quota account pay for the rest of the turn.
+func (t *Turn) ChargeTo(account quota.Account) {
 	g := t.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if t.running {
 		g.charge(t)
-		t.payer = payer
+		t.account = account
 	}
 }
 
@@ -247,7 +247,7 @@ func (t *Turn) End() {
 
 func (g *Gate) charge(t *Turn) {
 	now := g.now()
-	g.usage.Charge(t.payer, now.Sub(t.began))
+	g.usage.Charge(t.account, now.Sub(t.began))
 	t.began = now
 }
 

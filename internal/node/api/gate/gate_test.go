@@ -21,14 +21,14 @@ func await(condition func() bool) {
 // begin returns a turn that has a slot.
 func begin(g *Gate, kind Kind, credential string) *Turn {
 	turn := g.NewTurn(nil)
-	turn.Begin(kind, quota.PayerOf(credential, ""))
+	turn.Begin(kind, quota.AccountOf(credential, ""))
 	return turn
 }
 
 func TestAFreeSlotGoesToWhoeverHasUsedLeast(t *testing.T) {
 	usage := &quota.Usage{}
-	usage.Charge(quota.PayerOf("busy", ""), 20*time.Millisecond)
-	usage.Charge(quota.PayerOf("hog", ""), 100*time.Millisecond)
+	usage.Charge(quota.AccountOf("busy", ""), 20*time.Millisecond)
+	usage.Charge(quota.AccountOf("hog", ""), 100*time.Millisecond)
 	g := New(usage, 1, 1)
 	holder, served := begin(g, Reading, "holder"), make(chan string)
 	for i, credential := range []string{"hog", "busy", "quiet"} {
@@ -38,7 +38,7 @@ func TestAFreeSlotGoesToWhoeverHasUsedLeast(t *testing.T) {
 		}()
 		await(func() bool { return g.Waiting(Reading) == i+1 })
 	}
-	holder.ChargeTo(quota.PayerOf("hog", "")) // A slow machine must not make the others' use be forgotten.
+	holder.ChargeTo(quota.AccountOf("hog", "")) // A slow machine must not make the others' use be forgotten.
 	holder.End()
 	if first := <-served; first != "quiet" {
 		t.Errorf("%s went first", first)
@@ -48,12 +48,12 @@ func TestAFreeSlotGoesToWhoeverHasUsedLeast(t *testing.T) {
 	}
 }
 
-func TestAPayerMayHaveAllThatNobodyElseWants(t *testing.T) {
+func TestAQuotaAccountMayHaveAllThatNobodyElseWants(t *testing.T) {
 	usage := &quota.Usage{}
-	usage.Charge(quota.PayerOf("hog", ""), time.Hour)
+	usage.Charge(quota.AccountOf("hog", ""), time.Hour)
 	g := New(usage, 8, 32)
 	for range 7 {
-		if !g.NewTurn(nil).tryBegin(Reading, quota.PayerOf("hog", "")) {
+		if !g.NewTurn(nil).tryBegin(Reading, quota.AccountOf("hog", "")) {
 			t.Fatal("it waits beside a free slot")
 		}
 	}
@@ -62,7 +62,7 @@ func TestAPayerMayHaveAllThatNobodyElseWants(t *testing.T) {
 func TestStrangersWaitWhileCallersDoNot(t *testing.T) {
 	g := New(&quota.Usage{}, 4, 16)
 	begin(g, Stranger, "one")
-	if g.NewTurn(nil).tryBegin(Stranger, quota.PayerOf("another", "")) || !g.NewTurn(nil).tryBegin(Serving, quota.PayerOf("shop", "")) {
+	if g.NewTurn(nil).tryBegin(Stranger, quota.AccountOf("another", "")) || !g.NewTurn(nil).tryBegin(Serving, quota.AccountOf("shop", "")) {
 		t.Error("a second stranger got a slot, or a caller got none")
 	}
 }
@@ -98,7 +98,7 @@ func TestATurnThatNeverEndsLosesItsSlotAndIsPaidFor(t *testing.T) {
 	g := New(usage, 1, 1)
 	begin(g, Stranger, "stuck")
 	begin(g, Stranger, "next")
-	if !usage.Less(quota.PayerOf("next", ""), quota.PayerOf("stuck", "")) {
+	if !usage.Less(quota.AccountOf("next", ""), quota.AccountOf("stuck", "")) {
 		t.Error("it was free")
 	}
 }
@@ -109,7 +109,7 @@ func TestATurnThatKeepsAThreadBusyKeepsItsSlot(t *testing.T) {
 	g := New(&quota.Usage{}, 2, 1)
 	holder, began := begin(g, Stranger, "one"), time.Now()
 	defer holder.End()
-	g.NewTurn(nil).tryBegin(Stranger, quota.PayerOf("another", ""))
+	g.NewTurn(nil).tryBegin(Stranger, quota.AccountOf("another", ""))
 	for time.Since(began) < 5*stuckTurn {
 	}
 	if g.Waiting(Stranger) == 0 && time.Since(began) < longestTurn {

@@ -36,8 +36,8 @@ func (r *route) status() int {
 	return http.StatusOK
 }
 
-// orFar lets a route's question be put to the other region.
-func orFar(r *route) *route {
+// orRemote lets a route's question be put to the other region.
+func orRemote(r *route) *route {
 	near := r.request
 	r.parameters = append(r.parameters, farParameter)
 	r.request = func(in *input) *pb.Request {

@@ -21,7 +21,7 @@ var (
 )
 
 func adminRoutes() []*route {
-	return []*route{orFar(&route{
+	return []*route{orRemote(&route{
 		method: "GET", path: "/v1/status", id: "getStatus", summary: "The state of this region. Answered in every state.",
 		parameters: []*parameter{shardsParameter}, gives: ok(message(&pb.StatusResponse{})), request: getStatus,
 	}), {
@@ -43,7 +43,7 @@ func adminRoutes() []*route {
 	},
 		shortList("/v1/credentials", "listCredentials", "List credentials, without their secrets.",
 			&pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}}, &pb.ListCredentialsResponse{}),
-		orFar(shortList("/v1/nodes", "listNodes", "List this region's nodes.",
+		orRemote(shortList("/v1/nodes", "listNodes", "List this region's nodes.",
 			&pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}, &pb.ListNodesResponse{})),
 		changeNode("add", "Let a new node join this region.", newNode{}),
 		changeNode("drain", "Move a node's copies to the others.", nil),

@@ -44,7 +44,7 @@ func dataRoutes() []*route {
 		parameters: []*parameter{tenantParameter}, takes: newTenant{},
 		gives:   map[int]shape{http.StatusOK: message(&pb.Tenant{}), http.StatusCreated: message(&pb.Tenant{})},
 		request: createTenant, answer: answerCreation,
-	}, orFar(&route{
+	}, orRemote(&route{
 		method: "GET", path: tenant, id: "getTenant", summary: "Read a tenant, as this region knows it.",
 		parameters: []*parameter{tenantParameter, afterParameter, waitParameter}, gives: ok(message(&pb.Tenant{})), request: getTenant,
 	}), {

@@ -31,17 +31,17 @@ type Question struct {
 	// The group that serves it: a shard or the directory.
 	Group uint32 `protobuf:"varint,2,opt,name=group,proto3" json:"group,omitempty"`
 	// How long the asker will wait.
-	PatienceMs uint32 `protobuf:"varint,3,opt,name=patience_ms,json=patienceMs,proto3" json:"patience_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,3,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// A read must show all that was committed before it: only a confirmed leader may serve it.
 	Latest bool `protobuf:"varint,15,opt,name=latest,proto3" json:"latest,omitempty"`
-	// So must a read that finds a copy which has not applied this index.
+	// So must a read that finds a replica which has not applied this index.
 	Floor uint64 `protobuf:"varint,12,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The same in the other region's group, should the read be passed on to it. Zero if the asker has none yet.
 	RemoteFloor uint64 `protobuf:"varint,11,opt,name=remote_floor,json=remoteFloor,proto3" json:"remote_floor,omitempty"`
 	// Of a read from the other region: the term of the asker's shard.
 	AskerTerm uint64 `protobuf:"varint,16,opt,name=asker_term,json=askerTerm,proto3" json:"asker_term,omitempty"`
-	// Of a change: when the asker gives up, at the least, on the clock of that life of the receiver.
-	Life   uint64 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`
+	// Of a change: when the asker gives up, at the least, on the clock of that boot of the receiver.
+	BootId uint64 `protobuf:"fixed64,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Expiry int64  `protobuf:"varint,14,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
@@ -99,9 +99,9 @@ func (x *Question) GetGroup() uint32 {
 	return 0
 }
 
-func (x *Question) GetPatienceMs() uint32 {
+func (x *Question) GetTimeoutMs() uint32 {
 	if x != nil {
-		return x.PatienceMs
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -134,9 +134,9 @@ func (x *Question) GetAskerTerm() uint64 {
 	return 0
 }
 
-func (x *Question) GetLife() uint64 {
+func (x *Question) GetBootId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.BootId
 	}
 	return 0
 }
@@ -323,11 +323,11 @@ type Answer struct {
 	Declined bool `protobuf:"varint,2,opt,name=declined,proto3" json:"declined,omitempty"`
 	// Of a move.
 	Tenants uint64 `protobuf:"varint,3,opt,name=tenants,proto3" json:"tenants,omitempty"`
-	// Of a survey: the copies that are ready, and the node's traffic.
-	Shards       []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
-	Traffic      []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
-	Alarms       []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	CopiesBehind uint32                    `protobuf:"varint,60,opt,name=copies_behind,json=copiesBehind,proto3" json:"copies_behind,omitempty"`
+	// Of a survey: the replicas that are ready, and the node's traffic.
+	Shards         []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Traffic        []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
+	Alarms         []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	ReplicasBehind uint32                    `protobuf:"varint,60,opt,name=replicas_behind,json=replicasBehind,proto3" json:"replicas_behind,omitempty"`
 	// Of a read that showed all that was committed before it: an index that covers that.
 	Floor uint64 `protobuf:"varint,7,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The same in the other region's group, of a read that was passed on to it.
@@ -341,7 +341,7 @@ type Answer struct {
 	// Of the question whether a node has been replaced.
 	Replaced bool `protobuf:"varint,20,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Of a change: a reading of the answerer's clock.
-	Life          uint64 `protobuf:"fixed64,13,opt,name=life,proto3" json:"life,omitempty"`
+	BootId        uint64 `protobuf:"fixed64,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Clock         int64  `protobuf:"varint,14,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -419,9 +419,9 @@ func (x *Answer) GetAlarms() []string {
 	return nil
 }
 
-func (x *Answer) GetCopiesBehind() uint32 {
+func (x *Answer) GetReplicasBehind() uint32 {
 	if x != nil {
-		return x.CopiesBehind
+		return x.ReplicasBehind
 	}
 	return 0
 }
@@ -468,9 +468,9 @@ func (x *Answer) GetReplaced() bool {
 	return false
 }
 
-func (x *Answer) GetLife() uint64 {
+func (x *Answer) GetBootId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.BootId
 	}
 	return 0
 }
@@ -486,18 +486,18 @@ var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileD
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xea\x03\n" +
+	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xed\x03\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
-	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1f\n" +
-	"\vpatience_ms\x18\x03 \x01(\rR\n" +
-	"patienceMs\x12\x16\n" +
+	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x03 \x01(\rR\ttimeoutMs\x12\x16\n" +
 	"\x06latest\x18\x0f \x01(\bR\x06latest\x12\x14\n" +
 	"\x05floor\x18\f \x01(\x04R\x05floor\x12!\n" +
 	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x1d\n" +
 	"\n" +
-	"asker_term\x18\x10 \x01(\x04R\taskerTerm\x12\x12\n" +
-	"\x04life\x18\r \x01(\x06R\x04life\x12\x16\n" +
+	"asker_term\x18\x10 \x01(\x04R\taskerTerm\x12\x17\n" +
+	"\aboot_id\x18\r \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06expiry\x18\x0e \x01(\x03R\x06expiry\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.homeport.v1.RequestH\x00R\arequest\x12*\n" +
 	"\x04move\x18\x05 \x01(\v2\x14.homeport.shard.MoveH\x00R\x04move\x121\n" +
@@ -509,23 +509,23 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
 	"\n" +
-	"VouchDisks\"\xe7\x03\n" +
+	"VouchDisks\"\xf0\x03\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x120\n" +
 	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
-	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12#\n" +
-	"\rcopies_behind\x18< \x01(\rR\fcopiesBehind\x12\x14\n" +
+	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12'\n" +
+	"\x0freplicas_behind\x18< \x01(\rR\x0ereplicasBehind\x12\x14\n" +
 	"\x05floor\x18\a \x01(\x04R\x05floor\x12!\n" +
 	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x1b\n" +
 	"\tnot_owner\x18\n" +
 	" \x01(\bR\bnotOwner\x12!\n" +
 	"\fasker_behind\x18\x0f \x01(\bR\vaskerBehind\x12\x12\n" +
 	"\x04late\x18\f \x01(\bR\x04late\x12\x1a\n" +
-	"\breplaced\x18\x14 \x01(\bR\breplaced\x12\x12\n" +
-	"\x04life\x18\r \x01(\x06R\x04life\x12\x14\n" +
+	"\breplaced\x18\x14 \x01(\bR\breplaced\x12\x17\n" +
+	"\aboot_id\x18\r \x01(\x06R\x06bootId\x12\x14\n" +
 	"\x05clock\x18\x0e \x01(\x03R\x05clockB?Z=tidewell.dev/homeport/internal/core/frontdoor/router/routerpbb\x06proto3"
 
 var (

@@ -29,12 +29,12 @@ func (m *Question) CloneVT() *Question {
 	r := new(Question)
 	r.Actor = m.Actor
 	r.Group = m.Group
-	r.PatienceMs = m.PatienceMs
+	r.TimeoutMs = m.TimeoutMs
 	r.Latest = m.Latest
 	r.Floor = m.Floor
 	r.RemoteFloor = m.RemoteFloor
 	r.AskerTerm = m.AskerTerm
-	r.Life = m.Life
+	r.BootId = m.BootId
 	r.Expiry = m.Expiry
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isQuestion_Body }).CloneVT()
@@ -147,14 +147,14 @@ func (m *Answer) CloneVT() *Answer {
 	r := new(Answer)
 	r.Declined = m.Declined
 	r.Tenants = m.Tenants
-	r.CopiesBehind = m.CopiesBehind
+	r.ReplicasBehind = m.ReplicasBehind
 	r.Floor = m.Floor
 	r.RemoteFloor = m.RemoteFloor
 	r.NotOwner = m.NotOwner
 	r.AskerBehind = m.AskerBehind
 	r.Late = m.Late
 	r.Replaced = m.Replaced
-	r.Life = m.Life
+	r.BootId = m.BootId
 	r.Clock = m.Clock
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Response }); ok {
@@ -266,9 +266,9 @@ func (m *Question) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.Life != 0 {
+	if m.BootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
 		i--
 		dAtA[i] = 0x69
 	}
@@ -282,8 +282,8 @@ func (m *Question) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.PatienceMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PatienceMs))
+	if m.TimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -540,8 +540,8 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CopiesBehind != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CopiesBehind))
+	if m.ReplicasBehind != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicasBehind))
 		i--
 		dAtA[i] = 0x3
 		i--
@@ -574,9 +574,9 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x70
 	}
-	if m.Life != 0 {
+	if m.BootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
 		i--
 		dAtA[i] = 0x69
 	}
@@ -720,8 +720,8 @@ func (m *Question) SizeVT() (n int) {
 	if m.Group != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
 	}
-	if m.PatienceMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PatienceMs))
+	if m.TimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
 	}
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
@@ -732,7 +732,7 @@ func (m *Question) SizeVT() (n int) {
 	if m.Floor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Floor))
 	}
-	if m.Life != 0 {
+	if m.BootId != 0 {
 		n += 9
 	}
 	if m.Expiry != 0 {
@@ -913,7 +913,7 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Late {
 		n += 2
 	}
-	if m.Life != 0 {
+	if m.BootId != 0 {
 		n += 9
 	}
 	if m.Clock != 0 {
@@ -925,8 +925,8 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Replaced {
 		n += 3
 	}
-	if m.CopiesBehind != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CopiesBehind))
+	if m.ReplicasBehind != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicasBehind))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1014,9 +1014,9 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PatienceMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
 			}
-			m.PatienceMs = 0
+			m.TimeoutMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1026,7 +1026,7 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PatienceMs |= uint32(b&0x7F) << shift
+				m.TimeoutMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1267,13 +1267,13 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 			}
 		case 13:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.Life = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 14:
 			if wireType != 0 {
@@ -1817,13 +1817,13 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			m.Late = bool(v != 0)
 		case 13:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.Life = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 14:
 			if wireType != 0 {
@@ -1886,9 +1886,9 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			m.Replaced = bool(v != 0)
 		case 60:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CopiesBehind", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicasBehind", wireType)
 			}
-			m.CopiesBehind = 0
+			m.ReplicasBehind = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1898,7 +1898,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CopiesBehind |= uint32(b&0x7F) << shift
+				m.ReplicasBehind |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

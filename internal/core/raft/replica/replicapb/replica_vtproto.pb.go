@@ -20,11 +20,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Roster) CloneVT() *Roster {
+func (m *Membership) CloneVT() *Membership {
 	if m == nil {
-		return (*Roster)(nil)
+		return (*Membership)(nil)
 	}
-	r := new(Roster)
+	r := new(Membership)
 	r.Index = m.Index
 	r.Term = m.Term
 	if rhs := m.Voters; rhs != nil {
@@ -44,7 +44,7 @@ func (m *Roster) CloneVT() *Roster {
 	return r
 }
 
-func (m *Roster) CloneMessageVT() proto.Message {
+func (m *Membership) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -55,7 +55,7 @@ func (m *Applied) CloneVT() *Applied {
 	r := new(Applied)
 	r.Index = m.Index
 	r.Term = m.Term
-	r.Roster = m.Roster.CloneVT()
+	r.Membership = m.Membership.CloneVT()
 	r.RestartTerm = m.RestartTerm
 	r.Marker = m.Marker.CloneVT()
 	if rhs := m.Lineage; rhs != nil {
@@ -119,7 +119,7 @@ func (m *Head) CloneVT() *Head {
 	r.Commit = m.Commit
 	r.BaseIndex = m.BaseIndex
 	r.BaseTerm = m.BaseTerm
-	r.Era = m.Era.CloneVT()
+	r.RecoveryGeneration = m.RecoveryGeneration.CloneVT()
 	r.State = m.State.CloneVT()
 	r.Abandoned = m.Abandoned
 	r.CaughtUp = m.CaughtUp
@@ -166,11 +166,11 @@ func (m *Kept) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Era) CloneVT() *Era {
+func (m *RecoveryGeneration) CloneVT() *RecoveryGeneration {
 	if m == nil {
-		return (*Era)(nil)
+		return (*RecoveryGeneration)(nil)
 	}
-	r := new(Era)
+	r := new(RecoveryGeneration)
 	r.Number = m.Number
 	if rhs := m.Heirs; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -189,7 +189,7 @@ func (m *Era) CloneVT() *Era {
 	return r
 }
 
-func (m *Era) CloneMessageVT() proto.Message {
+func (m *RecoveryGeneration) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -201,11 +201,11 @@ func (m *Report) CloneVT() *Report {
 	r.Nonce = m.Nonce
 	r.Echo = m.Echo
 	r.Ask = m.Ask
-	r.Era = m.Era.CloneVT()
+	r.RecoveryGeneration = m.RecoveryGeneration.CloneVT()
 	r.Term = m.Term
 	r.LastIndex = m.LastIndex
 	r.LastTerm = m.LastTerm
-	r.Roster = m.Roster.CloneVT()
+	r.Membership = m.Membership.CloneVT()
 	r.Suspect = m.Suspect
 	r.Sound = m.Sound
 	r.Leading = m.Leading
@@ -213,9 +213,9 @@ func (m *Report) CloneVT() *Report {
 	r.PresumedIntact = m.PresumedIntact
 	r.Damaged = m.Damaged
 	r.Elected = m.Elected
-	r.RosterAnnounced = m.RosterAnnounced
+	r.MembershipAnnounced = m.MembershipAnnounced
 	if rhs := m.Pending; rhs != nil {
-		tmpContainer := make([]*Roster, len(rhs))
+		tmpContainer := make([]*Membership, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -247,11 +247,11 @@ func (m *Report) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Pulse) CloneVT() *Pulse {
+func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	if m == nil {
-		return (*Pulse)(nil)
+		return (*NodeHeartbeat)(nil)
 	}
-	r := new(Pulse)
+	r := new(NodeHeartbeat)
 	r.Hears = m.Hears
 	r.Wanted = m.Wanted
 	r.Stalled = m.Stalled
@@ -280,7 +280,7 @@ func (m *Pulse) CloneVT() *Pulse {
 	return r
 }
 
-func (m *Pulse) CloneMessageVT() proto.Message {
+func (m *NodeHeartbeat) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -290,11 +290,11 @@ func (m *Standing) CloneVT() *Standing {
 	}
 	r := new(Standing)
 	r.Group = m.Group
-	r.Era = m.Era
+	r.RecoveryGeneration = m.RecoveryGeneration
 	r.Term = m.Term
 	r.Commit = m.Commit
 	r.Current = m.Current
-	r.Mark = m.Mark
+	r.RestartId = m.RestartId
 	if rhs := m.Missing; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -381,7 +381,7 @@ func (m *Transfer) CloneVT() *Transfer {
 	r := new(Transfer)
 	r.Group = m.Group
 	r.Id = m.Id
-	r.ToLife = m.ToLife
+	r.ToBootId = m.ToBootId
 	if m.Step != nil {
 		r.Step = m.Step.(interface{ CloneVT() isTransfer_Step }).CloneVT()
 	}
@@ -428,7 +428,7 @@ func (m *Offer) CloneVT() *Offer {
 		return (*Offer)(nil)
 	}
 	r := new(Offer)
-	r.Era = m.Era.CloneVT()
+	r.RecoveryGeneration = m.RecoveryGeneration.CloneVT()
 	r.Term = m.Term
 	r.Applied = m.Applied.CloneVT()
 	r.Seed = m.Seed
@@ -630,7 +630,7 @@ func (m *RepairReply) CloneVT() *RepairReply {
 	r.Damaged = m.Damaged
 	r.IndexDamaged = m.IndexDamaged
 	r.Voidable = m.Voidable.CloneVT()
-	r.Life = m.Life
+	r.BootId = m.BootId
 	r.Held = m.Held
 	r.Stuck = m.Stuck
 	r.Saved = m.Saved.CloneVT()
@@ -670,7 +670,7 @@ func (m *GapRequest) CloneVT() *GapRequest {
 	r.Index = m.Index
 	r.Term = m.Term
 	r.Commit = m.Commit
-	r.Mark = m.Mark
+	r.RestartId = m.RestartId
 	r.TailIndex = m.TailIndex
 	r.TermBefore = m.TermBefore
 	r.TailTermBefore = m.TailTermBefore
@@ -761,7 +761,7 @@ func (m *GapReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Roster) MarshalVT() (dAtA []byte, err error) {
+func (m *Membership) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -774,12 +774,12 @@ func (m *Roster) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Roster) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Membership) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -919,8 +919,8 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Roster != nil {
-		size, err := m.Roster.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Membership != nil {
+		size, err := m.Membership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1077,8 +1077,8 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.Era != nil {
-		size, err := m.Era.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecoveryGeneration != nil {
+		size, err := m.RecoveryGeneration.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1172,7 +1172,7 @@ func (m *Kept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Era) MarshalVT() (dAtA []byte, err error) {
+func (m *RecoveryGeneration) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1185,12 +1185,12 @@ func (m *Era) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Era) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RecoveryGeneration) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Era) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RecoveryGeneration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1294,9 +1294,9 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
-	if m.RosterAnnounced {
+	if m.MembershipAnnounced {
 		i--
-		if m.RosterAnnounced {
+		if m.MembershipAnnounced {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1387,8 +1387,8 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x4a
 		}
 	}
-	if m.Roster != nil {
-		size, err := m.Roster.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Membership != nil {
+		size, err := m.Membership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1412,8 +1412,8 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Era != nil {
-		size, err := m.Era.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecoveryGeneration != nil {
+		size, err := m.RecoveryGeneration.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1447,7 +1447,7 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Pulse) MarshalVT() (dAtA []byte, err error) {
+func (m *NodeHeartbeat) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1460,12 +1460,12 @@ func (m *Pulse) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Pulse) MarshalToVT(dAtA []byte) (int, error) {
+func (m *NodeHeartbeat) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Pulse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1591,9 +1591,9 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Mark != 0 {
+	if m.RestartId != 0 {
 		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Mark))
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
 		i--
 		dAtA[i] = 0x3d
 	}
@@ -1626,8 +1626,8 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Era != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Era))
+	if m.RecoveryGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryGeneration))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1857,9 +1857,9 @@ func (m *Transfer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.ToLife != 0 {
+	if m.ToBootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToLife))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToBootId))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -2008,8 +2008,8 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Era != nil {
-		size, err := m.Era.MarshalToSizedBufferVT(dAtA[:i])
+	if m.RecoveryGeneration != nil {
+		size, err := m.RecoveryGeneration.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2528,9 +2528,9 @@ func (m *RepairReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.Life != 0 {
+	if m.BootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
 		i--
 		dAtA[i] = 0x39
 	}
@@ -2657,9 +2657,9 @@ func (m *GapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if m.Mark != 0 {
+	if m.RestartId != 0 {
 		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Mark))
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
 		i--
 		dAtA[i] = 0x2d
 	}
@@ -2822,7 +2822,7 @@ func (m *GapReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Roster) SizeVT() (n int) {
+func (m *Membership) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2862,8 +2862,8 @@ func (m *Applied) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
-	if m.Roster != nil {
-		l = m.Roster.SizeVT()
+	if m.Membership != nil {
+		l = m.Membership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RestartTerm != 0 {
@@ -2934,8 +2934,8 @@ func (m *Head) SizeVT() (n int) {
 	if m.BaseTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BaseTerm))
 	}
-	if m.Era != nil {
-		l = m.Era.SizeVT()
+	if m.RecoveryGeneration != nil {
+		l = m.RecoveryGeneration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CaughtUp {
@@ -2983,7 +2983,7 @@ func (m *Kept) SizeVT() (n int) {
 	return n
 }
 
-func (m *Era) SizeVT() (n int) {
+func (m *RecoveryGeneration) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3020,8 +3020,8 @@ func (m *Report) SizeVT() (n int) {
 	if m.Ask {
 		n += 2
 	}
-	if m.Era != nil {
-		l = m.Era.SizeVT()
+	if m.RecoveryGeneration != nil {
+		l = m.RecoveryGeneration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Term != 0 {
@@ -3033,8 +3033,8 @@ func (m *Report) SizeVT() (n int) {
 	if m.LastTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTerm))
 	}
-	if m.Roster != nil {
-		l = m.Roster.SizeVT()
+	if m.Membership != nil {
+		l = m.Membership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Pending) > 0 {
@@ -3067,7 +3067,7 @@ func (m *Report) SizeVT() (n int) {
 	if m.Elected {
 		n += 3
 	}
-	if m.RosterAnnounced {
+	if m.MembershipAnnounced {
 		n += 3
 	}
 	if m.Intact {
@@ -3083,7 +3083,7 @@ func (m *Report) SizeVT() (n int) {
 	return n
 }
 
-func (m *Pulse) SizeVT() (n int) {
+func (m *NodeHeartbeat) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3135,8 +3135,8 @@ func (m *Standing) SizeVT() (n int) {
 	if m.Group != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Group))
 	}
-	if m.Era != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Era))
+	if m.RecoveryGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryGeneration))
 	}
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
@@ -3153,7 +3153,7 @@ func (m *Standing) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.Mark != 0 {
+	if m.RestartId != 0 {
 		n += 5
 	}
 	n += len(m.unknownFields)
@@ -3231,7 +3231,7 @@ func (m *Transfer) SizeVT() (n int) {
 	if m.Id != 0 {
 		n += 9
 	}
-	if m.ToLife != 0 {
+	if m.ToBootId != 0 {
 		n += 9
 	}
 	if vtmsg, ok := m.Step.(interface{ SizeVT() int }); ok {
@@ -3289,8 +3289,8 @@ func (m *Offer) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Era != nil {
-		l = m.Era.SizeVT()
+	if m.RecoveryGeneration != nil {
+		l = m.RecoveryGeneration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Term != 0 {
@@ -3500,7 +3500,7 @@ func (m *RepairReply) SizeVT() (n int) {
 		l = m.Voidable.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Life != 0 {
+	if m.BootId != 0 {
 		n += 9
 	}
 	if m.Held {
@@ -3546,7 +3546,7 @@ func (m *GapRequest) SizeVT() (n int) {
 	if m.Commit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commit))
 	}
-	if m.Mark != 0 {
+	if m.RestartId != 0 {
 		n += 5
 	}
 	if len(m.Tail) > 0 {
@@ -3626,7 +3626,7 @@ func (m *GapReply) SizeVT() (n int) {
 	return n
 }
 
-func (m *Roster) UnmarshalVT(dAtA []byte) error {
+func (m *Membership) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3649,10 +3649,10 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Roster: wiretype end group for non-group")
+			return fmt.Errorf("proto: Membership: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Roster: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Membership: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3848,7 +3848,7 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3875,10 +3875,10 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Roster == nil {
-				m.Roster = &Roster{}
+			if m.Membership == nil {
+				m.Membership = &Membership{}
 			}
-			if err := m.Roster.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Membership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4370,7 +4370,7 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4397,10 +4397,10 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Era == nil {
-				m.Era = &Era{}
+			if m.RecoveryGeneration == nil {
+				m.RecoveryGeneration = &RecoveryGeneration{}
 			}
-			if err := m.Era.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RecoveryGeneration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4716,7 +4716,7 @@ func (m *Kept) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Era) UnmarshalVT(dAtA []byte) error {
+func (m *RecoveryGeneration) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4739,10 +4739,10 @@ func (m *Era) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Era: wiretype end group for non-group")
+			return fmt.Errorf("proto: RecoveryGeneration: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Era: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RecoveryGeneration: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4941,7 +4941,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			m.Ask = bool(v != 0)
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4968,10 +4968,10 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Era == nil {
-				m.Era = &Era{}
+			if m.RecoveryGeneration == nil {
+				m.RecoveryGeneration = &RecoveryGeneration{}
 			}
-			if err := m.Era.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RecoveryGeneration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5034,7 +5034,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Roster", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5061,10 +5061,10 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Roster == nil {
-				m.Roster = &Roster{}
+			if m.Membership == nil {
+				m.Membership = &Membership{}
 			}
-			if err := m.Roster.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Membership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5097,7 +5097,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Pending = append(m.Pending, &Roster{})
+			m.Pending = append(m.Pending, &Membership{})
 			if err := m.Pending[len(m.Pending)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5320,7 +5320,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			m.Elected = bool(v != 0)
 		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RosterAnnounced", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipAnnounced", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5337,7 +5337,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.RosterAnnounced = bool(v != 0)
+			m.MembershipAnnounced = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Intact", wireType)
@@ -5420,7 +5420,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Pulse) UnmarshalVT(dAtA []byte) error {
+func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5443,10 +5443,10 @@ func (m *Pulse) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Pulse: wiretype end group for non-group")
+			return fmt.Errorf("proto: NodeHeartbeat: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Pulse: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: NodeHeartbeat: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5716,9 +5716,9 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
 			}
-			m.Era = 0
+			m.RecoveryGeneration = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5728,7 +5728,7 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Era |= uint64(b&0x7F) << shift
+				m.RecoveryGeneration |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5825,13 +5825,13 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
 			}
-			m.Mark = 0
+			m.RestartId = 0
 			if (iNdEx + 4) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mark = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 		default:
 			iNdEx = preIndex
@@ -6318,13 +6318,13 @@ func (m *Transfer) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ToLife", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ToBootId", wireType)
 			}
-			m.ToLife = 0
+			m.ToBootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ToLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.ToBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 2 {
@@ -6502,7 +6502,7 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Era", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryGeneration", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -6529,10 +6529,10 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Era == nil {
-				m.Era = &Era{}
+			if m.RecoveryGeneration == nil {
+				m.RecoveryGeneration = &RecoveryGeneration{}
 			}
-			if err := m.Era.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.RecoveryGeneration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7862,13 +7862,13 @@ func (m *RepairReply) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.Life = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
 			if wireType != 0 {
@@ -8165,13 +8165,13 @@ func (m *GapRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Mark", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
 			}
-			m.Mark = 0
+			m.RestartId = 0
 			if (iNdEx + 4) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Mark = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 		case 6:
 			if wireType != 2 {

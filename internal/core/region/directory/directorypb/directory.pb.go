@@ -28,7 +28,7 @@ type Duty int32
 
 const (
 	Duty_DUTY_SERVING Duty = 0
-	// Its copies are moved to other nodes.
+	// Its replicas are moved to other nodes.
 	Duty_DUTY_DRAINING Duty = 1
 	// The same, and then it is no longer a member.
 	Duty_DUTY_LEAVING Duty = 2
@@ -75,8 +75,8 @@ func (Duty) EnumDescriptor() ([]byte, []int) {
 	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{0}
 }
 
-// Chart is a region's members, placement and credentials, or a change to them. Lists are sorted.
-type Chart struct {
+// ClusterMap is a region's members, placement and credentials, or a change to them. Lists are sorted.
+type ClusterMap struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Counts the directory's amendments.
 	Version uint64    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -91,20 +91,20 @@ type Chart struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Chart) Reset() {
-	*x = Chart{}
+func (x *ClusterMap) Reset() {
+	*x = ClusterMap{}
 	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Chart) String() string {
+func (x *ClusterMap) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Chart) ProtoMessage() {}
+func (*ClusterMap) ProtoMessage() {}
 
-func (x *Chart) ProtoReflect() protoreflect.Message {
+func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -116,40 +116,40 @@ func (x *Chart) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Chart.ProtoReflect.Descriptor instead.
-func (*Chart) Descriptor() ([]byte, []int) {
+// Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
+func (*ClusterMap) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Chart) GetVersion() uint64 {
+func (x *ClusterMap) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
 	}
 	return 0
 }
 
-func (x *Chart) GetMembers() []*Member {
+func (x *ClusterMap) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
 	}
 	return nil
 }
 
-func (x *Chart) GetGroups() []*Group {
+func (x *ClusterMap) GetGroups() []*Group {
 	if x != nil {
 		return x.Groups
 	}
 	return nil
 }
 
-func (x *Chart) GetCredentials() []*homeportv1.Credential {
+func (x *ClusterMap) GetCredentials() []*homeportv1.Credential {
 	if x != nil {
 		return x.Credentials
 	}
 	return nil
 }
 
-func (x *Chart) GetRemoved() []string {
+func (x *ClusterMap) GetRemoved() []string {
 	if x != nil {
 		return x.Removed
 	}
@@ -329,13 +329,13 @@ func (x *Group) GetHolders() []string {
 	return nil
 }
 
-// Delta turns one edition of a published chart into another. Editions are random numbers, and zero
-// is the empty chart.
+// Delta turns one edition of a published cluster map into another. Editions are random numbers, and zero
+// is the empty cluster map.
 type Delta struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          uint64                 `protobuf:"fixed64,1,opt,name=from,proto3" json:"from,omitempty"`
 	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
-	Change        *Chart                 `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
+	Change        *ClusterMap            `protobuf:"bytes,3,opt,name=change,proto3" json:"change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,7 +384,7 @@ func (x *Delta) GetTo() uint64 {
 	return 0
 }
 
-func (x *Delta) GetChange() *Chart {
+func (x *Delta) GetChange() *ClusterMap {
 	if x != nil {
 		return x.Change
 	}
@@ -395,7 +395,7 @@ func (x *Delta) GetChange() *Chart {
 type Editions struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Near          uint64                 `protobuf:"fixed64,1,opt,name=near,proto3" json:"near,omitempty"`
-	Far           uint64                 `protobuf:"fixed64,2,opt,name=far,proto3" json:"far,omitempty"`
+	Remote        uint64                 `protobuf:"fixed64,2,opt,name=remote,proto3" json:"remote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,9 +437,9 @@ func (x *Editions) GetNear() uint64 {
 	return 0
 }
 
-func (x *Editions) GetFar() uint64 {
+func (x *Editions) GetRemote() uint64 {
 	if x != nil {
-		return x.Far
+		return x.Remote
 	}
 	return 0
 }
@@ -596,7 +596,7 @@ type Hello struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Ticket   uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Editions *Editions              `protobuf:"bytes,2,opt,name=editions,proto3" json:"editions,omitempty"`
-	// Of the sender's chart.
+	// Of the sender's cluster map.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The sender's clock, for Update.trust_until.
 	Instant       int64 `protobuf:"varint,4,opt,name=instant,proto3" json:"instant,omitempty"`
@@ -707,21 +707,21 @@ func (x *Hint) GetLeader() string {
 	return ""
 }
 
-// Update goes from the leader to a node, when a chart changes and in answer to a Report.
+// Update goes from the leader to a node, when a cluster map changes and in answer to a Report.
 type Update struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Ticket   uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Near     []*Delta               `protobuf:"bytes,3,rep,name=near,proto3" json:"near,omitempty"`
-	Far      []*Delta               `protobuf:"bytes,4,rep,name=far,proto3" json:"far,omitempty"`
+	Remote   []*Delta               `protobuf:"bytes,4,rep,name=remote,proto3" json:"remote,omitempty"`
 	// What the node has once it has applied them.
 	Editions *Editions `protobuf:"bytes,5,opt,name=editions,proto3" json:"editions,omitempty"`
 	// Of the last Holdings that arrived.
 	Revision uint64 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Until when, by its own clock, the node may judge callers by the near edition's credentials.
-	TrustUntil    int64 `protobuf:"varint,7,opt,name=trust_until,json=trustUntil,proto3" json:"trust_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CredentialLeaseUntil int64 `protobuf:"varint,7,opt,name=credential_lease_until,json=credentialLeaseUntil,proto3" json:"credential_lease_until,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -775,9 +775,9 @@ func (x *Update) GetNear() []*Delta {
 	return nil
 }
 
-func (x *Update) GetFar() []*Delta {
+func (x *Update) GetRemote() []*Delta {
 	if x != nil {
-		return x.Far
+		return x.Remote
 	}
 	return nil
 }
@@ -796,9 +796,9 @@ func (x *Update) GetRevision() uint64 {
 	return 0
 }
 
-func (x *Update) GetTrustUntil() int64 {
+func (x *Update) GetCredentialLeaseUntil() int64 {
 	if x != nil {
-		return x.TrustUntil
+		return x.CredentialLeaseUntil
 	}
 	return 0
 }
@@ -813,7 +813,7 @@ type Report struct {
 	Holdings       *Holdings `protobuf:"bytes,3,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	DiskFreeBytes  uint64    `protobuf:"varint,4,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64    `protobuf:"varint,5,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	// It should not be sent a new copy now.
+	// It should not be sent a new replica now.
 	DiskFull bool `protobuf:"varint,6,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	Strained bool `protobuf:"varint,7,opt,name=strained,proto3" json:"strained,omitempty"`
 	// As in Hello.
@@ -922,7 +922,7 @@ type Holdings struct {
 	Zone     string                 `protobuf:"bytes,2,opt,name=zone,proto3" json:"zone,omitempty"`
 	Grpc     string                 `protobuf:"bytes,3,opt,name=grpc,proto3" json:"grpc,omitempty"`
 	Http     string                 `protobuf:"bytes,4,opt,name=http,proto3" json:"http,omitempty"`
-	Copies   []*Copy                `protobuf:"bytes,5,rep,name=copies,proto3" json:"copies,omitempty"`
+	Replicas []*Replica             `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Nodes that it shares a group with and cannot hear.
 	Missed        []string `protobuf:"bytes,6,rep,name=missed,proto3" json:"missed,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -987,9 +987,9 @@ func (x *Holdings) GetHttp() string {
 	return ""
 }
 
-func (x *Holdings) GetCopies() []*Copy {
+func (x *Holdings) GetReplicas() []*Replica {
 	if x != nil {
-		return x.Copies
+		return x.Replicas
 	}
 	return nil
 }
@@ -1001,33 +1001,33 @@ func (x *Holdings) GetMissed() []string {
 	return nil
 }
 
-type Copy struct {
+type Replica struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
 	Ready    bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
 	Leading  bool                   `protobuf:"varint,3,opt,name=leading,proto3" json:"leading,omitempty"`
 	Settled  bool                   `protobuf:"varint,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	RaftTerm uint64                 `protobuf:"varint,5,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
-	// Empty if the copy is.
+	// Empty if the replica is.
 	Voters        []string `protobuf:"bytes,6,rep,name=voters,proto3" json:"voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Copy) Reset() {
-	*x = Copy{}
+func (x *Replica) Reset() {
+	*x = Replica{}
 	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Copy) String() string {
+func (x *Replica) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Copy) ProtoMessage() {}
+func (*Replica) ProtoMessage() {}
 
-func (x *Copy) ProtoReflect() protoreflect.Message {
+func (x *Replica) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1039,47 +1039,47 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Copy.ProtoReflect.Descriptor instead.
-func (*Copy) Descriptor() ([]byte, []int) {
+// Deprecated: Use Replica.ProtoReflect.Descriptor instead.
+func (*Replica) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Copy) GetGroup() uint32 {
+func (x *Replica) GetGroup() uint32 {
 	if x != nil {
 		return x.Group
 	}
 	return 0
 }
 
-func (x *Copy) GetReady() bool {
+func (x *Replica) GetReady() bool {
 	if x != nil {
 		return x.Ready
 	}
 	return false
 }
 
-func (x *Copy) GetLeading() bool {
+func (x *Replica) GetLeading() bool {
 	if x != nil {
 		return x.Leading
 	}
 	return false
 }
 
-func (x *Copy) GetSettled() bool {
+func (x *Replica) GetSettled() bool {
 	if x != nil {
 		return x.Settled
 	}
 	return false
 }
 
-func (x *Copy) GetRaftTerm() uint64 {
+func (x *Replica) GetRaftTerm() uint64 {
 	if x != nil {
 		return x.RaftTerm
 	}
 	return 0
 }
 
-func (x *Copy) GetVoters() []string {
+func (x *Replica) GetVoters() []string {
 	if x != nil {
 		return x.Voters
 	}
@@ -1089,8 +1089,8 @@ func (x *Copy) GetVoters() []string {
 // Ask asks any node what it remembers.
 type Ask struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The chart too, which is large.
-	Chart         bool `protobuf:"varint,1,opt,name=chart,proto3" json:"chart,omitempty"`
+	// The cluster map too, which is large.
+	ClusterMap    bool `protobuf:"varint,1,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1125,20 +1125,20 @@ func (*Ask) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *Ask) GetChart() bool {
+func (x *Ask) GetClusterMap() bool {
 	if x != nil {
-		return x.Chart
+		return x.ClusterMap
 	}
 	return false
 }
 
 type Tell struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Chart  *Chart                 `protobuf:"bytes,1,opt,name=chart,proto3" json:"chart,omitempty"`
-	Leader string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	// Of the teller's copy of the directory, if it has one.
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterMap *ClusterMap            `protobuf:"bytes,1,opt,name=cluster_map,json=clusterMap,proto3" json:"cluster_map,omitempty"`
+	Leader     string                 `protobuf:"bytes,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	// Of the teller's replica of the directory, if it has one.
 	Voters []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
-	// Of its chart.
+	// Of its cluster map.
 	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1174,9 +1174,9 @@ func (*Tell) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *Tell) GetChart() *Chart {
+func (x *Tell) GetClusterMap() *ClusterMap {
 	if x != nil {
-		return x.Chart
+		return x.ClusterMap
 	}
 	return nil
 }
@@ -1202,10 +1202,10 @@ func (x *Tell) GetVersion() uint64 {
 	return 0
 }
 
-// Exchange travels on TopicAtlas.
+// Exchange travels on TopicTopology.
 type Exchange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Asks for the receiver's chart; says which edition the sender has.
+	// Asks for the receiver's cluster map; says which edition the sender has.
 	Pull   *uint64  `protobuf:"fixed64,1,opt,name=pull,proto3,oneof" json:"pull,omitempty"`
 	Deltas []*Delta `protobuf:"bytes,2,rep,name=deltas,proto3" json:"deltas,omitempty"`
 	// What the receiver has once it has applied them.
@@ -1284,11 +1284,11 @@ func (x *Exchange) GetNonce() uint64 {
 	return 0
 }
 
-// Saved is the file in which a node keeps its last charts.
+// Saved is the file in which a node keeps its last cluster maps.
 type Saved struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Near          *Chart                 `protobuf:"bytes,1,opt,name=near,proto3" json:"near,omitempty"`
-	Far           *Chart                 `protobuf:"bytes,2,opt,name=far,proto3" json:"far,omitempty"`
+	Near          *ClusterMap            `protobuf:"bytes,1,opt,name=near,proto3" json:"near,omitempty"`
+	Remote        *ClusterMap            `protobuf:"bytes,2,opt,name=remote,proto3" json:"remote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1323,16 +1323,16 @@ func (*Saved) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *Saved) GetNear() *Chart {
+func (x *Saved) GetNear() *ClusterMap {
 	if x != nil {
 		return x.Near
 	}
 	return nil
 }
 
-func (x *Saved) GetFar() *Chart {
+func (x *Saved) GetRemote() *ClusterMap {
 	if x != nil {
-		return x.Far
+		return x.Remote
 	}
 	return nil
 }
@@ -1341,7 +1341,7 @@ func (x *Saved) GetFar() *Chart {
 type Command struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Id            uint64                  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Amendment     *Chart                  `protobuf:"bytes,2,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	Amendment     *ClusterMap             `protobuf:"bytes,2,opt,name=amendment,proto3" json:"amendment,omitempty"`
 	Swap          *Swap                   `protobuf:"bytes,3,opt,name=swap,proto3" json:"swap,omitempty"`
 	Audit         *homeportv1.AuditRecord `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1385,7 +1385,7 @@ func (x *Command) GetId() uint64 {
 	return 0
 }
 
-func (x *Command) GetAmendment() *Chart {
+func (x *Command) GetAmendment() *ClusterMap {
 	if x != nil {
 		return x.Amendment
 	}
@@ -1521,10 +1521,10 @@ func (x *Document) GetValue() []byte {
 
 // Counters is the rest of the directory's replicated state.
 type Counters struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ChartVersion    uint64                 `protobuf:"varint,1,opt,name=chart_version,json=chartVersion,proto3" json:"chart_version,omitempty"`
-	DocumentVersion uint64                 `protobuf:"varint,2,opt,name=document_version,json=documentVersion,proto3" json:"document_version,omitempty"`
-	AuditRecords    uint64                 `protobuf:"varint,3,opt,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	ClusterMapVersion uint64                 `protobuf:"varint,1,opt,name=cluster_map_version,json=clusterMapVersion,proto3" json:"cluster_map_version,omitempty"`
+	DocumentVersion   uint64                 `protobuf:"varint,2,opt,name=document_version,json=documentVersion,proto3" json:"document_version,omitempty"`
+	AuditRecords      uint64                 `protobuf:"varint,3,opt,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	// Of the last restart in which no voter stayed up, and the disks were not proved current.
 	RestartNonce  uint64 `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1561,9 +1561,9 @@ func (*Counters) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *Counters) GetChartVersion() uint64 {
+func (x *Counters) GetClusterMapVersion() uint64 {
 	if x != nil {
-		return x.ChartVersion
+		return x.ClusterMapVersion
 	}
 	return 0
 }
@@ -1593,8 +1593,9 @@ var File_internal_core_region_directory_directorypb_directory_proto protoreflect
 
 const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\xdf\x01\n" +
-	"\x05Chart\x12\x18\n" +
+	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\xe4\x01\n" +
+	"\n" +
+	"ClusterMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.homeport.directory.MemberR\amembers\x121\n" +
 	"\x06groups\x18\x03 \x03(\v2\x19.homeport.directory.GroupR\x06groups\x129\n" +
@@ -1613,14 +1614,14 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x16\n" +
 	"\x06unsure\x18\x03 \x01(\bR\x06unsure\x12\x18\n" +
-	"\aholders\x18\x05 \x03(\tR\aholdersJ\x04\b\x04\x10\x05\"^\n" +
+	"\aholders\x18\x05 \x03(\tR\aholdersJ\x04\b\x04\x10\x05\"c\n" +
 	"\x05Delta\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x06R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x06R\x02to\x121\n" +
-	"\x06change\x18\x03 \x01(\v2\x19.homeport.directory.ChartR\x06change\"0\n" +
+	"\x02to\x18\x02 \x01(\x06R\x02to\x126\n" +
+	"\x06change\x18\x03 \x01(\v2\x1e.homeport.directory.ClusterMapR\x06change\"6\n" +
 	"\bEditions\x12\x12\n" +
-	"\x04near\x18\x01 \x01(\x06R\x04near\x12\x10\n" +
-	"\x03far\x18\x02 \x01(\x06R\x03far\"\xbd\x02\n" +
+	"\x04near\x18\x01 \x01(\x06R\x04near\x12\x16\n" +
+	"\x06remote\x18\x02 \x01(\x06R\x06remote\"\xbd\x02\n" +
 	"\aMessage\x121\n" +
 	"\x05hello\x18\x01 \x01(\v2\x19.homeport.directory.HelloH\x00R\x05hello\x12.\n" +
 	"\x04hint\x18\x02 \x01(\v2\x18.homeport.directory.HintH\x00R\x04hint\x124\n" +
@@ -1635,16 +1636,15 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\x04 \x01(\x03R\ainstant\"\x1e\n" +
 	"\x04Hint\x12\x16\n" +
-	"\x06leader\x18\x01 \x01(\tR\x06leader\"\x8f\x02\n" +
+	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xaa\x02\n" +
 	"\x06Update\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12-\n" +
-	"\x04near\x18\x03 \x03(\v2\x19.homeport.directory.DeltaR\x04near\x12+\n" +
-	"\x03far\x18\x04 \x03(\v2\x19.homeport.directory.DeltaR\x03far\x128\n" +
+	"\x04near\x18\x03 \x03(\v2\x19.homeport.directory.DeltaR\x04near\x121\n" +
+	"\x06remote\x18\x04 \x03(\v2\x19.homeport.directory.DeltaR\x06remote\x128\n" +
 	"\beditions\x18\x05 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x12\x1a\n" +
-	"\brevision\x18\x06 \x01(\x04R\brevision\x12\x1f\n" +
-	"\vtrust_until\x18\a \x01(\x03R\n" +
-	"trustUntil\"\xd3\x02\n" +
+	"\brevision\x18\x06 \x01(\x04R\brevision\x124\n" +
+	"\x16credential_lease_until\x18\a \x01(\x03R\x14credentialLeaseUntil\"\xd3\x02\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x128\n" +
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x128\n" +
@@ -1655,25 +1655,27 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\bstrained\x18\a \x01(\bR\bstrained\x12\x18\n" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\n" +
-	" \x01(\x03R\ainstant\"\xac\x01\n" +
+	" \x01(\x03R\ainstant\"\xb3\x01\n" +
 	"\bHoldings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04grpc\x18\x03 \x01(\tR\x04grpc\x12\x12\n" +
-	"\x04http\x18\x04 \x01(\tR\x04http\x120\n" +
-	"\x06copies\x18\x05 \x03(\v2\x18.homeport.directory.CopyR\x06copies\x12\x16\n" +
-	"\x06missed\x18\x06 \x03(\tR\x06missed\"\x9b\x01\n" +
-	"\x04Copy\x12\x14\n" +
+	"\x04http\x18\x04 \x01(\tR\x04http\x127\n" +
+	"\breplicas\x18\x05 \x03(\v2\x1b.homeport.directory.ReplicaR\breplicas\x12\x16\n" +
+	"\x06missed\x18\x06 \x03(\tR\x06missed\"\x9e\x01\n" +
+	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
 	"\aleading\x18\x03 \x01(\bR\aleading\x12\x18\n" +
 	"\asettled\x18\x04 \x01(\bR\asettled\x12\x1b\n" +
 	"\traft_term\x18\x05 \x01(\x04R\braftTerm\x12\x16\n" +
-	"\x06voters\x18\x06 \x03(\tR\x06voters\"\x1b\n" +
-	"\x03Ask\x12\x14\n" +
-	"\x05chart\x18\x01 \x01(\bR\x05chart\"\x81\x01\n" +
-	"\x04Tell\x12/\n" +
-	"\x05chart\x18\x01 \x01(\v2\x19.homeport.directory.ChartR\x05chart\x12\x16\n" +
+	"\x06voters\x18\x06 \x03(\tR\x06voters\"&\n" +
+	"\x03Ask\x12\x1f\n" +
+	"\vcluster_map\x18\x01 \x01(\bR\n" +
+	"clusterMap\"\x91\x01\n" +
+	"\x04Tell\x12?\n" +
+	"\vcluster_map\x18\x01 \x01(\v2\x1e.homeport.directory.ClusterMapR\n" +
+	"clusterMap\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x04R\aversion\"\xa9\x01\n" +
@@ -1683,13 +1685,13 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\aedition\x18\x03 \x01(\x06R\aedition\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x12\x14\n" +
 	"\x05nonce\x18\x05 \x01(\x06R\x05nonceB\a\n" +
-	"\x05_pull\"c\n" +
-	"\x05Saved\x12-\n" +
-	"\x04near\x18\x01 \x01(\v2\x19.homeport.directory.ChartR\x04near\x12+\n" +
-	"\x03far\x18\x02 \x01(\v2\x19.homeport.directory.ChartR\x03far\"\xb0\x01\n" +
+	"\x05_pull\"s\n" +
+	"\x05Saved\x122\n" +
+	"\x04near\x18\x01 \x01(\v2\x1e.homeport.directory.ClusterMapR\x04near\x126\n" +
+	"\x06remote\x18\x02 \x01(\v2\x1e.homeport.directory.ClusterMapR\x06remote\"\xb5\x01\n" +
 	"\aCommand\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x127\n" +
-	"\tamendment\x18\x02 \x01(\v2\x19.homeport.directory.ChartR\tamendment\x12,\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12<\n" +
+	"\tamendment\x18\x02 \x01(\v2\x1e.homeport.directory.ClusterMapR\tamendment\x12,\n" +
 	"\x04swap\x18\x03 \x01(\v2\x18.homeport.directory.SwapR\x04swap\x12.\n" +
 	"\x05audit\x18\x04 \x01(\v2\x18.homeport.v1.AuditRecordR\x05audit\"Y\n" +
 	"\x04Swap\x12\x12\n" +
@@ -1699,9 +1701,9 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06_value\":\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa4\x01\n" +
-	"\bCounters\x12#\n" +
-	"\rchart_version\x18\x01 \x01(\x04R\fchartVersion\x12)\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xaf\x01\n" +
+	"\bCounters\x12.\n" +
+	"\x13cluster_map_version\x18\x01 \x01(\x04R\x11clusterMapVersion\x12)\n" +
 	"\x10document_version\x18\x02 \x01(\x04R\x0fdocumentVersion\x12#\n" +
 	"\raudit_records\x18\x03 \x01(\x04R\fauditRecords\x12#\n" +
 	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce*=\n" +
@@ -1726,7 +1728,7 @@ var file_internal_core_region_directory_directorypb_directory_proto_enumTypes = 
 var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []any{
 	(Duty)(0),                      // 0: homeport.directory.Duty
-	(*Chart)(nil),                  // 1: homeport.directory.Chart
+	(*ClusterMap)(nil),             // 1: homeport.directory.ClusterMap
 	(*Member)(nil),                 // 2: homeport.directory.Member
 	(*Group)(nil),                  // 3: homeport.directory.Group
 	(*Delta)(nil),                  // 4: homeport.directory.Delta
@@ -1737,7 +1739,7 @@ var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []
 	(*Update)(nil),                 // 9: homeport.directory.Update
 	(*Report)(nil),                 // 10: homeport.directory.Report
 	(*Holdings)(nil),               // 11: homeport.directory.Holdings
-	(*Copy)(nil),                   // 12: homeport.directory.Copy
+	(*Replica)(nil),                // 12: homeport.directory.Replica
 	(*Ask)(nil),                    // 13: homeport.directory.Ask
 	(*Tell)(nil),                   // 14: homeport.directory.Tell
 	(*Exchange)(nil),               // 15: homeport.directory.Exchange
@@ -1750,11 +1752,11 @@ var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []
 	(*homeportv1.AuditRecord)(nil), // 22: homeport.v1.AuditRecord
 }
 var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []int32{
-	2,  // 0: homeport.directory.Chart.members:type_name -> homeport.directory.Member
-	3,  // 1: homeport.directory.Chart.groups:type_name -> homeport.directory.Group
-	21, // 2: homeport.directory.Chart.credentials:type_name -> homeport.v1.Credential
+	2,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
+	3,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
+	21, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
 	0,  // 3: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
-	1,  // 4: homeport.directory.Delta.change:type_name -> homeport.directory.Chart
+	1,  // 4: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
 	7,  // 5: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
 	8,  // 6: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
 	9,  // 7: homeport.directory.Message.update:type_name -> homeport.directory.Update
@@ -1763,16 +1765,16 @@ var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []
 	14, // 10: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
 	5,  // 11: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
 	4,  // 12: homeport.directory.Update.near:type_name -> homeport.directory.Delta
-	4,  // 13: homeport.directory.Update.far:type_name -> homeport.directory.Delta
+	4,  // 13: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
 	5,  // 14: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
 	5,  // 15: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
 	11, // 16: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
-	12, // 17: homeport.directory.Holdings.copies:type_name -> homeport.directory.Copy
-	1,  // 18: homeport.directory.Tell.chart:type_name -> homeport.directory.Chart
+	12, // 17: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
+	1,  // 18: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
 	4,  // 19: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
-	1,  // 20: homeport.directory.Saved.near:type_name -> homeport.directory.Chart
-	1,  // 21: homeport.directory.Saved.far:type_name -> homeport.directory.Chart
-	1,  // 22: homeport.directory.Command.amendment:type_name -> homeport.directory.Chart
+	1,  // 20: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
+	1,  // 21: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
+	1,  // 22: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
 	18, // 23: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
 	22, // 24: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
 	25, // [25:25] is the sub-list for method output_type

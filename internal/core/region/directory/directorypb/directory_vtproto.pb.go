@@ -21,11 +21,11 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Chart) CloneVT() *Chart {
+func (m *ClusterMap) CloneVT() *ClusterMap {
 	if m == nil {
-		return (*Chart)(nil)
+		return (*ClusterMap)(nil)
 	}
-	r := new(Chart)
+	r := new(ClusterMap)
 	r.Version = m.Version
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
@@ -64,7 +64,7 @@ func (m *Chart) CloneVT() *Chart {
 	return r
 }
 
-func (m *Chart) CloneMessageVT() proto.Message {
+func (m *ClusterMap) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -145,7 +145,7 @@ func (m *Editions) CloneVT() *Editions {
 	}
 	r := new(Editions)
 	r.Near = m.Near
-	r.Far = m.Far
+	r.Remote = m.Remote
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -276,7 +276,7 @@ func (m *Update) CloneVT() *Update {
 	r.Sequence = m.Sequence
 	r.Editions = m.Editions.CloneVT()
 	r.Revision = m.Revision
-	r.TrustUntil = m.TrustUntil
+	r.CredentialLeaseUntil = m.CredentialLeaseUntil
 	if rhs := m.Near; rhs != nil {
 		tmpContainer := make([]*Delta, len(rhs))
 		for k, v := range rhs {
@@ -284,12 +284,12 @@ func (m *Update) CloneVT() *Update {
 		}
 		r.Near = tmpContainer
 	}
-	if rhs := m.Far; rhs != nil {
+	if rhs := m.Remote; rhs != nil {
 		tmpContainer := make([]*Delta, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Far = tmpContainer
+		r.Remote = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -336,12 +336,12 @@ func (m *Holdings) CloneVT() *Holdings {
 	r.Zone = m.Zone
 	r.Grpc = m.Grpc
 	r.Http = m.Http
-	if rhs := m.Copies; rhs != nil {
-		tmpContainer := make([]*Copy, len(rhs))
+	if rhs := m.Replicas; rhs != nil {
+		tmpContainer := make([]*Replica, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
-		r.Copies = tmpContainer
+		r.Replicas = tmpContainer
 	}
 	if rhs := m.Missed; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -359,11 +359,11 @@ func (m *Holdings) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Copy) CloneVT() *Copy {
+func (m *Replica) CloneVT() *Replica {
 	if m == nil {
-		return (*Copy)(nil)
+		return (*Replica)(nil)
 	}
-	r := new(Copy)
+	r := new(Replica)
 	r.Group = m.Group
 	r.Ready = m.Ready
 	r.Leading = m.Leading
@@ -381,7 +381,7 @@ func (m *Copy) CloneVT() *Copy {
 	return r
 }
 
-func (m *Copy) CloneMessageVT() proto.Message {
+func (m *Replica) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -390,7 +390,7 @@ func (m *Ask) CloneVT() *Ask {
 		return (*Ask)(nil)
 	}
 	r := new(Ask)
-	r.Chart = m.Chart
+	r.ClusterMap = m.ClusterMap
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -407,7 +407,7 @@ func (m *Tell) CloneVT() *Tell {
 		return (*Tell)(nil)
 	}
 	r := new(Tell)
-	r.Chart = m.Chart.CloneVT()
+	r.ClusterMap = m.ClusterMap.CloneVT()
 	r.Leader = m.Leader
 	r.Version = m.Version
 	if rhs := m.Voters; rhs != nil {
@@ -462,7 +462,7 @@ func (m *Saved) CloneVT() *Saved {
 	}
 	r := new(Saved)
 	r.Near = m.Near.CloneVT()
-	r.Far = m.Far.CloneVT()
+	r.Remote = m.Remote.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -552,7 +552,7 @@ func (m *Counters) CloneVT() *Counters {
 		return (*Counters)(nil)
 	}
 	r := new(Counters)
-	r.ChartVersion = m.ChartVersion
+	r.ClusterMapVersion = m.ClusterMapVersion
 	r.DocumentVersion = m.DocumentVersion
 	r.AuditRecords = m.AuditRecords
 	r.RestartNonce = m.RestartNonce
@@ -567,7 +567,7 @@ func (m *Counters) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Chart) MarshalVT() (dAtA []byte, err error) {
+func (m *ClusterMap) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -580,12 +580,12 @@ func (m *Chart) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Chart) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ClusterMap) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Chart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -906,9 +906,9 @@ func (m *Editions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Far != 0 {
+	if m.Remote != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Far))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Remote))
 		i--
 		dAtA[i] = 0x11
 	}
@@ -1230,8 +1230,8 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TrustUntil != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrustUntil))
+	if m.CredentialLeaseUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CredentialLeaseUntil))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -1250,9 +1250,9 @@ func (m *Update) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if len(m.Far) > 0 {
-		for iNdEx := len(m.Far) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Far[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Remote) > 0 {
+		for iNdEx := len(m.Remote) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Remote[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1426,9 +1426,9 @@ func (m *Holdings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x32
 		}
 	}
-	if len(m.Copies) > 0 {
-		for iNdEx := len(m.Copies) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Copies[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+	if len(m.Replicas) > 0 {
+		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Replicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
 			if err != nil {
 				return 0, err
 			}
@@ -1467,7 +1467,7 @@ func (m *Holdings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Copy) MarshalVT() (dAtA []byte, err error) {
+func (m *Replica) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1480,12 +1480,12 @@ func (m *Copy) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Copy) MarshalToVT(dAtA []byte) (int, error) {
+func (m *Replica) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Copy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1579,9 +1579,9 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Chart {
+	if m.ClusterMap {
 		i--
-		if m.Chart {
+		if m.ClusterMap {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1643,8 +1643,8 @@ func (m *Tell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.Chart != nil {
-		size, err := m.Chart.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ClusterMap != nil {
+		size, err := m.ClusterMap.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1759,8 +1759,8 @@ func (m *Saved) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Far != nil {
-		size, err := m.Far.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Remote != nil {
+		size, err := m.Remote.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -2006,15 +2006,15 @@ func (m *Counters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.ChartVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChartVersion))
+	if m.ClusterMapVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterMapVersion))
 		i--
 		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
 
-func (m *Chart) SizeVT() (n int) {
+func (m *ClusterMap) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2153,7 +2153,7 @@ func (m *Editions) SizeVT() (n int) {
 	if m.Near != 0 {
 		n += 9
 	}
-	if m.Far != 0 {
+	if m.Remote != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -2312,8 +2312,8 @@ func (m *Update) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.Far) > 0 {
-		for _, e := range m.Far {
+	if len(m.Remote) > 0 {
+		for _, e := range m.Remote {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2325,8 +2325,8 @@ func (m *Update) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
-	if m.TrustUntil != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TrustUntil))
+	if m.CredentialLeaseUntil != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CredentialLeaseUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2392,8 +2392,8 @@ func (m *Holdings) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.Copies) > 0 {
-		for _, e := range m.Copies {
+	if len(m.Replicas) > 0 {
+		for _, e := range m.Replicas {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2408,7 +2408,7 @@ func (m *Holdings) SizeVT() (n int) {
 	return n
 }
 
-func (m *Copy) SizeVT() (n int) {
+func (m *Replica) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2445,7 +2445,7 @@ func (m *Ask) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Chart {
+	if m.ClusterMap {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2458,8 +2458,8 @@ func (m *Tell) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Chart != nil {
-		l = m.Chart.SizeVT()
+	if m.ClusterMap != nil {
+		l = m.ClusterMap.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Leader)
@@ -2517,8 +2517,8 @@ func (m *Saved) SizeVT() (n int) {
 		l = m.Near.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Far != nil {
-		l = m.Far.SizeVT()
+	if m.Remote != nil {
+		l = m.Remote.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2600,8 +2600,8 @@ func (m *Counters) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.ChartVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChartVersion))
+	if m.ClusterMapVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterMapVersion))
 	}
 	if m.DocumentVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DocumentVersion))
@@ -2616,7 +2616,7 @@ func (m *Counters) SizeVT() (n int) {
 	return n
 }
 
-func (m *Chart) UnmarshalVT(dAtA []byte) error {
+func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2639,10 +2639,10 @@ func (m *Chart) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Chart: wiretype end group for non-group")
+			return fmt.Errorf("proto: ClusterMap: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Chart: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ClusterMap: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3331,7 +3331,7 @@ func (m *Delta) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Change == nil {
-				m.Change = &Chart{}
+				m.Change = &ClusterMap{}
 			}
 			if err := m.Change.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3400,13 +3400,13 @@ func (m *Editions) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 2:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Far", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Remote", wireType)
 			}
-			m.Far = 0
+			m.Remote = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Far = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.Remote = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -4039,7 +4039,7 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Far", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Remote", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4066,8 +4066,8 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Far = append(m.Far, &Delta{})
-			if err := m.Far[len(m.Far)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Remote = append(m.Remote, &Delta{})
+			if err := m.Remote[len(m.Remote)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4128,9 +4128,9 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TrustUntil", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialLeaseUntil", wireType)
 			}
-			m.TrustUntil = 0
+			m.CredentialLeaseUntil = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4140,7 +4140,7 @@ func (m *Update) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TrustUntil |= int64(b&0x7F) << shift
+				m.CredentialLeaseUntil |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4562,7 +4562,7 @@ func (m *Holdings) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Copies", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Replicas", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4589,8 +4589,8 @@ func (m *Holdings) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Copies = append(m.Copies, &Copy{})
-			if err := m.Copies[len(m.Copies)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			m.Replicas = append(m.Replicas, &Replica{})
+			if err := m.Replicas[len(m.Replicas)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4648,7 +4648,7 @@ func (m *Holdings) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Copy) UnmarshalVT(dAtA []byte) error {
+func (m *Replica) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4671,10 +4671,10 @@ func (m *Copy) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Copy: wiretype end group for non-group")
+			return fmt.Errorf("proto: Replica: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Copy: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: Replica: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4860,7 +4860,7 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chart", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterMap", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4877,7 +4877,7 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Chart = bool(v != 0)
+			m.ClusterMap = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4931,7 +4931,7 @@ func (m *Tell) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Chart", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterMap", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4958,10 +4958,10 @@ func (m *Tell) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Chart == nil {
-				m.Chart = &Chart{}
+			if m.ClusterMap == nil {
+				m.ClusterMap = &ClusterMap{}
 			}
-			if err := m.Chart.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.ClusterMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5265,7 +5265,7 @@ func (m *Saved) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Near == nil {
-				m.Near = &Chart{}
+				m.Near = &ClusterMap{}
 			}
 			if err := m.Near.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5273,7 +5273,7 @@ func (m *Saved) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Far", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Remote", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -5300,10 +5300,10 @@ func (m *Saved) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Far == nil {
-				m.Far = &Chart{}
+			if m.Remote == nil {
+				m.Remote = &ClusterMap{}
 			}
-			if err := m.Far.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Remote.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5398,7 +5398,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Amendment == nil {
-				m.Amendment = &Chart{}
+				m.Amendment = &ClusterMap{}
 			}
 			if err := m.Amendment.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5777,9 +5777,9 @@ func (m *Counters) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ChartVersion", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterMapVersion", wireType)
 			}
-			m.ChartVersion = 0
+			m.ClusterMapVersion = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5789,7 +5789,7 @@ func (m *Counters) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ChartVersion |= uint64(b&0x7F) << shift
+				m.ClusterMapVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

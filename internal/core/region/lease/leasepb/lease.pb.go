@@ -22,97 +22,97 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Accusation asks for the witness's vote, for the charter's attempt.
-type Accusation int32
+// VoteRequest asks for the witness's vote, for the lease record's attempt.
+type VoteRequest int32
 
 const (
-	Accusation_ACCUSATION_NONE    Accusation = 0
-	Accusation_ACCUSATION_SILENT  Accusation = 1
-	Accusation_ACCUSATION_ORDERED Accusation = 2
+	VoteRequest_VOTE_REQUEST_NONE    VoteRequest = 0
+	VoteRequest_VOTE_REQUEST_SILENT  VoteRequest = 1
+	VoteRequest_VOTE_REQUEST_ORDERED VoteRequest = 2
 	// An operator says that the other region is down. The witness votes even if it holds a vote for that region too.
-	Accusation_ACCUSATION_CONFIRMED Accusation = 3
+	VoteRequest_VOTE_REQUEST_CONFIRMED VoteRequest = 3
 )
 
-// Enum value maps for Accusation.
+// Enum value maps for VoteRequest.
 var (
-	Accusation_name = map[int32]string{
-		0: "ACCUSATION_NONE",
-		1: "ACCUSATION_SILENT",
-		2: "ACCUSATION_ORDERED",
-		3: "ACCUSATION_CONFIRMED",
+	VoteRequest_name = map[int32]string{
+		0: "VOTE_REQUEST_NONE",
+		1: "VOTE_REQUEST_SILENT",
+		2: "VOTE_REQUEST_ORDERED",
+		3: "VOTE_REQUEST_CONFIRMED",
 	}
-	Accusation_value = map[string]int32{
-		"ACCUSATION_NONE":      0,
-		"ACCUSATION_SILENT":    1,
-		"ACCUSATION_ORDERED":   2,
-		"ACCUSATION_CONFIRMED": 3,
+	VoteRequest_value = map[string]int32{
+		"VOTE_REQUEST_NONE":      0,
+		"VOTE_REQUEST_SILENT":    1,
+		"VOTE_REQUEST_ORDERED":   2,
+		"VOTE_REQUEST_CONFIRMED": 3,
 	}
 )
 
-func (x Accusation) Enum() *Accusation {
-	p := new(Accusation)
+func (x VoteRequest) Enum() *VoteRequest {
+	p := new(VoteRequest)
 	*p = x
 	return p
 }
 
-func (x Accusation) String() string {
+func (x VoteRequest) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Accusation) Descriptor() protoreflect.EnumDescriptor {
+func (VoteRequest) Descriptor() protoreflect.EnumDescriptor {
 	return file_internal_core_region_lease_leasepb_lease_proto_enumTypes[0].Descriptor()
 }
 
-func (Accusation) Type() protoreflect.EnumType {
+func (VoteRequest) Type() protoreflect.EnumType {
 	return &file_internal_core_region_lease_leasepb_lease_proto_enumTypes[0]
 }
 
-func (x Accusation) Number() protoreflect.EnumNumber {
+func (x VoteRequest) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Accusation.Descriptor instead.
-func (Accusation) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use VoteRequest.Descriptor instead.
+func (VoteRequest) EnumDescriptor() ([]byte, []int) {
 	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{0}
 }
 
-// Reign is a term and who began it. Only committed reigns are ever sent, so anyone may pass one on.
-type Reign struct {
+// FailoverTerm is a term and who began it. Only committed failover terms are ever sent, so anyone may pass one on.
+type FailoverTerm struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// Unspecified in term 1.
-	Ruler  homeportv1.Region `protobuf:"varint,2,opt,name=ruler,proto3,enum=homeport.v1.Region" json:"ruler,omitempty"`
-	Reason string            `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
-	// The ruler has reinstated the other region.
+	Survivor homeportv1.Region `protobuf:"varint,2,opt,name=survivor,proto3,enum=homeport.v1.Region" json:"survivor,omitempty"`
+	Reason   string            `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// The survivor has reinstated the other region.
 	Reinstated bool `protobuf:"varint,4,opt,name=reinstated,proto3" json:"reinstated,omitempty"`
-	// The last term in which the ruler was itself deposed.
-	RulerFloor uint64 `protobuf:"varint,5,opt,name=ruler_floor,json=rulerFloor,proto3" json:"ruler_floor,omitempty"`
+	// The last term in which the survivor was itself deposed.
+	SurvivorLastDeposed uint64 `protobuf:"varint,5,opt,name=survivor_last_deposed,json=survivorLastDeposed,proto3" json:"survivor_last_deposed,omitempty"`
 	// It began with the witness's vote, and not on an operator's word.
 	Elected bool `protobuf:"varint,6,opt,name=elected,proto3" json:"elected,omitempty"`
 	// How often a takeover may have been lost with a region's disks, in this term and all before it.
-	Doubts uint64 `protobuf:"varint,7,opt,name=doubts,proto3" json:"doubts,omitempty"`
-	// How many terms the ruler left out, in case the other region had taken over in them.
+	EpochBumps uint64 `protobuf:"varint,7,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
+	// How many terms the survivor left out, in case the other region had taken over in them.
 	Skipped uint64 `protobuf:"varint,8,opt,name=skipped,proto3" json:"skipped,omitempty"`
-	// Tells this takeover from one of the same term that the ruler's directory has forgotten.
+	// Tells this takeover from one of the same term that the survivor's directory has forgotten.
 	TakeoverId    uint64 `protobuf:"fixed64,9,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Reign) Reset() {
-	*x = Reign{}
+func (x *FailoverTerm) Reset() {
+	*x = FailoverTerm{}
 	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Reign) String() string {
+func (x *FailoverTerm) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Reign) ProtoMessage() {}
+func (*FailoverTerm) ProtoMessage() {}
 
-func (x *Reign) ProtoReflect() protoreflect.Message {
+func (x *FailoverTerm) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -124,116 +124,116 @@ func (x *Reign) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Reign.ProtoReflect.Descriptor instead.
-func (*Reign) Descriptor() ([]byte, []int) {
+// Deprecated: Use FailoverTerm.ProtoReflect.Descriptor instead.
+func (*FailoverTerm) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{0}
 }
 
-func (x *Reign) GetTerm() uint64 {
+func (x *FailoverTerm) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Reign) GetRuler() homeportv1.Region {
+func (x *FailoverTerm) GetSurvivor() homeportv1.Region {
 	if x != nil {
-		return x.Ruler
+		return x.Survivor
 	}
 	return homeportv1.Region(0)
 }
 
-func (x *Reign) GetReason() string {
+func (x *FailoverTerm) GetReason() string {
 	if x != nil {
 		return x.Reason
 	}
 	return ""
 }
 
-func (x *Reign) GetReinstated() bool {
+func (x *FailoverTerm) GetReinstated() bool {
 	if x != nil {
 		return x.Reinstated
 	}
 	return false
 }
 
-func (x *Reign) GetRulerFloor() uint64 {
+func (x *FailoverTerm) GetSurvivorLastDeposed() uint64 {
 	if x != nil {
-		return x.RulerFloor
+		return x.SurvivorLastDeposed
 	}
 	return 0
 }
 
-func (x *Reign) GetElected() bool {
+func (x *FailoverTerm) GetElected() bool {
 	if x != nil {
 		return x.Elected
 	}
 	return false
 }
 
-func (x *Reign) GetDoubts() uint64 {
+func (x *FailoverTerm) GetEpochBumps() uint64 {
 	if x != nil {
-		return x.Doubts
+		return x.EpochBumps
 	}
 	return 0
 }
 
-func (x *Reign) GetSkipped() uint64 {
+func (x *FailoverTerm) GetSkipped() uint64 {
 	if x != nil {
 		return x.Skipped
 	}
 	return 0
 }
 
-func (x *Reign) GetTakeoverId() uint64 {
+func (x *FailoverTerm) GetTakeoverId() uint64 {
 	if x != nil {
 		return x.TakeoverId
 	}
 	return 0
 }
 
-// Charter is the one document in which a directory keeps its region's right to write. It is
+// LeaseRecord is the one document in which a directory keeps its region's right to write. It is
 // replaced whole, by compare-and-swap, so a change is judged against every field.
-type Charter struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Reign *Reign                 `protobuf:"bytes,1,opt,name=reign,proto3" json:"reign,omitempty"`
-	// This region rules, and the witness has given it the vote.
+type LeaseRecord struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FailoverTerm *FailoverTerm          `protobuf:"bytes,1,opt,name=failover_term,json=failoverTerm,proto3" json:"failover_term,omitempty"`
+	// This region is the survivor, and the witness has given it the vote.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// Names this region's next or current takeover to the witness. Raising it gives up any vote.
 	Attempt uint64 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	// The one life of the witness whose grants and votes count.
+	// The one boot of the witness whose grants and votes count.
 	Witness uint64 `protobuf:"varint,4,opt,name=witness,proto3" json:"witness,omitempty"`
 	// The nonce of the directory's last whole restart on unproved disks that was confirmed.
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// An operator told the region to go on, and the other region has not been heard since.
 	Vouched bool `protobuf:"varint,6,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	// This region rules, and an operator's word stands in for the witness, which could not be had.
+	// This region is the survivor, and an operator's word stands in for the witness, which could not be had.
 	Alone bool `protobuf:"varint,7,opt,name=alone,proto3" json:"alone,omitempty"`
 	// This region has just learned that it is deposed, and some of its nodes may still hold a lease.
 	Lingering   bool         `protobuf:"varint,8,opt,name=lingering,proto3" json:"lingering,omitempty"`
 	Reservation *Reservation `protobuf:"bytes,10,opt,name=reservation,proto3" json:"reservation,omitempty"`
-	// A vouch ended a wait, and the doubt that the wait may have called for is yet to be agreed.
-	DoubtOwed bool `protobuf:"varint,11,opt,name=doubt_owed,json=doubtOwed,proto3" json:"doubt_owed,omitempty"`
-	// The highest term that a shard of either region was known to have while the reign's was lower.
+	// A vouch ended a wait, and the epoch bump that the wait may have called for is yet to be agreed.
+	EpochBumpOwed bool `protobuf:"varint,11,opt,name=epoch_bump_owed,json=epochBumpOwed,proto3" json:"epoch_bump_owed,omitempty"`
+	// The highest term that a shard of either region was known to have while the failover term's was lower.
 	ShardsTerm    uint64 `protobuf:"varint,12,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Charter) Reset() {
-	*x = Charter{}
+func (x *LeaseRecord) Reset() {
+	*x = LeaseRecord{}
 	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Charter) String() string {
+func (x *LeaseRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Charter) ProtoMessage() {}
+func (*LeaseRecord) ProtoMessage() {}
 
-func (x *Charter) ProtoReflect() protoreflect.Message {
+func (x *LeaseRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -245,96 +245,96 @@ func (x *Charter) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Charter.ProtoReflect.Descriptor instead.
-func (*Charter) Descriptor() ([]byte, []int) {
+// Deprecated: Use LeaseRecord.ProtoReflect.Descriptor instead.
+func (*LeaseRecord) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *Charter) GetReign() *Reign {
+func (x *LeaseRecord) GetFailoverTerm() *FailoverTerm {
 	if x != nil {
-		return x.Reign
+		return x.FailoverTerm
 	}
 	return nil
 }
 
-func (x *Charter) GetVoted() bool {
+func (x *LeaseRecord) GetVoted() bool {
 	if x != nil {
 		return x.Voted
 	}
 	return false
 }
 
-func (x *Charter) GetAttempt() uint64 {
+func (x *LeaseRecord) GetAttempt() uint64 {
 	if x != nil {
 		return x.Attempt
 	}
 	return 0
 }
 
-func (x *Charter) GetWitness() uint64 {
+func (x *LeaseRecord) GetWitness() uint64 {
 	if x != nil {
 		return x.Witness
 	}
 	return 0
 }
 
-func (x *Charter) GetIncarnation() uint64 {
+func (x *LeaseRecord) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Charter) GetVouched() bool {
+func (x *LeaseRecord) GetVouched() bool {
 	if x != nil {
 		return x.Vouched
 	}
 	return false
 }
 
-func (x *Charter) GetAlone() bool {
+func (x *LeaseRecord) GetAlone() bool {
 	if x != nil {
 		return x.Alone
 	}
 	return false
 }
 
-func (x *Charter) GetLingering() bool {
+func (x *LeaseRecord) GetLingering() bool {
 	if x != nil {
 		return x.Lingering
 	}
 	return false
 }
 
-func (x *Charter) GetReservation() *Reservation {
+func (x *LeaseRecord) GetReservation() *Reservation {
 	if x != nil {
 		return x.Reservation
 	}
 	return nil
 }
 
-func (x *Charter) GetDoubtOwed() bool {
+func (x *LeaseRecord) GetEpochBumpOwed() bool {
 	if x != nil {
-		return x.DoubtOwed
+		return x.EpochBumpOwed
 	}
 	return false
 }
 
-func (x *Charter) GetShardsTerm() uint64 {
+func (x *LeaseRecord) GetShardsTerm() uint64 {
 	if x != nil {
 		return x.ShardsTerm
 	}
 	return 0
 }
 
-// Reservation is how far the regions have come in agreeing a count of doubts, which may not be in any reign yet.
+// Reservation is how far the regions have come in agreeing a count of epoch bumps, which may not be in any failover term yet.
 type Reservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The highest count that either region has proposed.
 	Proposed uint64 `protobuf:"varint,1,opt,name=proposed,proto3" json:"proposed,omitempty"`
-	// The highest that the other region's charter is known to have as proposed.
+	// The highest that the other region's lease record is known to have as proposed.
 	Shared uint64 `protobuf:"varint,2,opt,name=shared,proto3" json:"shared,omitempty"`
-	// The highest that the other region's charter is known to have as shared.
+	// The highest that the other region's lease record is known to have as shared.
 	Agreed        uint64 `protobuf:"varint,3,opt,name=agreed,proto3" json:"agreed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -391,10 +391,10 @@ func (x *Reservation) GetAgreed() uint64 {
 	return 0
 }
 
-// Stamp names a moment in one life. An answer returns it, which shows that the answer is later.
+// Stamp names a moment in one boot. An answer returns it, which shows that the answer is later.
 type Stamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Life          uint64                 `protobuf:"varint,1,opt,name=life,proto3" json:"life,omitempty"`
+	BootId        uint64                 `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Instant       int64                  `protobuf:"varint,2,opt,name=instant,proto3" json:"instant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -430,9 +430,9 @@ func (*Stamp) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Stamp) GetLife() uint64 {
+func (x *Stamp) GetBootId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.BootId
 	}
 	return 0
 }
@@ -626,15 +626,15 @@ func (*Envelope_Ping) isEnvelope_Body() {}
 
 func (*Envelope_Pong) isEnvelope_Body() {}
 
-// Ask reports a directory's charter and, unless it is waiting, asks for a lease.
+// Ask reports a directory's lease record and, unless it is waiting, asks for a lease.
 type Ask struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Stamp   *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Charter *Charter               `protobuf:"bytes,2,opt,name=charter,proto3" json:"charter,omitempty"`
-	Waiting bool                   `protobuf:"varint,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Stamp       *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	LeaseRecord *LeaseRecord           `protobuf:"bytes,2,opt,name=lease_record,json=leaseRecord,proto3" json:"lease_record,omitempty"`
+	Waiting     bool                   `protobuf:"varint,3,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The asker gets no answers, so it cannot write however well it is heard.
-	Deaf       bool       `protobuf:"varint,4,opt,name=deaf,proto3" json:"deaf,omitempty"`
-	Accusation Accusation `protobuf:"varint,5,opt,name=accusation,proto3,enum=homeport.lease.Accusation" json:"accusation,omitempty"`
+	Deaf        bool        `protobuf:"varint,4,opt,name=deaf,proto3" json:"deaf,omitempty"`
+	VoteRequest VoteRequest `protobuf:"varint,5,opt,name=vote_request,json=voteRequest,proto3,enum=homeport.lease.VoteRequest" json:"vote_request,omitempty"`
 	// The stamp of the witness's latest answer.
 	Echo *Stamp `protobuf:"bytes,6,opt,name=echo,proto3" json:"echo,omitempty"`
 	// During a cut, the events that the region has yet to send. It decides nothing.
@@ -682,9 +682,9 @@ func (x *Ask) GetStamp() *Stamp {
 	return nil
 }
 
-func (x *Ask) GetCharter() *Charter {
+func (x *Ask) GetLeaseRecord() *LeaseRecord {
 	if x != nil {
-		return x.Charter
+		return x.LeaseRecord
 	}
 	return nil
 }
@@ -703,11 +703,11 @@ func (x *Ask) GetDeaf() bool {
 	return false
 }
 
-func (x *Ask) GetAccusation() Accusation {
+func (x *Ask) GetVoteRequest() VoteRequest {
 	if x != nil {
-		return x.Accusation
+		return x.VoteRequest
 	}
-	return Accusation_ACCUSATION_NONE
+	return VoteRequest_VOTE_REQUEST_NONE
 }
 
 func (x *Ask) GetEcho() *Stamp {
@@ -732,15 +732,15 @@ func (x *Ask) GetLength() int64 {
 }
 
 type RegionAnswer struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Asked   *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
-	Reign   *Reign                 `protobuf:"bytes,2,opt,name=reign,proto3" json:"reign,omitempty"`
-	Granted bool                   `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Asked        *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
+	FailoverTerm *FailoverTerm          `protobuf:"bytes,2,opt,name=failover_term,json=failoverTerm,proto3" json:"failover_term,omitempty"`
+	Granted      bool                   `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
 	// The answerer has not taken over, and does not write in defiance of the asker's takeover.
 	Concedes bool `protobuf:"varint,4,opt,name=concedes,proto3" json:"concedes,omitempty"`
 	// The answerer cannot rule out that the asker has taken over from it, since it has lost its lease, or has one on a vouch.
 	Unsure bool `protobuf:"varint,5,opt,name=unsure,proto3" json:"unsure,omitempty"`
-	// From the answerer's charter.
+	// From the answerer's lease record.
 	Reservation   *Reservation `protobuf:"bytes,6,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -783,9 +783,9 @@ func (x *RegionAnswer) GetAsked() *Stamp {
 	return nil
 }
 
-func (x *RegionAnswer) GetReign() *Reign {
+func (x *RegionAnswer) GetFailoverTerm() *FailoverTerm {
 	if x != nil {
-		return x.Reign
+		return x.FailoverTerm
 	}
 	return nil
 }
@@ -819,21 +819,21 @@ func (x *RegionAnswer) GetReservation() *Reservation {
 }
 
 type WitnessAnswer struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Asked   *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
-	Reign   *Reign                 `protobuf:"bytes,2,opt,name=reign,proto3" json:"reign,omitempty"`
-	Granted bool                   `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
-	Stamp   *Stamp                 `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// Asks to be registered, if the charter still names this life.
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Asked        *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
+	FailoverTerm *FailoverTerm          `protobuf:"bytes,2,opt,name=failover_term,json=failoverTerm,proto3" json:"failover_term,omitempty"`
+	Granted      bool                   `protobuf:"varint,3,opt,name=granted,proto3" json:"granted,omitempty"`
+	Stamp        *Stamp                 `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Asks to be registered, if the lease record still names this boot.
 	Replaces *uint64 `protobuf:"varint,5,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
-	// Both directories have registered this life.
+	// Both directories have registered this boot.
 	Active bool `protobuf:"varint,6,opt,name=active,proto3" json:"active,omitempty"`
 	// The asker's highest attempt, and whether the witness holds a vote for it. It tells of no vote unless it believes the ask.
 	Attempt uint64 `protobuf:"varint,7,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Voted   bool   `protobuf:"varint,8,opt,name=voted,proto3" json:"voted,omitempty"`
 	// Nanoseconds since the other region last asked the witness for a lease. It decides nothing.
 	Quiet int64 `protobuf:"varint,9,opt,name=quiet,proto3" json:"quiet,omitempty"`
-	// Nanoseconds until every lease that any life of the witness gave the other region is surely over.
+	// Nanoseconds until every lease that any boot of the witness gave the other region is surely over.
 	Outstanding int64 `protobuf:"varint,11,opt,name=outstanding,proto3" json:"outstanding,omitempty"`
 	// From the other region's latest ask.
 	OtherBacklog  *uint64 `protobuf:"varint,30,opt,name=other_backlog,json=otherBacklog,proto3,oneof" json:"other_backlog,omitempty"`
@@ -878,9 +878,9 @@ func (x *WitnessAnswer) GetAsked() *Stamp {
 	return nil
 }
 
-func (x *WitnessAnswer) GetReign() *Reign {
+func (x *WitnessAnswer) GetFailoverTerm() *FailoverTerm {
 	if x != nil {
-		return x.Reign
+		return x.FailoverTerm
 	}
 	return nil
 }
@@ -949,9 +949,9 @@ func (x *WitnessAnswer) GetOtherBacklog() uint64 {
 }
 
 type ShareAsk struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Stamp *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Reign *Reign                 `protobuf:"bytes,2,opt,name=reign,proto3" json:"reign,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Stamp        *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	FailoverTerm *FailoverTerm          `protobuf:"bytes,2,opt,name=failover_term,json=failoverTerm,proto3" json:"failover_term,omitempty"`
 	// The highest term that the node knows any shard to have.
 	ShardsTerm    uint64 `protobuf:"varint,3,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -995,9 +995,9 @@ func (x *ShareAsk) GetStamp() *Stamp {
 	return nil
 }
 
-func (x *ShareAsk) GetReign() *Reign {
+func (x *ShareAsk) GetFailoverTerm() *FailoverTerm {
 	if x != nil {
-		return x.Reign
+		return x.FailoverTerm
 	}
 	return nil
 }
@@ -1011,15 +1011,15 @@ func (x *ShareAsk) GetShardsTerm() uint64 {
 
 // Share passes on what is left of the region's lease.
 type Share struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Asked *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
-	Reign *Reign                 `protobuf:"bytes,2,opt,name=reign,proto3" json:"reign,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Asked        *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
+	FailoverTerm *FailoverTerm          `protobuf:"bytes,2,opt,name=failover_term,json=failoverTerm,proto3" json:"failover_term,omitempty"`
 	// Nanoseconds.
 	Remaining int64 `protobuf:"varint,3,opt,name=remaining,proto3" json:"remaining,omitempty"`
 	// Only the directory's leader sets it.
 	Bulletin *Bulletin `protobuf:"bytes,4,opt,name=bulletin,proto3" json:"bulletin,omitempty"`
 	// Nanoseconds for which the region still counts as present.
-	Presence int64 `protobuf:"varint,5,opt,name=presence,proto3" json:"presence,omitempty"`
+	ContinuousUptime int64 `protobuf:"varint,5,opt,name=continuous_uptime,json=continuousUptime,proto3" json:"continuous_uptime,omitempty"`
 	// Nanoseconds since an operator last vouched for the region, or more. Unset if the sender knows of no vouch.
 	VouchAge      *int64 `protobuf:"varint,6,opt,name=vouch_age,json=vouchAge,proto3,oneof" json:"vouch_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1063,9 +1063,9 @@ func (x *Share) GetAsked() *Stamp {
 	return nil
 }
 
-func (x *Share) GetReign() *Reign {
+func (x *Share) GetFailoverTerm() *FailoverTerm {
 	if x != nil {
-		return x.Reign
+		return x.FailoverTerm
 	}
 	return nil
 }
@@ -1084,9 +1084,9 @@ func (x *Share) GetBulletin() *Bulletin {
 	return nil
 }
 
-func (x *Share) GetPresence() int64 {
+func (x *Share) GetContinuousUptime() int64 {
 	if x != nil {
-		return x.Presence
+		return x.ContinuousUptime
 	}
 	return 0
 }
@@ -1100,16 +1100,16 @@ func (x *Share) GetVouchAge() int64 {
 
 // Bulletin is the part of a standing that only the directory's leader knows.
 type Bulletin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ripe          bool                   `protobuf:"varint,1,opt,name=ripe,proto3" json:"ripe,omitempty"`
-	Waiting       bool                   `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Vouched       bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	WitnessUp     bool                   `protobuf:"varint,4,opt,name=witness_up,json=witnessUp,proto3" json:"witness_up,omitempty"`
-	FarUp         bool                   `protobuf:"varint,5,opt,name=far_up,json=farUp,proto3" json:"far_up,omitempty"`
-	Absent        bool                   `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
-	LinkCut       bool                   `protobuf:"varint,15,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	OldLeaseExpired bool                   `protobuf:"varint,1,opt,name=old_lease_expired,json=oldLeaseExpired,proto3" json:"old_lease_expired,omitempty"`
+	Waiting         bool                   `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Vouched         bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	WitnessUp       bool                   `protobuf:"varint,4,opt,name=witness_up,json=witnessUp,proto3" json:"witness_up,omitempty"`
+	RemoteUp        bool                   `protobuf:"varint,5,opt,name=remote_up,json=remoteUp,proto3" json:"remote_up,omitempty"`
+	Absent          bool                   `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
+	LinkCut         bool                   `protobuf:"varint,15,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
@@ -1142,9 +1142,9 @@ func (*Bulletin) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Bulletin) GetRipe() bool {
+func (x *Bulletin) GetOldLeaseExpired() bool {
 	if x != nil {
-		return x.Ripe
+		return x.OldLeaseExpired
 	}
 	return false
 }
@@ -1170,9 +1170,9 @@ func (x *Bulletin) GetWitnessUp() bool {
 	return false
 }
 
-func (x *Bulletin) GetFarUp() bool {
+func (x *Bulletin) GetRemoteUp() bool {
 	if x != nil {
-		return x.FarUp
+		return x.RemoteUp
 	}
 	return false
 }
@@ -1195,23 +1195,23 @@ var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescrip
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\x8c\x02\n" +
-	"\x05Reign\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
-	"\x05ruler\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05ruler\x12\x16\n" +
+	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xb5\x02\n" +
+	"\fFailoverTerm\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
+	"\bsurvivor\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\bsurvivor\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x1e\n" +
 	"\n" +
 	"reinstated\x18\x04 \x01(\bR\n" +
-	"reinstated\x12\x1f\n" +
-	"\vruler_floor\x18\x05 \x01(\x04R\n" +
-	"rulerFloor\x12\x18\n" +
-	"\aelected\x18\x06 \x01(\bR\aelected\x12\x16\n" +
-	"\x06doubts\x18\a \x01(\x04R\x06doubts\x12\x18\n" +
+	"reinstated\x122\n" +
+	"\x15survivor_last_deposed\x18\x05 \x01(\x04R\x13survivorLastDeposed\x12\x18\n" +
+	"\aelected\x18\x06 \x01(\bR\aelected\x12\x1f\n" +
+	"\vepoch_bumps\x18\a \x01(\x04R\n" +
+	"epochBumps\x12\x18\n" +
 	"\askipped\x18\b \x01(\x04R\askipped\x12\x1f\n" +
 	"\vtakeover_id\x18\t \x01(\x06R\n" +
-	"takeoverId\"\xef\x02\n" +
-	"\aCharter\x12+\n" +
-	"\x05reign\x18\x01 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x14\n" +
+	"takeoverId\"\x92\x03\n" +
+	"\vLeaseRecord\x12A\n" +
+	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
 	"\awitness\x18\x04 \x01(\x04R\awitness\x12 \n" +
@@ -1220,17 +1220,16 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05alone\x18\a \x01(\bR\x05alone\x12\x1c\n" +
 	"\tlingering\x18\b \x01(\bR\tlingering\x12=\n" +
 	"\vreservation\x18\n" +
-	" \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x12\x1d\n" +
-	"\n" +
-	"doubt_owed\x18\v \x01(\bR\tdoubtOwed\x12\x1f\n" +
+	" \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x12&\n" +
+	"\x0fepoch_bump_owed\x18\v \x01(\bR\repochBumpOwed\x12\x1f\n" +
 	"\vshards_term\x18\f \x01(\x04R\n" +
 	"shardsTerm\"Y\n" +
 	"\vReservation\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x04R\bproposed\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\x04R\x06shared\x12\x16\n" +
-	"\x06agreed\x18\x03 \x01(\x04R\x06agreed\"5\n" +
-	"\x05Stamp\x12\x12\n" +
-	"\x04life\x18\x01 \x01(\x04R\x04life\x12\x18\n" +
+	"\x06agreed\x18\x03 \x01(\x04R\x06agreed\":\n" +
+	"\x05Stamp\x12\x17\n" +
+	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x18\n" +
 	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xb9\x03\n" +
 	"\bEnvelope\x12'\n" +
 	"\x03ask\x18\x01 \x01(\v2\x13.homeport.lease.AskH\x00R\x03ask\x12C\n" +
@@ -1241,31 +1240,29 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05nudge\x18\x06 \x01(\v2\x15.homeport.lease.StampH\x00R\x05nudge\x12+\n" +
 	"\x04ping\x18\a \x01(\v2\x15.homeport.lease.StampH\x00R\x04ping\x12+\n" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pongB\x06\n" +
-	"\x04body\"\xbd\x02\n" +
+	"\x04body\"\xce\x02\n" +
 	"\x03Ask\x12+\n" +
-	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x121\n" +
-	"\acharter\x18\x02 \x01(\v2\x17.homeport.lease.CharterR\acharter\x12\x18\n" +
+	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12>\n" +
+	"\flease_record\x18\x02 \x01(\v2\x1b.homeport.lease.LeaseRecordR\vleaseRecord\x12\x18\n" +
 	"\awaiting\x18\x03 \x01(\bR\awaiting\x12\x12\n" +
-	"\x04deaf\x18\x04 \x01(\bR\x04deaf\x12:\n" +
-	"\n" +
-	"accusation\x18\x05 \x01(\x0e2\x1a.homeport.lease.AccusationR\n" +
-	"accusation\x12)\n" +
+	"\x04deaf\x18\x04 \x01(\bR\x04deaf\x12>\n" +
+	"\fvote_request\x18\x05 \x01(\x0e2\x1b.homeport.lease.VoteRequestR\vvoteRequest\x12)\n" +
 	"\x04echo\x18\x06 \x01(\v2\x15.homeport.lease.StampR\x04echo\x12\x1d\n" +
 	"\abacklog\x18\x1e \x01(\x04H\x00R\abacklog\x88\x01\x01\x12\x16\n" +
 	"\x06length\x18\n" +
 	" \x01(\x03R\x06lengthB\n" +
 	"\n" +
-	"\b_backlog\"\xf5\x01\n" +
+	"\b_backlog\"\x8b\x02\n" +
 	"\fRegionAnswer\x12+\n" +
-	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
-	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
+	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
+	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
 	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
 	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12=\n" +
-	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"\x9a\x03\n" +
+	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"\xb0\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
-	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
-	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x18\n" +
+	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
+	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12+\n" +
 	"\x05stamp\x18\x04 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12\x1f\n" +
 	"\breplaces\x18\x05 \x01(\x04H\x00R\breplaces\x88\x01\x01\x12\x16\n" +
@@ -1276,36 +1273,35 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\voutstanding\x18\v \x01(\x03R\voutstanding\x12(\n" +
 	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01B\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_other_backlog\"\x85\x01\n" +
+	"\x0e_other_backlog\"\x9b\x01\n" +
 	"\bShareAsk\x12+\n" +
-	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12+\n" +
-	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1f\n" +
+	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12A\n" +
+	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1f\n" +
 	"\vshards_term\x18\x03 \x01(\x04R\n" +
-	"shardsTerm\"\x81\x02\n" +
+	"shardsTerm\"\xa8\x02\n" +
 	"\x05Share\x12+\n" +
-	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12+\n" +
-	"\x05reign\x18\x02 \x01(\v2\x15.homeport.lease.ReignR\x05reign\x12\x1c\n" +
+	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
+	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\x03R\tremaining\x124\n" +
-	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\x12\x1a\n" +
-	"\bpresence\x18\x05 \x01(\x03R\bpresence\x12 \n" +
+	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\x12+\n" +
+	"\x11continuous_uptime\x18\x05 \x01(\x03R\x10continuousUptime\x12 \n" +
 	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01B\f\n" +
 	"\n" +
-	"_vouch_age\"\xbb\x01\n" +
-	"\bBulletin\x12\x12\n" +
-	"\x04ripe\x18\x01 \x01(\bR\x04ripe\x12\x18\n" +
+	"_vouch_age\"\xd9\x01\n" +
+	"\bBulletin\x12*\n" +
+	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x1d\n" +
 	"\n" +
-	"witness_up\x18\x04 \x01(\bR\twitnessUp\x12\x15\n" +
-	"\x06far_up\x18\x05 \x01(\bR\x05farUp\x12\x16\n" +
+	"witness_up\x18\x04 \x01(\bR\twitnessUp\x12\x1b\n" +
+	"\tremote_up\x18\x05 \x01(\bR\bremoteUp\x12\x16\n" +
 	"\x06absent\x18\x06 \x01(\bR\x06absent\x12\x19\n" +
-	"\blink_cut\x18\x0f \x01(\bR\alinkCut*j\n" +
-	"\n" +
-	"Accusation\x12\x13\n" +
-	"\x0fACCUSATION_NONE\x10\x00\x12\x15\n" +
-	"\x11ACCUSATION_SILENT\x10\x01\x12\x16\n" +
-	"\x12ACCUSATION_ORDERED\x10\x02\x12\x18\n" +
-	"\x14ACCUSATION_CONFIRMED\x10\x03B:Z8tidewell.dev/homeport/internal/core/region/lease/leasepbb\x06proto3"
+	"\blink_cut\x18\x0f \x01(\bR\alinkCut*s\n" +
+	"\vVoteRequest\x12\x15\n" +
+	"\x11VOTE_REQUEST_NONE\x10\x00\x12\x17\n" +
+	"\x13VOTE_REQUEST_SILENT\x10\x01\x12\x18\n" +
+	"\x14VOTE_REQUEST_ORDERED\x10\x02\x12\x1a\n" +
+	"\x16VOTE_REQUEST_CONFIRMED\x10\x03B:Z8tidewell.dev/homeport/internal/core/region/lease/leasepbb\x06proto3"
 
 var (
 	file_internal_core_region_lease_leasepb_lease_proto_rawDescOnce sync.Once
@@ -1322,9 +1318,9 @@ func file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 var file_internal_core_region_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
-	(Accusation)(0),        // 0: homeport.lease.Accusation
-	(*Reign)(nil),          // 1: homeport.lease.Reign
-	(*Charter)(nil),        // 2: homeport.lease.Charter
+	(VoteRequest)(0),       // 0: homeport.lease.VoteRequest
+	(*FailoverTerm)(nil),   // 1: homeport.lease.FailoverTerm
+	(*LeaseRecord)(nil),    // 2: homeport.lease.LeaseRecord
 	(*Reservation)(nil),    // 3: homeport.lease.Reservation
 	(*Stamp)(nil),          // 4: homeport.lease.Stamp
 	(*Envelope)(nil),       // 5: homeport.lease.Envelope
@@ -1337,9 +1333,9 @@ var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(homeportv1.Region)(0), // 12: homeport.v1.Region
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
-	12, // 0: homeport.lease.Reign.ruler:type_name -> homeport.v1.Region
-	1,  // 1: homeport.lease.Charter.reign:type_name -> homeport.lease.Reign
-	3,  // 2: homeport.lease.Charter.reservation:type_name -> homeport.lease.Reservation
+	12, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
+	1,  // 1: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
+	3,  // 2: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
 	6,  // 3: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
 	7,  // 4: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
 	8,  // 5: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
@@ -1349,19 +1345,19 @@ var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
 	4,  // 9: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
 	4,  // 10: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
 	4,  // 11: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 12: homeport.lease.Ask.charter:type_name -> homeport.lease.Charter
-	0,  // 13: homeport.lease.Ask.accusation:type_name -> homeport.lease.Accusation
+	2,  // 12: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 13: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
 	4,  // 14: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
 	4,  // 15: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 16: homeport.lease.RegionAnswer.reign:type_name -> homeport.lease.Reign
+	1,  // 16: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
 	3,  // 17: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
 	4,  // 18: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 19: homeport.lease.WitnessAnswer.reign:type_name -> homeport.lease.Reign
+	1,  // 19: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
 	4,  // 20: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
 	4,  // 21: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 22: homeport.lease.ShareAsk.reign:type_name -> homeport.lease.Reign
+	1,  // 22: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
 	4,  // 23: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 24: homeport.lease.Share.reign:type_name -> homeport.lease.Reign
+	1,  // 24: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
 	11, // 25: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
 	26, // [26:26] is the sub-list for method output_type
 	26, // [26:26] is the sub-list for method input_type

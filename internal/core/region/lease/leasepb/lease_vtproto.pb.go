@@ -21,18 +21,18 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *Reign) CloneVT() *Reign {
+func (m *FailoverTerm) CloneVT() *FailoverTerm {
 	if m == nil {
-		return (*Reign)(nil)
+		return (*FailoverTerm)(nil)
 	}
-	r := new(Reign)
+	r := new(FailoverTerm)
 	r.Term = m.Term
-	r.Ruler = m.Ruler
+	r.Survivor = m.Survivor
 	r.Reason = m.Reason
 	r.Reinstated = m.Reinstated
-	r.RulerFloor = m.RulerFloor
+	r.SurvivorLastDeposed = m.SurvivorLastDeposed
 	r.Elected = m.Elected
-	r.Doubts = m.Doubts
+	r.EpochBumps = m.EpochBumps
 	r.Skipped = m.Skipped
 	r.TakeoverId = m.TakeoverId
 	if len(m.unknownFields) > 0 {
@@ -42,16 +42,16 @@ func (m *Reign) CloneVT() *Reign {
 	return r
 }
 
-func (m *Reign) CloneMessageVT() proto.Message {
+func (m *FailoverTerm) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Charter) CloneVT() *Charter {
+func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	if m == nil {
-		return (*Charter)(nil)
+		return (*LeaseRecord)(nil)
 	}
-	r := new(Charter)
-	r.Reign = m.Reign.CloneVT()
+	r := new(LeaseRecord)
+	r.FailoverTerm = m.FailoverTerm.CloneVT()
 	r.Voted = m.Voted
 	r.Attempt = m.Attempt
 	r.Witness = m.Witness
@@ -60,7 +60,7 @@ func (m *Charter) CloneVT() *Charter {
 	r.Alone = m.Alone
 	r.Lingering = m.Lingering
 	r.Reservation = m.Reservation.CloneVT()
-	r.DoubtOwed = m.DoubtOwed
+	r.EpochBumpOwed = m.EpochBumpOwed
 	r.ShardsTerm = m.ShardsTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -69,7 +69,7 @@ func (m *Charter) CloneVT() *Charter {
 	return r
 }
 
-func (m *Charter) CloneMessageVT() proto.Message {
+func (m *LeaseRecord) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -97,7 +97,7 @@ func (m *Stamp) CloneVT() *Stamp {
 		return (*Stamp)(nil)
 	}
 	r := new(Stamp)
-	r.Life = m.Life
+	r.BootId = m.BootId
 	r.Instant = m.Instant
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -207,10 +207,10 @@ func (m *Ask) CloneVT() *Ask {
 	}
 	r := new(Ask)
 	r.Stamp = m.Stamp.CloneVT()
-	r.Charter = m.Charter.CloneVT()
+	r.LeaseRecord = m.LeaseRecord.CloneVT()
 	r.Waiting = m.Waiting
 	r.Deaf = m.Deaf
-	r.Accusation = m.Accusation
+	r.VoteRequest = m.VoteRequest
 	r.Echo = m.Echo.CloneVT()
 	r.Length = m.Length
 	if rhs := m.Backlog; rhs != nil {
@@ -234,7 +234,7 @@ func (m *RegionAnswer) CloneVT() *RegionAnswer {
 	}
 	r := new(RegionAnswer)
 	r.Asked = m.Asked.CloneVT()
-	r.Reign = m.Reign.CloneVT()
+	r.FailoverTerm = m.FailoverTerm.CloneVT()
 	r.Granted = m.Granted
 	r.Concedes = m.Concedes
 	r.Unsure = m.Unsure
@@ -256,7 +256,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	}
 	r := new(WitnessAnswer)
 	r.Asked = m.Asked.CloneVT()
-	r.Reign = m.Reign.CloneVT()
+	r.FailoverTerm = m.FailoverTerm.CloneVT()
 	r.Granted = m.Granted
 	r.Stamp = m.Stamp.CloneVT()
 	r.Active = m.Active
@@ -289,7 +289,7 @@ func (m *ShareAsk) CloneVT() *ShareAsk {
 	}
 	r := new(ShareAsk)
 	r.Stamp = m.Stamp.CloneVT()
-	r.Reign = m.Reign.CloneVT()
+	r.FailoverTerm = m.FailoverTerm.CloneVT()
 	r.ShardsTerm = m.ShardsTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -308,10 +308,10 @@ func (m *Share) CloneVT() *Share {
 	}
 	r := new(Share)
 	r.Asked = m.Asked.CloneVT()
-	r.Reign = m.Reign.CloneVT()
+	r.FailoverTerm = m.FailoverTerm.CloneVT()
 	r.Remaining = m.Remaining
 	r.Bulletin = m.Bulletin.CloneVT()
-	r.Presence = m.Presence
+	r.ContinuousUptime = m.ContinuousUptime
 	if rhs := m.VouchAge; rhs != nil {
 		tmpVal := *rhs
 		r.VouchAge = &tmpVal
@@ -332,11 +332,11 @@ func (m *Bulletin) CloneVT() *Bulletin {
 		return (*Bulletin)(nil)
 	}
 	r := new(Bulletin)
-	r.Ripe = m.Ripe
+	r.OldLeaseExpired = m.OldLeaseExpired
 	r.Waiting = m.Waiting
 	r.Vouched = m.Vouched
 	r.WitnessUp = m.WitnessUp
-	r.FarUp = m.FarUp
+	r.RemoteUp = m.RemoteUp
 	r.Absent = m.Absent
 	r.LinkCut = m.LinkCut
 	if len(m.unknownFields) > 0 {
@@ -350,7 +350,7 @@ func (m *Bulletin) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Reign) MarshalVT() (dAtA []byte, err error) {
+func (m *FailoverTerm) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -363,12 +363,12 @@ func (m *Reign) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Reign) MarshalToVT(dAtA []byte) (int, error) {
+func (m *FailoverTerm) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Reign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *FailoverTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -391,8 +391,8 @@ func (m *Reign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x40
 	}
-	if m.Doubts != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Doubts))
+	if m.EpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochBumps))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -406,8 +406,8 @@ func (m *Reign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.RulerFloor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RulerFloor))
+	if m.SurvivorLastDeposed != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurvivorLastDeposed))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -428,8 +428,8 @@ func (m *Reign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x1a
 	}
-	if m.Ruler != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ruler))
+	if m.Survivor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Survivor))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -441,7 +441,7 @@ func (m *Reign) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Charter) MarshalVT() (dAtA []byte, err error) {
+func (m *LeaseRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -454,12 +454,12 @@ func (m *Charter) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Charter) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LeaseRecord) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -476,9 +476,9 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x60
 	}
-	if m.DoubtOwed {
+	if m.EpochBumpOwed {
 		i--
-		if m.DoubtOwed {
+		if m.EpochBumpOwed {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -551,8 +551,8 @@ func (m *Charter) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Reign != nil {
-		size, err := m.Reign.MarshalToSizedBufferVT(dAtA[:i])
+	if m.FailoverTerm != nil {
+		size, err := m.FailoverTerm.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -647,8 +647,8 @@ func (m *Stamp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Life != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Life))
+	if m.BootId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BootId))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -933,8 +933,8 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x32
 	}
-	if m.Accusation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Accusation))
+	if m.VoteRequest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VoteRequest))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -958,8 +958,8 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Charter != nil {
-		size, err := m.Charter.MarshalToSizedBufferVT(dAtA[:i])
+	if m.LeaseRecord != nil {
+		size, err := m.LeaseRecord.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1051,8 +1051,8 @@ func (m *RegionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Reign != nil {
-		size, err := m.Reign.MarshalToSizedBufferVT(dAtA[:i])
+	if m.FailoverTerm != nil {
+		size, err := m.FailoverTerm.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1171,8 +1171,8 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Reign != nil {
-		size, err := m.Reign.MarshalToSizedBufferVT(dAtA[:i])
+	if m.FailoverTerm != nil {
+		size, err := m.FailoverTerm.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1229,8 +1229,8 @@ func (m *ShareAsk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Reign != nil {
-		size, err := m.Reign.MarshalToSizedBufferVT(dAtA[:i])
+	if m.FailoverTerm != nil {
+		size, err := m.FailoverTerm.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1287,8 +1287,8 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.Presence != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Presence))
+	if m.ContinuousUptime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContinuousUptime))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1307,8 +1307,8 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.Reign != nil {
-		size, err := m.Reign.MarshalToSizedBufferVT(dAtA[:i])
+	if m.FailoverTerm != nil {
+		size, err := m.FailoverTerm.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -1380,9 +1380,9 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.FarUp {
+	if m.RemoteUp {
 		i--
-		if m.FarUp {
+		if m.RemoteUp {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1420,9 +1420,9 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Ripe {
+	if m.OldLeaseExpired {
 		i--
-		if m.Ripe {
+		if m.OldLeaseExpired {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1433,7 +1433,7 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Reign) SizeVT() (n int) {
+func (m *FailoverTerm) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1442,8 +1442,8 @@ func (m *Reign) SizeVT() (n int) {
 	if m.Term != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
-	if m.Ruler != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Ruler))
+	if m.Survivor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Survivor))
 	}
 	l = len(m.Reason)
 	if l > 0 {
@@ -1452,14 +1452,14 @@ func (m *Reign) SizeVT() (n int) {
 	if m.Reinstated {
 		n += 2
 	}
-	if m.RulerFloor != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RulerFloor))
+	if m.SurvivorLastDeposed != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SurvivorLastDeposed))
 	}
 	if m.Elected {
 		n += 2
 	}
-	if m.Doubts != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Doubts))
+	if m.EpochBumps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochBumps))
 	}
 	if m.Skipped != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Skipped))
@@ -1471,14 +1471,14 @@ func (m *Reign) SizeVT() (n int) {
 	return n
 }
 
-func (m *Charter) SizeVT() (n int) {
+func (m *LeaseRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
 	var l int
 	_ = l
-	if m.Reign != nil {
-		l = m.Reign.SizeVT()
+	if m.FailoverTerm != nil {
+		l = m.FailoverTerm.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Voted {
@@ -1506,7 +1506,7 @@ func (m *Charter) SizeVT() (n int) {
 		l = m.Reservation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.DoubtOwed {
+	if m.EpochBumpOwed {
 		n += 2
 	}
 	if m.ShardsTerm != 0 {
@@ -1541,8 +1541,8 @@ func (m *Stamp) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Life != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Life))
+	if m.BootId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BootId))
 	}
 	if m.Instant != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instant))
@@ -1686,8 +1686,8 @@ func (m *Ask) SizeVT() (n int) {
 		l = m.Stamp.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Charter != nil {
-		l = m.Charter.SizeVT()
+	if m.LeaseRecord != nil {
+		l = m.LeaseRecord.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Waiting {
@@ -1696,8 +1696,8 @@ func (m *Ask) SizeVT() (n int) {
 	if m.Deaf {
 		n += 2
 	}
-	if m.Accusation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Accusation))
+	if m.VoteRequest != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VoteRequest))
 	}
 	if m.Echo != nil {
 		l = m.Echo.SizeVT()
@@ -1723,8 +1723,8 @@ func (m *RegionAnswer) SizeVT() (n int) {
 		l = m.Asked.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Reign != nil {
-		l = m.Reign.SizeVT()
+	if m.FailoverTerm != nil {
+		l = m.FailoverTerm.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Granted {
@@ -1754,8 +1754,8 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 		l = m.Asked.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Reign != nil {
-		l = m.Reign.SizeVT()
+	if m.FailoverTerm != nil {
+		l = m.FailoverTerm.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Granted {
@@ -1800,8 +1800,8 @@ func (m *ShareAsk) SizeVT() (n int) {
 		l = m.Stamp.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Reign != nil {
-		l = m.Reign.SizeVT()
+	if m.FailoverTerm != nil {
+		l = m.FailoverTerm.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ShardsTerm != 0 {
@@ -1821,8 +1821,8 @@ func (m *Share) SizeVT() (n int) {
 		l = m.Asked.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Reign != nil {
-		l = m.Reign.SizeVT()
+	if m.FailoverTerm != nil {
+		l = m.FailoverTerm.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Remaining != 0 {
@@ -1832,8 +1832,8 @@ func (m *Share) SizeVT() (n int) {
 		l = m.Bulletin.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Presence != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Presence))
+	if m.ContinuousUptime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContinuousUptime))
 	}
 	if m.VouchAge != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.VouchAge))
@@ -1848,7 +1848,7 @@ func (m *Bulletin) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Ripe {
+	if m.OldLeaseExpired {
 		n += 2
 	}
 	if m.Waiting {
@@ -1860,7 +1860,7 @@ func (m *Bulletin) SizeVT() (n int) {
 	if m.WitnessUp {
 		n += 2
 	}
-	if m.FarUp {
+	if m.RemoteUp {
 		n += 2
 	}
 	if m.Absent {
@@ -1873,7 +1873,7 @@ func (m *Bulletin) SizeVT() (n int) {
 	return n
 }
 
-func (m *Reign) UnmarshalVT(dAtA []byte) error {
+func (m *FailoverTerm) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1896,10 +1896,10 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Reign: wiretype end group for non-group")
+			return fmt.Errorf("proto: FailoverTerm: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Reign: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: FailoverTerm: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1923,9 +1923,9 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ruler", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Survivor", wireType)
 			}
-			m.Ruler = 0
+			m.Survivor = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1935,7 +1935,7 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Ruler |= homeportv1.Region(b&0x7F) << shift
+				m.Survivor |= homeportv1.Region(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1994,9 +1994,9 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 			m.Reinstated = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RulerFloor", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivorLastDeposed", wireType)
 			}
-			m.RulerFloor = 0
+			m.SurvivorLastDeposed = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2006,7 +2006,7 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RulerFloor |= uint64(b&0x7F) << shift
+				m.SurvivorLastDeposed |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2033,9 +2033,9 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 			m.Elected = bool(v != 0)
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Doubts", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumps", wireType)
 			}
-			m.Doubts = 0
+			m.EpochBumps = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2045,7 +2045,7 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Doubts |= uint64(b&0x7F) << shift
+				m.EpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2101,7 +2101,7 @@ func (m *Reign) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Charter) UnmarshalVT(dAtA []byte) error {
+func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2124,15 +2124,15 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Charter: wiretype end group for non-group")
+			return fmt.Errorf("proto: LeaseRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Charter: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LeaseRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverTerm", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2159,10 +2159,10 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reign == nil {
-				m.Reign = &Reign{}
+			if m.FailoverTerm == nil {
+				m.FailoverTerm = &FailoverTerm{}
 			}
-			if err := m.Reign.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.FailoverTerm.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -2341,7 +2341,7 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DoubtOwed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumpOwed", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2358,7 +2358,7 @@ func (m *Charter) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.DoubtOwed = bool(v != 0)
+			m.EpochBumpOwed = bool(v != 0)
 		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardsTerm", wireType)
@@ -2539,9 +2539,9 @@ func (m *Stamp) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.Life = 0
+			m.BootId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2551,7 +2551,7 @@ func (m *Stamp) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Life |= uint64(b&0x7F) << shift
+				m.BootId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3043,7 +3043,7 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Charter", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseRecord", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3070,10 +3070,10 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Charter == nil {
-				m.Charter = &Charter{}
+			if m.LeaseRecord == nil {
+				m.LeaseRecord = &LeaseRecord{}
 			}
-			if err := m.Charter.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.LeaseRecord.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3119,9 +3119,9 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 			m.Deaf = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Accusation", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field VoteRequest", wireType)
 			}
-			m.Accusation = 0
+			m.VoteRequest = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3131,7 +3131,7 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Accusation |= Accusation(b&0x7F) << shift
+				m.VoteRequest |= VoteRequest(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3300,7 +3300,7 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverTerm", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3327,10 +3327,10 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reign == nil {
-				m.Reign = &Reign{}
+			if m.FailoverTerm == nil {
+				m.FailoverTerm = &FailoverTerm{}
 			}
-			if err := m.Reign.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.FailoverTerm.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3519,7 +3519,7 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverTerm", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3546,10 +3546,10 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reign == nil {
-				m.Reign = &Reign{}
+			if m.FailoverTerm == nil {
+				m.FailoverTerm = &FailoverTerm{}
 			}
-			if err := m.Reign.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.FailoverTerm.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3835,7 +3835,7 @@ func (m *ShareAsk) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverTerm", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3862,10 +3862,10 @@ func (m *ShareAsk) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reign == nil {
-				m.Reign = &Reign{}
+			if m.FailoverTerm == nil {
+				m.FailoverTerm = &FailoverTerm{}
 			}
-			if err := m.Reign.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.FailoverTerm.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3977,7 +3977,7 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 2:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reign", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field FailoverTerm", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4004,10 +4004,10 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Reign == nil {
-				m.Reign = &Reign{}
+			if m.FailoverTerm == nil {
+				m.FailoverTerm = &FailoverTerm{}
 			}
-			if err := m.Reign.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.FailoverTerm.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4068,9 +4068,9 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Presence", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuousUptime", wireType)
 			}
-			m.Presence = 0
+			m.ContinuousUptime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4080,7 +4080,7 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Presence |= int64(b&0x7F) << shift
+				m.ContinuousUptime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4158,7 +4158,7 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Ripe", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OldLeaseExpired", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4175,7 +4175,7 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Ripe = bool(v != 0)
+			m.OldLeaseExpired = bool(v != 0)
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
@@ -4238,7 +4238,7 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 			m.WitnessUp = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FarUp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteUp", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4255,7 +4255,7 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.FarUp = bool(v != 0)
+			m.RemoteUp = bool(v != 0)
 		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Absent", wireType)

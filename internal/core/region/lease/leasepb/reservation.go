@@ -1,13 +1,13 @@
 package leasepb
 
 // Lacks reports whether the other region's reservation would advance this one.
-func (r *Reservation) Lacks(far *Reservation) bool {
-	return r.GetShared() < far.GetProposed() || r.GetAgreed() < far.GetShared()
+func (r *Reservation) Lacks(remote *Reservation) bool {
+	return r.GetShared() < remote.GetProposed() || r.GetAgreed() < remote.GetShared()
 }
 
 // Hearing returns the reservation as it stands once its region knows of the other's.
-func (r *Reservation) Hearing(far *Reservation) *Reservation {
-	return r.Max(&Reservation{Proposed: far.GetProposed(), Shared: far.GetProposed(), Agreed: far.GetShared()})
+func (r *Reservation) Hearing(remote *Reservation) *Reservation {
+	return r.Max(&Reservation{Proposed: remote.GetProposed(), Shared: remote.GetProposed(), Agreed: remote.GetShared()})
 }
 
 // Max returns the higher of each count.

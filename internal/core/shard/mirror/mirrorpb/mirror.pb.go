@@ -29,15 +29,15 @@ type Envelope struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's clock.
 	Clock int64 `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	// The least that the receiver's clock could read as this was sent, and which life's clock that is.
-	YourClock int64    `protobuf:"varint,2,opt,name=your_clock,json=yourClock,proto3" json:"your_clock,omitempty"`
-	YourLife  uint64   `protobuf:"fixed64,3,opt,name=your_life,json=yourLife,proto3" json:"your_life,omitempty"`
-	Hellos    []*Hello `protobuf:"bytes,4,rep,name=hellos,proto3" json:"hellos,omitempty"`
-	Beats     []*Beat  `protobuf:"bytes,5,rep,name=beats,proto3" json:"beats,omitempty"`
+	// The least that the receiver's clock could read as this was sent, and which boot's clock that is.
+	YourClock  int64    `protobuf:"varint,2,opt,name=your_clock,json=yourClock,proto3" json:"your_clock,omitempty"`
+	YourBootId uint64   `protobuf:"fixed64,3,opt,name=your_boot_id,json=yourBootId,proto3" json:"your_boot_id,omitempty"`
+	Hellos     []*Hello `protobuf:"bytes,4,rep,name=hellos,proto3" json:"hellos,omitempty"`
+	Beats      []*Beat  `protobuf:"bytes,5,rep,name=beats,proto3" json:"beats,omitempty"`
 	// The sender wants an answer, which has this envelope's clock as probed.
 	Probe  bool  `protobuf:"varint,6,opt,name=probe,proto3" json:"probe,omitempty"`
 	Probed int64 `protobuf:"varint,7,opt,name=probed,proto3" json:"probed,omitempty"`
-	// The clock of the newest envelope that the sender has had from that life. It proves a round trip.
+	// The clock of the newest envelope that the sender has had from that boot. It proves a round trip.
 	Echo int64 `protobuf:"varint,20,opt,name=echo,proto3" json:"echo,omitempty"`
 	// With a probe or its answer: some replica on the sender is catching up after an outage.
 	CatchingUp    bool        `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
@@ -90,9 +90,9 @@ func (x *Envelope) GetYourClock() int64 {
 	return 0
 }
 
-func (x *Envelope) GetYourLife() uint64 {
+func (x *Envelope) GetYourBootId() uint64 {
 	if x != nil {
-		return x.YourLife
+		return x.YourBootId
 	}
 	return 0
 }
@@ -201,19 +201,19 @@ func (x *Referral) GetLeader() string {
 
 // Hello introduces a shard's leader, and is repeated while there is anything to agree on.
 type Hello struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	RaftTerm uint64                 `protobuf:"varint,2,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
-	Account  *ownership.Account     `protobuf:"bytes,3,opt,name=account,proto3" json:"account,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RaftTerm   uint64                 `protobuf:"varint,2,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
+	ShardState *ownership.ShardState  `protobuf:"bytes,3,opt,name=shard_state,json=shardState,proto3" json:"shard_state,omitempty"`
 	// The receiver's incarnation, as last heard.
 	Echo    uint64 `protobuf:"fixed64,4,opt,name=echo,proto3" json:"echo,omitempty"`
 	IsReply bool   `protobuf:"varint,5,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
 	// The offset that it would accept next. That is past its inbox while batches are on their way there.
 	Expected uint64 `protobuf:"varint,6,opt,name=expected,proto3" json:"expected,omitempty"`
-	// The newest mark of the outbox that the receiver was known to have reached.
-	Delivered *Mark `protobuf:"bytes,7,opt,name=delivered,proto3" json:"delivered,omitempty"`
-	// The newest mark of the receiver's outbox that the sender has reached.
-	Received *Mark                 `protobuf:"bytes,20,opt,name=received,proto3" json:"received,omitempty"`
+	// The newest lag probe of the outbox that the receiver was known to have reached.
+	Delivered *LagProbe `protobuf:"bytes,7,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// The newest lag probe of the receiver's outbox that the sender has reached.
+	Received *LagProbe             `protobuf:"bytes,20,opt,name=received,proto3" json:"received,omitempty"`
 	Losses   []*shardpb.LossRecord `protobuf:"bytes,21,rep,name=losses,proto3" json:"losses,omitempty"`
 	// The sender has damage that would stop a snapshot.
 	CannotSeed    bool `protobuf:"varint,60,opt,name=cannot_seed,json=cannotSeed,proto3" json:"cannot_seed,omitempty"`
@@ -265,9 +265,9 @@ func (x *Hello) GetRaftTerm() uint64 {
 	return 0
 }
 
-func (x *Hello) GetAccount() *ownership.Account {
+func (x *Hello) GetShardState() *ownership.ShardState {
 	if x != nil {
-		return x.Account
+		return x.ShardState
 	}
 	return nil
 }
@@ -293,14 +293,14 @@ func (x *Hello) GetExpected() uint64 {
 	return 0
 }
 
-func (x *Hello) GetDelivered() *Mark {
+func (x *Hello) GetDelivered() *LagProbe {
 	if x != nil {
 		return x.Delivered
 	}
 	return nil
 }
 
-func (x *Hello) GetReceived() *Mark {
+func (x *Hello) GetReceived() *LagProbe {
 	if x != nil {
 		return x.Received
 	}
@@ -338,7 +338,7 @@ type Beat struct {
 	Gap     *Gap   `protobuf:"bytes,9,opt,name=gap,proto3" json:"gap,omitempty"`
 	// Batches have arrived and wait for their turn, so there is no need to send them again.
 	Holding bool `protobuf:"varint,10,opt,name=holding,proto3" json:"holding,omitempty"`
-	// The outbox's last entry and the instant at which the sender last knew that it led make a mark. Zero is no mark.
+	// The outbox's last entry and the instant at which the sender last knew that it led make a lag probe. Zero is no lag probe.
 	OutboxIncarnation uint64 `protobuf:"fixed64,11,opt,name=outbox_incarnation,json=outboxIncarnation,proto3" json:"outbox_incarnation,omitempty"`
 	LedAt             int64  `protobuf:"varint,12,opt,name=led_at,json=ledAt,proto3" json:"led_at,omitempty"`
 	// The receiver has written entries that have not arrived, and none has for a while.
@@ -468,8 +468,8 @@ func (x *Beat) GetStarved() bool {
 	return false
 }
 
-// Mark says that a log had got no further than an entry at a reading of the sender's clock.
-type Mark struct {
+// LagProbe says that a log had got no further than an entry at a reading of the sender's clock.
+type LagProbe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	End           uint64                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
@@ -478,20 +478,20 @@ type Mark struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Mark) Reset() {
-	*x = Mark{}
+func (x *LagProbe) Reset() {
+	*x = LagProbe{}
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Mark) String() string {
+func (x *LagProbe) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Mark) ProtoMessage() {}
+func (*LagProbe) ProtoMessage() {}
 
-func (x *Mark) ProtoReflect() protoreflect.Message {
+func (x *LagProbe) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -503,53 +503,53 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
-func (*Mark) Descriptor() ([]byte, []int) {
+// Deprecated: Use LagProbe.ProtoReflect.Descriptor instead.
+func (*LagProbe) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Mark) GetIncarnation() uint64 {
+func (x *LagProbe) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Mark) GetEnd() uint64 {
+func (x *LagProbe) GetEnd() uint64 {
 	if x != nil {
 		return x.End
 	}
 	return 0
 }
 
-func (x *Mark) GetAt() int64 {
+func (x *LagProbe) GetAt() int64 {
 	if x != nil {
 		return x.At
 	}
 	return 0
 }
 
-// MarksQuestion asks a node of the same region for its copies' marks.
-type MarksQuestion struct {
+// LagProbesQuestion asks a node of the same region for its replicas' lag probes.
+type LagProbesQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MarksQuestion) Reset() {
-	*x = MarksQuestion{}
+func (x *LagProbesQuestion) Reset() {
+	*x = LagProbesQuestion{}
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MarksQuestion) String() string {
+func (x *LagProbesQuestion) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MarksQuestion) ProtoMessage() {}
+func (*LagProbesQuestion) ProtoMessage() {}
 
-func (x *MarksQuestion) ProtoReflect() protoreflect.Message {
+func (x *LagProbesQuestion) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -561,34 +561,34 @@ func (x *MarksQuestion) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MarksQuestion.ProtoReflect.Descriptor instead.
-func (*MarksQuestion) Descriptor() ([]byte, []int) {
+// Deprecated: Use LagProbesQuestion.ProtoReflect.Descriptor instead.
+func (*LagProbesQuestion) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{5}
 }
 
-type MarksAnswer struct {
+type LagProbesAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's clock.
-	Clock         int64         `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
-	Shards        []*ShardMarks `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Clock         int64             `protobuf:"varint,1,opt,name=clock,proto3" json:"clock,omitempty"`
+	Shards        []*ShardLagProbes `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *MarksAnswer) Reset() {
-	*x = MarksAnswer{}
+func (x *LagProbesAnswer) Reset() {
+	*x = LagProbesAnswer{}
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *MarksAnswer) String() string {
+func (x *LagProbesAnswer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*MarksAnswer) ProtoMessage() {}
+func (*LagProbesAnswer) ProtoMessage() {}
 
-func (x *MarksAnswer) ProtoReflect() protoreflect.Message {
+func (x *LagProbesAnswer) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -600,49 +600,49 @@ func (x *MarksAnswer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use MarksAnswer.ProtoReflect.Descriptor instead.
-func (*MarksAnswer) Descriptor() ([]byte, []int) {
+// Deprecated: Use LagProbesAnswer.ProtoReflect.Descriptor instead.
+func (*LagProbesAnswer) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *MarksAnswer) GetClock() int64 {
+func (x *LagProbesAnswer) GetClock() int64 {
 	if x != nil {
 		return x.Clock
 	}
 	return 0
 }
 
-func (x *MarksAnswer) GetShards() []*ShardMarks {
+func (x *LagProbesAnswer) GetShards() []*ShardLagProbes {
 	if x != nil {
 		return x.Shards
 	}
 	return nil
 }
 
-// ShardMarks has the newest mark of each of a shard's logs that the receiving region has reached.
-type ShardMarks struct {
+// ShardLagProbes has the newest lag probe of each of a shard's logs that the receiving region has reached.
+type ShardLagProbes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Received      *Mark                  `protobuf:"bytes,2,opt,name=received,proto3" json:"received,omitempty"`
-	Delivered     *Mark                  `protobuf:"bytes,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	Received      *LagProbe              `protobuf:"bytes,2,opt,name=received,proto3" json:"received,omitempty"`
+	Delivered     *LagProbe              `protobuf:"bytes,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ShardMarks) Reset() {
-	*x = ShardMarks{}
+func (x *ShardLagProbes) Reset() {
+	*x = ShardLagProbes{}
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ShardMarks) String() string {
+func (x *ShardLagProbes) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ShardMarks) ProtoMessage() {}
+func (*ShardLagProbes) ProtoMessage() {}
 
-func (x *ShardMarks) ProtoReflect() protoreflect.Message {
+func (x *ShardLagProbes) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -654,26 +654,26 @@ func (x *ShardMarks) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ShardMarks.ProtoReflect.Descriptor instead.
-func (*ShardMarks) Descriptor() ([]byte, []int) {
+// Deprecated: Use ShardLagProbes.ProtoReflect.Descriptor instead.
+func (*ShardLagProbes) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *ShardMarks) GetShard() uint32 {
+func (x *ShardLagProbes) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *ShardMarks) GetReceived() *Mark {
+func (x *ShardLagProbes) GetReceived() *LagProbe {
 	if x != nil {
 		return x.Received
 	}
 	return nil
 }
 
-func (x *ShardMarks) GetDelivered() *Mark {
+func (x *ShardLagProbes) GetDelivered() *LagProbe {
 	if x != nil {
 		return x.Delivered
 	}
@@ -733,36 +733,36 @@ func (x *Gap) GetExpected() uint64 {
 	return 0
 }
 
-// FarWrite is a write sent to the region that owns its tenant.
-type FarWrite struct {
+// RemoteWrite is a write sent to the region that owns its tenant.
+type RemoteWrite struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *homeportv1.Request    `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Actor   string                 `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The tenant's epoch as the sender knows it.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// It must not be proposed after this reading of this life's clock.
-	Life   uint64 `protobuf:"fixed64,4,opt,name=life,proto3" json:"life,omitempty"`
+	// It must not be proposed after this reading of this boot's clock.
+	BootId uint64 `protobuf:"fixed64,4,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Expiry int64  `protobuf:"varint,5,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	// For a large write, the FarBody that was sent ahead in place of the request.
+	// For a large write, the RemoteBody that was sent ahead in place of the request.
 	Body          uint64 `protobuf:"fixed64,10,opt,name=body,proto3" json:"body,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FarWrite) Reset() {
-	*x = FarWrite{}
+func (x *RemoteWrite) Reset() {
+	*x = RemoteWrite{}
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FarWrite) String() string {
+func (x *RemoteWrite) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FarWrite) ProtoMessage() {}
+func (*RemoteWrite) ProtoMessage() {}
 
-func (x *FarWrite) ProtoReflect() protoreflect.Message {
+func (x *RemoteWrite) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -774,55 +774,55 @@ func (x *FarWrite) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FarWrite.ProtoReflect.Descriptor instead.
-func (*FarWrite) Descriptor() ([]byte, []int) {
+// Deprecated: Use RemoteWrite.ProtoReflect.Descriptor instead.
+func (*RemoteWrite) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *FarWrite) GetRequest() *homeportv1.Request {
+func (x *RemoteWrite) GetRequest() *homeportv1.Request {
 	if x != nil {
 		return x.Request
 	}
 	return nil
 }
 
-func (x *FarWrite) GetActor() string {
+func (x *RemoteWrite) GetActor() string {
 	if x != nil {
 		return x.Actor
 	}
 	return ""
 }
 
-func (x *FarWrite) GetEpoch() uint64 {
+func (x *RemoteWrite) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
 	}
 	return 0
 }
 
-func (x *FarWrite) GetLife() uint64 {
+func (x *RemoteWrite) GetBootId() uint64 {
 	if x != nil {
-		return x.Life
+		return x.BootId
 	}
 	return 0
 }
 
-func (x *FarWrite) GetExpiry() int64 {
+func (x *RemoteWrite) GetExpiry() int64 {
 	if x != nil {
 		return x.Expiry
 	}
 	return 0
 }
 
-func (x *FarWrite) GetBody() uint64 {
+func (x *RemoteWrite) GetBody() uint64 {
 	if x != nil {
 		return x.Body
 	}
 	return 0
 }
 
-// FarBody is a large write's request. The receiver keeps it for a moment, and acts only on a FarWrite that names it.
-type FarBody struct {
+// RemoteBody is a large write's request. The receiver keeps it for a moment, and acts only on a RemoteWrite that names it.
+type RemoteBody struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	Request       *homeportv1.Request    `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
@@ -831,20 +831,20 @@ type FarBody struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FarBody) Reset() {
-	*x = FarBody{}
+func (x *RemoteBody) Reset() {
+	*x = RemoteBody{}
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FarBody) String() string {
+func (x *RemoteBody) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FarBody) ProtoMessage() {}
+func (*RemoteBody) ProtoMessage() {}
 
-func (x *FarBody) ProtoReflect() protoreflect.Message {
+func (x *RemoteBody) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -856,53 +856,53 @@ func (x *FarBody) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FarBody.ProtoReflect.Descriptor instead.
-func (*FarBody) Descriptor() ([]byte, []int) {
+// Deprecated: Use RemoteBody.ProtoReflect.Descriptor instead.
+func (*RemoteBody) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *FarBody) GetId() uint64 {
+func (x *RemoteBody) GetId() uint64 {
 	if x != nil {
 		return x.Id
 	}
 	return 0
 }
 
-func (x *FarBody) GetRequest() *homeportv1.Request {
+func (x *RemoteBody) GetRequest() *homeportv1.Request {
 	if x != nil {
 		return x.Request
 	}
 	return nil
 }
 
-func (x *FarBody) GetActor() string {
+func (x *RemoteBody) GetActor() string {
 	if x != nil {
 		return x.Actor
 	}
 	return ""
 }
 
-type FarBodyReceipt struct {
+type RemoteBodyAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stored        bool                   `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FarBodyReceipt) Reset() {
-	*x = FarBodyReceipt{}
+func (x *RemoteBodyAck) Reset() {
+	*x = RemoteBodyAck{}
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FarBodyReceipt) String() string {
+func (x *RemoteBodyAck) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FarBodyReceipt) ProtoMessage() {}
+func (*RemoteBodyAck) ProtoMessage() {}
 
-func (x *FarBodyReceipt) ProtoReflect() protoreflect.Message {
+func (x *RemoteBodyAck) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -914,19 +914,19 @@ func (x *FarBodyReceipt) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FarBodyReceipt.ProtoReflect.Descriptor instead.
-func (*FarBodyReceipt) Descriptor() ([]byte, []int) {
+// Deprecated: Use RemoteBodyAck.ProtoReflect.Descriptor instead.
+func (*RemoteBodyAck) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *FarBodyReceipt) GetStored() bool {
+func (x *RemoteBodyAck) GetStored() bool {
 	if x != nil {
 		return x.Stored
 	}
 	return false
 }
 
-type FarAnswer struct {
+type RemoteAnswer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the receiver did nothing and the sender should look for the owner again.
 	Response *homeportv1.Response `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
@@ -936,20 +936,20 @@ type FarAnswer struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *FarAnswer) Reset() {
-	*x = FarAnswer{}
+func (x *RemoteAnswer) Reset() {
+	*x = RemoteAnswer{}
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *FarAnswer) String() string {
+func (x *RemoteAnswer) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*FarAnswer) ProtoMessage() {}
+func (*RemoteAnswer) ProtoMessage() {}
 
-func (x *FarAnswer) ProtoReflect() protoreflect.Message {
+func (x *RemoteAnswer) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -961,19 +961,19 @@ func (x *FarAnswer) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use FarAnswer.ProtoReflect.Descriptor instead.
-func (*FarAnswer) Descriptor() ([]byte, []int) {
+// Deprecated: Use RemoteAnswer.ProtoReflect.Descriptor instead.
+func (*RemoteAnswer) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *FarAnswer) GetResponse() *homeportv1.Response {
+func (x *RemoteAnswer) GetResponse() *homeportv1.Response {
 	if x != nil {
 		return x.Response
 	}
 	return nil
 }
 
-func (x *FarAnswer) GetQueued() bool {
+func (x *RemoteAnswer) GetQueued() bool {
 	if x != nil {
 		return x.Queued
 	}
@@ -1106,12 +1106,13 @@ var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescr
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xd5\x02\n" +
+	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xda\x02\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
-	"your_clock\x18\x02 \x01(\x03R\tyourClock\x12\x1b\n" +
-	"\tyour_life\x18\x03 \x01(\x06R\byourLife\x12.\n" +
+	"your_clock\x18\x02 \x01(\x03R\tyourClock\x12 \n" +
+	"\fyour_boot_id\x18\x03 \x01(\x06R\n" +
+	"yourBootId\x12.\n" +
 	"\x06hellos\x18\x04 \x03(\v2\x16.homeport.mirror.HelloR\x06hellos\x12+\n" +
 	"\x05beats\x18\x05 \x03(\v2\x15.homeport.mirror.BeatR\x05beats\x12\x14\n" +
 	"\x05probe\x18\x06 \x01(\bR\x05probe\x12\x16\n" +
@@ -1123,16 +1124,17 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xf9\x02\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\x8b\x03\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
-	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x125\n" +
-	"\aaccount\x18\x03 \x01(\v2\x1b.homeport.ownership.AccountR\aaccount\x12\x12\n" +
+	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x12?\n" +
+	"\vshard_state\x18\x03 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
+	"shardState\x12\x12\n" +
 	"\x04echo\x18\x04 \x01(\x06R\x04echo\x12\x19\n" +
 	"\bis_reply\x18\x05 \x01(\bR\aisReply\x12\x1a\n" +
-	"\bexpected\x18\x06 \x01(\x04R\bexpected\x123\n" +
-	"\tdelivered\x18\a \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\x121\n" +
-	"\breceived\x18\x14 \x01(\v2\x15.homeport.mirror.MarkR\breceived\x122\n" +
+	"\bexpected\x18\x06 \x01(\x04R\bexpected\x127\n" +
+	"\tdelivered\x18\a \x01(\v2\x19.homeport.mirror.LagProbeR\tdelivered\x125\n" +
+	"\breceived\x18\x14 \x01(\v2\x19.homeport.mirror.LagProbeR\breceived\x122\n" +
 	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x1f\n" +
 	"\vcannot_seed\x18< \x01(\bR\n" +
 	"cannotSeed\"\x9a\x03\n" +
@@ -1151,38 +1153,38 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	" \x01(\bR\aholding\x12-\n" +
 	"\x12outbox_incarnation\x18\v \x01(\x06R\x11outboxIncarnation\x12\x15\n" +
 	"\x06led_at\x18\f \x01(\x03R\x05ledAt\x12\x18\n" +
-	"\astarved\x18\x0f \x01(\bR\astarved\"J\n" +
-	"\x04Mark\x12 \n" +
+	"\astarved\x18\x0f \x01(\bR\astarved\"N\n" +
+	"\bLagProbe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x0e\n" +
-	"\x02at\x18\x03 \x01(\x03R\x02at\"\x0f\n" +
-	"\rMarksQuestion\"X\n" +
-	"\vMarksAnswer\x12\x14\n" +
-	"\x05clock\x18\x01 \x01(\x03R\x05clock\x123\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1b.homeport.mirror.ShardMarksR\x06shards\"\x8a\x01\n" +
-	"\n" +
-	"ShardMarks\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x121\n" +
-	"\breceived\x18\x02 \x01(\v2\x15.homeport.mirror.MarkR\breceived\x123\n" +
-	"\tdelivered\x18\x03 \x01(\v2\x15.homeport.mirror.MarkR\tdelivered\";\n" +
+	"\x02at\x18\x03 \x01(\x03R\x02at\"\x13\n" +
+	"\x11LagProbesQuestion\"`\n" +
+	"\x0fLagProbesAnswer\x12\x14\n" +
+	"\x05clock\x18\x01 \x01(\x03R\x05clock\x127\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1f.homeport.mirror.ShardLagProbesR\x06shards\"\x96\x01\n" +
+	"\x0eShardLagProbes\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
+	"\breceived\x18\x02 \x01(\v2\x19.homeport.mirror.LagProbeR\breceived\x127\n" +
+	"\tdelivered\x18\x03 \x01(\v2\x19.homeport.mirror.LagProbeR\tdelivered\";\n" +
 	"\x03Gap\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1a\n" +
-	"\bexpected\x18\x02 \x01(\x04R\bexpected\"\xa6\x01\n" +
-	"\bFarWrite\x12.\n" +
+	"\bexpected\x18\x02 \x01(\x04R\bexpected\"\xae\x01\n" +
+	"\vRemoteWrite\x12.\n" +
 	"\arequest\x18\x01 \x01(\v2\x14.homeport.v1.RequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x12\n" +
-	"\x04life\x18\x04 \x01(\x06R\x04life\x12\x16\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x17\n" +
+	"\aboot_id\x18\x04 \x01(\x06R\x06bootId\x12\x16\n" +
 	"\x06expiry\x18\x05 \x01(\x03R\x06expiry\x12\x12\n" +
 	"\x04body\x18\n" +
-	" \x01(\x06R\x04body\"_\n" +
-	"\aFarBody\x12\x0e\n" +
+	" \x01(\x06R\x04body\"b\n" +
+	"\n" +
+	"RemoteBody\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.homeport.v1.RequestR\arequest\x12\x14\n" +
-	"\x05actor\x18\x03 \x01(\tR\x05actor\"(\n" +
-	"\x0eFarBodyReceipt\x12\x16\n" +
-	"\x06stored\x18\x01 \x01(\bR\x06stored\"V\n" +
-	"\tFarAnswer\x121\n" +
+	"\x05actor\x18\x03 \x01(\tR\x05actor\"'\n" +
+	"\rRemoteBodyAck\x12\x16\n" +
+	"\x06stored\x18\x01 \x01(\bR\x06stored\"Y\n" +
+	"\fRemoteAnswer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x16\n" +
 	"\x06queued\x18\x02 \x01(\bR\x06queued\"\x87\x01\n" +
 	"\fSeedQuestion\x12\x14\n" +
@@ -1209,45 +1211,45 @@ func file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP() []byte 
 
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_goTypes = []any{
-	(*Envelope)(nil),            // 0: homeport.mirror.Envelope
-	(*Referral)(nil),            // 1: homeport.mirror.Referral
-	(*Hello)(nil),               // 2: homeport.mirror.Hello
-	(*Beat)(nil),                // 3: homeport.mirror.Beat
-	(*Mark)(nil),                // 4: homeport.mirror.Mark
-	(*MarksQuestion)(nil),       // 5: homeport.mirror.MarksQuestion
-	(*MarksAnswer)(nil),         // 6: homeport.mirror.MarksAnswer
-	(*ShardMarks)(nil),          // 7: homeport.mirror.ShardMarks
-	(*Gap)(nil),                 // 8: homeport.mirror.Gap
-	(*FarWrite)(nil),            // 9: homeport.mirror.FarWrite
-	(*FarBody)(nil),             // 10: homeport.mirror.FarBody
-	(*FarBodyReceipt)(nil),      // 11: homeport.mirror.FarBodyReceipt
-	(*FarAnswer)(nil),           // 12: homeport.mirror.FarAnswer
-	(*SeedQuestion)(nil),        // 13: homeport.mirror.SeedQuestion
-	(*SeedAnswer)(nil),          // 14: homeport.mirror.SeedAnswer
-	(*ownership.Account)(nil),   // 15: homeport.ownership.Account
-	(*shardpb.LossRecord)(nil),  // 16: homeport.shard.LossRecord
-	(*shardpb.Batch)(nil),       // 17: homeport.shard.Batch
-	(*homeportv1.Request)(nil),  // 18: homeport.v1.Request
-	(*homeportv1.Response)(nil), // 19: homeport.v1.Response
-	(*shardpb.Salvage)(nil),     // 20: homeport.shard.Salvage
-	(*shardpb.Seed)(nil),        // 21: homeport.shard.Seed
+	(*Envelope)(nil),             // 0: homeport.mirror.Envelope
+	(*Referral)(nil),             // 1: homeport.mirror.Referral
+	(*Hello)(nil),                // 2: homeport.mirror.Hello
+	(*Beat)(nil),                 // 3: homeport.mirror.Beat
+	(*LagProbe)(nil),             // 4: homeport.mirror.LagProbe
+	(*LagProbesQuestion)(nil),    // 5: homeport.mirror.LagProbesQuestion
+	(*LagProbesAnswer)(nil),      // 6: homeport.mirror.LagProbesAnswer
+	(*ShardLagProbes)(nil),       // 7: homeport.mirror.ShardLagProbes
+	(*Gap)(nil),                  // 8: homeport.mirror.Gap
+	(*RemoteWrite)(nil),          // 9: homeport.mirror.RemoteWrite
+	(*RemoteBody)(nil),           // 10: homeport.mirror.RemoteBody
+	(*RemoteBodyAck)(nil),        // 11: homeport.mirror.RemoteBodyAck
+	(*RemoteAnswer)(nil),         // 12: homeport.mirror.RemoteAnswer
+	(*SeedQuestion)(nil),         // 13: homeport.mirror.SeedQuestion
+	(*SeedAnswer)(nil),           // 14: homeport.mirror.SeedAnswer
+	(*ownership.ShardState)(nil), // 15: homeport.ownership.ShardState
+	(*shardpb.LossRecord)(nil),   // 16: homeport.shard.LossRecord
+	(*shardpb.Batch)(nil),        // 17: homeport.shard.Batch
+	(*homeportv1.Request)(nil),   // 18: homeport.v1.Request
+	(*homeportv1.Response)(nil),  // 19: homeport.v1.Response
+	(*shardpb.Salvage)(nil),      // 20: homeport.shard.Salvage
+	(*shardpb.Seed)(nil),         // 21: homeport.shard.Seed
 }
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
 	2,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
 	3,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
 	1,  // 2: homeport.mirror.Envelope.referrals:type_name -> homeport.mirror.Referral
-	15, // 3: homeport.mirror.Hello.account:type_name -> homeport.ownership.Account
-	4,  // 4: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.Mark
-	4,  // 5: homeport.mirror.Hello.received:type_name -> homeport.mirror.Mark
+	15, // 3: homeport.mirror.Hello.shard_state:type_name -> homeport.ownership.ShardState
+	4,  // 4: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
+	4,  // 5: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
 	16, // 6: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
 	17, // 7: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
 	8,  // 8: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
-	7,  // 9: homeport.mirror.MarksAnswer.shards:type_name -> homeport.mirror.ShardMarks
-	4,  // 10: homeport.mirror.ShardMarks.received:type_name -> homeport.mirror.Mark
-	4,  // 11: homeport.mirror.ShardMarks.delivered:type_name -> homeport.mirror.Mark
-	18, // 12: homeport.mirror.FarWrite.request:type_name -> homeport.v1.Request
-	18, // 13: homeport.mirror.FarBody.request:type_name -> homeport.v1.Request
-	19, // 14: homeport.mirror.FarAnswer.response:type_name -> homeport.v1.Response
+	7,  // 9: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
+	4,  // 10: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
+	4,  // 11: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
+	18, // 12: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
+	18, // 13: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
+	19, // 14: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
 	20, // 15: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
 	21, // 16: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
 	17, // [17:17] is the sub-list for method output_type

@@ -31,7 +31,7 @@ func (m *Envelope) CloneVT() *Envelope {
 	r := new(Envelope)
 	r.Clock = m.Clock
 	r.YourClock = m.YourClock
-	r.YourLife = m.YourLife
+	r.YourBootId = m.YourBootId
 	r.Probe = m.Probe
 	r.Probed = m.Probed
 	r.Echo = m.Echo
@@ -99,11 +99,11 @@ func (m *Hello) CloneVT() *Hello {
 	r.Delivered = m.Delivered.CloneVT()
 	r.Received = m.Received.CloneVT()
 	r.CannotSeed = m.CannotSeed
-	if rhs := m.Account; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.Account }); ok {
-			r.Account = vtpb.CloneVT()
+	if rhs := m.ShardState; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
+			r.ShardState = vtpb.CloneVT()
 		} else {
-			r.Account = proto.Clone(rhs).(*ownership.Account)
+			r.ShardState = proto.Clone(rhs).(*ownership.ShardState)
 		}
 	}
 	if rhs := m.Losses; rhs != nil {
@@ -167,11 +167,11 @@ func (m *Beat) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Mark) CloneVT() *Mark {
+func (m *LagProbe) CloneVT() *LagProbe {
 	if m == nil {
-		return (*Mark)(nil)
+		return (*LagProbe)(nil)
 	}
-	r := new(Mark)
+	r := new(LagProbe)
 	r.Incarnation = m.Incarnation
 	r.End = m.End
 	r.At = m.At
@@ -182,15 +182,15 @@ func (m *Mark) CloneVT() *Mark {
 	return r
 }
 
-func (m *Mark) CloneMessageVT() proto.Message {
+func (m *LagProbe) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *MarksQuestion) CloneVT() *MarksQuestion {
+func (m *LagProbesQuestion) CloneVT() *LagProbesQuestion {
 	if m == nil {
-		return (*MarksQuestion)(nil)
+		return (*LagProbesQuestion)(nil)
 	}
-	r := new(MarksQuestion)
+	r := new(LagProbesQuestion)
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -198,18 +198,18 @@ func (m *MarksQuestion) CloneVT() *MarksQuestion {
 	return r
 }
 
-func (m *MarksQuestion) CloneMessageVT() proto.Message {
+func (m *LagProbesQuestion) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *MarksAnswer) CloneVT() *MarksAnswer {
+func (m *LagProbesAnswer) CloneVT() *LagProbesAnswer {
 	if m == nil {
-		return (*MarksAnswer)(nil)
+		return (*LagProbesAnswer)(nil)
 	}
-	r := new(MarksAnswer)
+	r := new(LagProbesAnswer)
 	r.Clock = m.Clock
 	if rhs := m.Shards; rhs != nil {
-		tmpContainer := make([]*ShardMarks, len(rhs))
+		tmpContainer := make([]*ShardLagProbes, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -222,15 +222,15 @@ func (m *MarksAnswer) CloneVT() *MarksAnswer {
 	return r
 }
 
-func (m *MarksAnswer) CloneMessageVT() proto.Message {
+func (m *LagProbesAnswer) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ShardMarks) CloneVT() *ShardMarks {
+func (m *ShardLagProbes) CloneVT() *ShardLagProbes {
 	if m == nil {
-		return (*ShardMarks)(nil)
+		return (*ShardLagProbes)(nil)
 	}
-	r := new(ShardMarks)
+	r := new(ShardLagProbes)
 	r.Shard = m.Shard
 	r.Received = m.Received.CloneVT()
 	r.Delivered = m.Delivered.CloneVT()
@@ -241,7 +241,7 @@ func (m *ShardMarks) CloneVT() *ShardMarks {
 	return r
 }
 
-func (m *ShardMarks) CloneMessageVT() proto.Message {
+func (m *ShardLagProbes) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -263,14 +263,14 @@ func (m *Gap) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FarWrite) CloneVT() *FarWrite {
+func (m *RemoteWrite) CloneVT() *RemoteWrite {
 	if m == nil {
-		return (*FarWrite)(nil)
+		return (*RemoteWrite)(nil)
 	}
-	r := new(FarWrite)
+	r := new(RemoteWrite)
 	r.Actor = m.Actor
 	r.Epoch = m.Epoch
-	r.Life = m.Life
+	r.BootId = m.BootId
 	r.Expiry = m.Expiry
 	r.Body = m.Body
 	if rhs := m.Request; rhs != nil {
@@ -287,15 +287,15 @@ func (m *FarWrite) CloneVT() *FarWrite {
 	return r
 }
 
-func (m *FarWrite) CloneMessageVT() proto.Message {
+func (m *RemoteWrite) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FarBody) CloneVT() *FarBody {
+func (m *RemoteBody) CloneVT() *RemoteBody {
 	if m == nil {
-		return (*FarBody)(nil)
+		return (*RemoteBody)(nil)
 	}
-	r := new(FarBody)
+	r := new(RemoteBody)
 	r.Id = m.Id
 	r.Actor = m.Actor
 	if rhs := m.Request; rhs != nil {
@@ -312,15 +312,15 @@ func (m *FarBody) CloneVT() *FarBody {
 	return r
 }
 
-func (m *FarBody) CloneMessageVT() proto.Message {
+func (m *RemoteBody) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FarBodyReceipt) CloneVT() *FarBodyReceipt {
+func (m *RemoteBodyAck) CloneVT() *RemoteBodyAck {
 	if m == nil {
-		return (*FarBodyReceipt)(nil)
+		return (*RemoteBodyAck)(nil)
 	}
-	r := new(FarBodyReceipt)
+	r := new(RemoteBodyAck)
 	r.Stored = m.Stored
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -329,15 +329,15 @@ func (m *FarBodyReceipt) CloneVT() *FarBodyReceipt {
 	return r
 }
 
-func (m *FarBodyReceipt) CloneMessageVT() proto.Message {
+func (m *RemoteBodyAck) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *FarAnswer) CloneVT() *FarAnswer {
+func (m *RemoteAnswer) CloneVT() *RemoteAnswer {
 	if m == nil {
-		return (*FarAnswer)(nil)
+		return (*RemoteAnswer)(nil)
 	}
-	r := new(FarAnswer)
+	r := new(RemoteAnswer)
 	r.Queued = m.Queued
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Response }); ok {
@@ -353,7 +353,7 @@ func (m *FarAnswer) CloneVT() *FarAnswer {
 	return r
 }
 
-func (m *FarAnswer) CloneMessageVT() proto.Message {
+func (m *RemoteAnswer) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -505,9 +505,9 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.YourLife != 0 {
+	if m.YourBootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.YourLife))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.YourBootId))
 		i--
 		dAtA[i] = 0x19
 	}
@@ -680,8 +680,8 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x21
 	}
-	if m.Account != nil {
-		if vtmsg, ok := interface{}(m.Account).(interface {
+	if m.ShardState != nil {
+		if vtmsg, ok := interface{}(m.ShardState).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
 		}); ok {
 			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
@@ -691,7 +691,7 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		} else {
-			encoded, err := proto.Marshal(m.Account)
+			encoded, err := proto.Marshal(m.ShardState)
 			if err != nil {
 				return 0, err
 			}
@@ -854,7 +854,7 @@ func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Mark) MarshalVT() (dAtA []byte, err error) {
+func (m *LagProbe) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -867,12 +867,12 @@ func (m *Mark) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Mark) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LagProbe) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LagProbe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -903,7 +903,7 @@ func (m *Mark) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *MarksQuestion) MarshalVT() (dAtA []byte, err error) {
+func (m *LagProbesQuestion) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -916,12 +916,12 @@ func (m *MarksQuestion) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *MarksQuestion) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LagProbesQuestion) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *MarksQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LagProbesQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -936,7 +936,7 @@ func (m *MarksQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *MarksAnswer) MarshalVT() (dAtA []byte, err error) {
+func (m *LagProbesAnswer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -949,12 +949,12 @@ func (m *MarksAnswer) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *MarksAnswer) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LagProbesAnswer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *MarksAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LagProbesAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -986,7 +986,7 @@ func (m *MarksAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ShardMarks) MarshalVT() (dAtA []byte, err error) {
+func (m *ShardLagProbes) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -999,12 +999,12 @@ func (m *ShardMarks) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ShardMarks) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ShardLagProbes) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ShardMarks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ShardLagProbes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1087,7 +1087,7 @@ func (m *Gap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FarWrite) MarshalVT() (dAtA []byte, err error) {
+func (m *RemoteWrite) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1100,12 +1100,12 @@ func (m *FarWrite) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FarWrite) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RemoteWrite) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *FarWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RemoteWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1128,9 +1128,9 @@ func (m *FarWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.Life != 0 {
+	if m.BootId != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Life))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
 		i--
 		dAtA[i] = 0x21
 	}
@@ -1171,7 +1171,7 @@ func (m *FarWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FarBody) MarshalVT() (dAtA []byte, err error) {
+func (m *RemoteBody) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1184,12 +1184,12 @@ func (m *FarBody) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FarBody) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RemoteBody) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *FarBody) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RemoteBody) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1239,7 +1239,7 @@ func (m *FarBody) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FarBodyReceipt) MarshalVT() (dAtA []byte, err error) {
+func (m *RemoteBodyAck) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1252,12 +1252,12 @@ func (m *FarBodyReceipt) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FarBodyReceipt) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RemoteBodyAck) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *FarBodyReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RemoteBodyAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1282,7 +1282,7 @@ func (m *FarBodyReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *FarAnswer) MarshalVT() (dAtA []byte, err error) {
+func (m *RemoteAnswer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1295,12 +1295,12 @@ func (m *FarAnswer) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *FarAnswer) MarshalToVT(dAtA []byte) (int, error) {
+func (m *RemoteAnswer) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *FarAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *RemoteAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1495,7 +1495,7 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.YourClock != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.YourClock))
 	}
-	if m.YourLife != 0 {
+	if m.YourBootId != 0 {
 		n += 9
 	}
 	if len(m.Hellos) > 0 {
@@ -1561,13 +1561,13 @@ func (m *Hello) SizeVT() (n int) {
 	if m.RaftTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RaftTerm))
 	}
-	if m.Account != nil {
-		if size, ok := interface{}(m.Account).(interface {
+	if m.ShardState != nil {
+		if size, ok := interface{}(m.ShardState).(interface {
 			SizeVT() int
 		}); ok {
 			l = size.SizeVT()
 		} else {
-			l = proto.Size(m.Account)
+			l = proto.Size(m.ShardState)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1666,7 +1666,7 @@ func (m *Beat) SizeVT() (n int) {
 	return n
 }
 
-func (m *Mark) SizeVT() (n int) {
+func (m *LagProbe) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1685,7 +1685,7 @@ func (m *Mark) SizeVT() (n int) {
 	return n
 }
 
-func (m *MarksQuestion) SizeVT() (n int) {
+func (m *LagProbesQuestion) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1695,7 +1695,7 @@ func (m *MarksQuestion) SizeVT() (n int) {
 	return n
 }
 
-func (m *MarksAnswer) SizeVT() (n int) {
+func (m *LagProbesAnswer) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1714,7 +1714,7 @@ func (m *MarksAnswer) SizeVT() (n int) {
 	return n
 }
 
-func (m *ShardMarks) SizeVT() (n int) {
+func (m *ShardLagProbes) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1751,7 +1751,7 @@ func (m *Gap) SizeVT() (n int) {
 	return n
 }
 
-func (m *FarWrite) SizeVT() (n int) {
+func (m *RemoteWrite) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1774,7 +1774,7 @@ func (m *FarWrite) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
-	if m.Life != 0 {
+	if m.BootId != 0 {
 		n += 9
 	}
 	if m.Expiry != 0 {
@@ -1787,7 +1787,7 @@ func (m *FarWrite) SizeVT() (n int) {
 	return n
 }
 
-func (m *FarBody) SizeVT() (n int) {
+func (m *RemoteBody) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1814,7 +1814,7 @@ func (m *FarBody) SizeVT() (n int) {
 	return n
 }
 
-func (m *FarBodyReceipt) SizeVT() (n int) {
+func (m *RemoteBodyAck) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1827,7 +1827,7 @@ func (m *FarBodyReceipt) SizeVT() (n int) {
 	return n
 }
 
-func (m *FarAnswer) SizeVT() (n int) {
+func (m *RemoteAnswer) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1971,13 +1971,13 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field YourLife", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field YourBootId", wireType)
 			}
-			m.YourLife = 0
+			m.YourBootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.YourLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.YourBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 2 {
@@ -2352,7 +2352,7 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardState", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -2379,17 +2379,17 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Account == nil {
-				m.Account = &ownership.Account{}
+			if m.ShardState == nil {
+				m.ShardState = &ownership.ShardState{}
 			}
-			if unmarshal, ok := interface{}(m.Account).(interface {
+			if unmarshal, ok := interface{}(m.ShardState).(interface {
 				UnmarshalVT([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Account); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ShardState); err != nil {
 					return err
 				}
 			}
@@ -2473,7 +2473,7 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Delivered == nil {
-				m.Delivered = &Mark{}
+				m.Delivered = &LagProbe{}
 			}
 			if err := m.Delivered.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -2509,7 +2509,7 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Received == nil {
-				m.Received = &Mark{}
+				m.Received = &LagProbe{}
 			}
 			if err := m.Received.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -2922,7 +2922,7 @@ func (m *Beat) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Mark) UnmarshalVT(dAtA []byte) error {
+func (m *LagProbe) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -2945,10 +2945,10 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Mark: wiretype end group for non-group")
+			return fmt.Errorf("proto: LagProbe: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Mark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LagProbe: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3021,7 +3021,7 @@ func (m *Mark) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *MarksQuestion) UnmarshalVT(dAtA []byte) error {
+func (m *LagProbesQuestion) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3044,10 +3044,10 @@ func (m *MarksQuestion) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: MarksQuestion: wiretype end group for non-group")
+			return fmt.Errorf("proto: LagProbesQuestion: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: MarksQuestion: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LagProbesQuestion: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:
@@ -3072,7 +3072,7 @@ func (m *MarksQuestion) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *MarksAnswer) UnmarshalVT(dAtA []byte) error {
+func (m *LagProbesAnswer) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3095,10 +3095,10 @@ func (m *MarksAnswer) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: MarksAnswer: wiretype end group for non-group")
+			return fmt.Errorf("proto: LagProbesAnswer: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: MarksAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LagProbesAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3149,7 +3149,7 @@ func (m *MarksAnswer) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Shards = append(m.Shards, &ShardMarks{})
+			m.Shards = append(m.Shards, &ShardLagProbes{})
 			if err := m.Shards[len(m.Shards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -3176,7 +3176,7 @@ func (m *MarksAnswer) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ShardMarks) UnmarshalVT(dAtA []byte) error {
+func (m *ShardLagProbes) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3199,10 +3199,10 @@ func (m *ShardMarks) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ShardMarks: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShardLagProbes: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ShardMarks: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShardLagProbes: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3254,7 +3254,7 @@ func (m *ShardMarks) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Received == nil {
-				m.Received = &Mark{}
+				m.Received = &LagProbe{}
 			}
 			if err := m.Received.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3290,7 +3290,7 @@ func (m *ShardMarks) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Delivered == nil {
-				m.Delivered = &Mark{}
+				m.Delivered = &LagProbe{}
 			}
 			if err := m.Delivered.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -3407,7 +3407,7 @@ func (m *Gap) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FarWrite) UnmarshalVT(dAtA []byte) error {
+func (m *RemoteWrite) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3430,10 +3430,10 @@ func (m *FarWrite) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FarWrite: wiretype end group for non-group")
+			return fmt.Errorf("proto: RemoteWrite: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FarWrite: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RemoteWrite: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3533,13 +3533,13 @@ func (m *FarWrite) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.Life = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 0 {
@@ -3592,7 +3592,7 @@ func (m *FarWrite) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FarBody) UnmarshalVT(dAtA []byte) error {
+func (m *RemoteBody) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3615,10 +3615,10 @@ func (m *FarBody) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FarBody: wiretype end group for non-group")
+			return fmt.Errorf("proto: RemoteBody: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FarBody: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RemoteBody: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3729,7 +3729,7 @@ func (m *FarBody) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FarBodyReceipt) UnmarshalVT(dAtA []byte) error {
+func (m *RemoteBodyAck) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3752,10 +3752,10 @@ func (m *FarBodyReceipt) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FarBodyReceipt: wiretype end group for non-group")
+			return fmt.Errorf("proto: RemoteBodyAck: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FarBodyReceipt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RemoteBodyAck: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3800,7 +3800,7 @@ func (m *FarBodyReceipt) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FarAnswer) UnmarshalVT(dAtA []byte) error {
+func (m *RemoteAnswer) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3823,10 +3823,10 @@ func (m *FarAnswer) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FarAnswer: wiretype end group for non-group")
+			return fmt.Errorf("proto: RemoteAnswer: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FarAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RemoteAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4242,13 +4242,13 @@ func (m *Envelope) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field YourLife", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field YourBootId", wireType)
 			}
-			m.YourLife = 0
+			m.YourBootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.YourLife = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.YourBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 4:
 			if wireType != 2 {
@@ -4627,7 +4627,7 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 3:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Account", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardState", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4654,17 +4654,17 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Account == nil {
-				m.Account = &ownership.Account{}
+			if m.ShardState == nil {
+				m.ShardState = &ownership.ShardState{}
 			}
-			if unmarshal, ok := interface{}(m.Account).(interface {
+			if unmarshal, ok := interface{}(m.ShardState).(interface {
 				UnmarshalVTUnsafe([]byte) error
 			}); ok {
 				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
 			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Account); err != nil {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ShardState); err != nil {
 					return err
 				}
 			}
@@ -4748,7 +4748,7 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Delivered == nil {
-				m.Delivered = &Mark{}
+				m.Delivered = &LagProbe{}
 			}
 			if err := m.Delivered.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -4784,7 +4784,7 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Received == nil {
-				m.Received = &Mark{}
+				m.Received = &LagProbe{}
 			}
 			if err := m.Received.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5197,7 +5197,7 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *LagProbe) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5220,10 +5220,10 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Mark: wiretype end group for non-group")
+			return fmt.Errorf("proto: LagProbe: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Mark: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LagProbe: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5296,7 +5296,7 @@ func (m *Mark) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *MarksQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *LagProbesQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5319,10 +5319,10 @@ func (m *MarksQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: MarksQuestion: wiretype end group for non-group")
+			return fmt.Errorf("proto: LagProbesQuestion: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: MarksQuestion: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LagProbesQuestion: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		default:
@@ -5347,7 +5347,7 @@ func (m *MarksQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *MarksAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *LagProbesAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5370,10 +5370,10 @@ func (m *MarksAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: MarksAnswer: wiretype end group for non-group")
+			return fmt.Errorf("proto: LagProbesAnswer: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: MarksAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LagProbesAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5424,7 +5424,7 @@ func (m *MarksAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Shards = append(m.Shards, &ShardMarks{})
+			m.Shards = append(m.Shards, &ShardLagProbes{})
 			if err := m.Shards[len(m.Shards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -5451,7 +5451,7 @@ func (m *MarksAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ShardMarks) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ShardLagProbes) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5474,10 +5474,10 @@ func (m *ShardMarks) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ShardMarks: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShardLagProbes: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ShardMarks: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShardLagProbes: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5529,7 +5529,7 @@ func (m *ShardMarks) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Received == nil {
-				m.Received = &Mark{}
+				m.Received = &LagProbe{}
 			}
 			if err := m.Received.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5565,7 +5565,7 @@ func (m *ShardMarks) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Delivered == nil {
-				m.Delivered = &Mark{}
+				m.Delivered = &LagProbe{}
 			}
 			if err := m.Delivered.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -5682,7 +5682,7 @@ func (m *Gap) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FarWrite) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RemoteWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5705,10 +5705,10 @@ func (m *FarWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FarWrite: wiretype end group for non-group")
+			return fmt.Errorf("proto: RemoteWrite: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FarWrite: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RemoteWrite: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5812,13 +5812,13 @@ func (m *FarWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Life", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
 			}
-			m.Life = 0
+			m.BootId = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Life = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 5:
 			if wireType != 0 {
@@ -5871,7 +5871,7 @@ func (m *FarWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FarBody) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RemoteBody) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5894,10 +5894,10 @@ func (m *FarBody) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FarBody: wiretype end group for non-group")
+			return fmt.Errorf("proto: RemoteBody: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FarBody: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RemoteBody: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6012,7 +6012,7 @@ func (m *FarBody) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FarBodyReceipt) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RemoteBodyAck) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6035,10 +6035,10 @@ func (m *FarBodyReceipt) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FarBodyReceipt: wiretype end group for non-group")
+			return fmt.Errorf("proto: RemoteBodyAck: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FarBodyReceipt: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RemoteBodyAck: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6083,7 +6083,7 @@ func (m *FarBodyReceipt) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *FarAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *RemoteAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6106,10 +6106,10 @@ func (m *FarAnswer) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: FarAnswer: wiretype end group for non-group")
+			return fmt.Errorf("proto: RemoteAnswer: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: FarAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: RemoteAnswer: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

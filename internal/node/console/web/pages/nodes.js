@@ -14,7 +14,7 @@ const urgency = node => 4 * down(node) + 2 * filling(node) + behind(node);
 
 /** A sentence for each kind of trouble, however many nodes have it. */
 export function nodeConcerns(nodes = []) {
-  const kinds = [[down, 'is down', 'are down'], [behind, 'has copies catching up', 'have copies catching up'], [filling, 'is short of disk', 'are short of disk']];
+  const kinds = [[down, 'is down', 'are down'], [behind, 'has replicas catching up', 'have replicas catching up'], [filling, 'is short of disk', 'are short of disk']];
   return kinds.flatMap(([applies, one, many]) => {
     const names = nodes.filter(applies).map(node => node.name);
     const named = names.length > 4 ? [...names.slice(0, 3), `${names.length - 3} more`] : names;
@@ -38,7 +38,7 @@ export function nodePanels(cluster) {
       redraw();
     };
     return [
-      table(['Node', 'State', '#Copies', '#Leads', '#Disk free'], (cut ? sorted.slice(0, fewNodes) : sorted).map(row)),
+      table(['Node', 'State', '#Replicas', '#Leads', '#Disk free'], (cut ? sorted.slice(0, fewNodes) : sorted).map(row)),
       cut && h('button.quiet', { onclick }, `Show all ${plural(nodes.length, 'node')}`),
     ];
   };

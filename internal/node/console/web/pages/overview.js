@@ -132,7 +132,7 @@ function charts(cluster) {
     { name: 'Backlog', note: 'events', format: compact, least: 100, lines: onLink(sender, sample => sample.backlog) },
     { name: 'Time to drain', format: drain, units, least: 10, lines: onLink(sender, (sample, name) => cluster.drainSeconds(name, sample)) },
     { name: 'Writes', note: 'a second', format: compact, least: 10, lines: inEach('writes') },
-    { name: 'Write p99', note: 'slowest node, without far writes', format: duration, least: 0.01, lines: inEach('writeP99') },
-    { name: 'Read p99', note: 'slowest node, without far tokens', format: duration, least: 0.001, lines: inEach('readP99') },
+    { name: 'Write p99', note: 'slowest node, without remote writes', format: duration, least: 0.01, lines: inEach('writeP99') },
+    { name: 'Read p99', note: 'slowest node, without remote tokens', format: duration, least: 0.001, lines: inEach('readP99') },
   ].map(chart);
 }

@@ -1,0 +1,56 @@
+package router
+
+import (
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A commit's documents are compressed before it is proposed, and the loop is spared that wherever it can be.
+//
+//   - A small commit that a client brings to its leader is compressed by the goroutine that brought it.
+//   - A large commit is compressed by a worker, and only once it is admitted, so that a flood which is shed costs little.
+//   - A small commit from another node is compressed on the loop, since waking a worker would cost more,
+//     unless the dictionary must first be read.
+const (
+	mostCompressedOnArrival = 16 << 10
+	// The loop never compresses a large document, because it could have to wait for an encoder that workers hold.
+	mostCompressedOnLoop = compression.LargeBytes - 1
+)
+
+// arrival is a client's request on its way to the loop.
+type arrival struct {
+	request    *pb.Request
+	compressed *shard.CompressedCommit // or nil
+}
+
+// arrive runs off the loop.
+func (r *Router) arrive(request *pb.Request) arrival {
+	a := arrival{request: request}
+	if commit := request.GetCommit(); commit != nil && !request.Far && commit.SizeVT() <= mostCompressedOnArrival {
+		if s := r.local.shards[r.local.shardOf(commit.Tenant)].Load(); s != nil && s.Takes(commit.Tenant) {
+			a.compressed = s.Compress(commit)
+		}
+	}
+	return a
+}
+
+// compress sees that an admitted commit is compressed, and reports whether it is now. If not, it calls done once it is.
+func (w *writer) compress(j *job, s *shard.Shard, done func()) bool {
+	commit := j.GetRequest().GetCommit()
+	switch {
+	case commit == nil || j.compressed != nil:
+	case commit.SizeVT() <= mostCompressedOnLoop && s.CompressesFromMemory():
+		j.compressed = s.Compress(commit)
+	default:
+		var compressed *shard.CompressedCommit
+		w.m.Go(func() { compressed = s.Compress(commit) }, func() {
+			if !j.answered() {
+				j.compressed = compressed
+			}
+			done()
+		})
+		return false
+	}
+	return true
+}

@@ -1,0 +1,49 @@
+package router
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
+	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// remoteViewWait allows for a round trip and for two surveys that each wait out a dead node.
+const remoteViewWait = 2 * time.Second
+
+// remoteView shows an operator the other region, and asks it about strange tokens. No order travels this
+// way: so a question that TCP delivers long after a cut does no harm, and needs no expiry.
+type remoteView struct {
+	m         machine.Machine
+	region    pb.Region
+	directory *directory.Service
+	lease     lease.Holder
+
+	line *line
+	// turn picks the holder of the remote directory to ask. It stays with one that answers, which keeps
+	// the connections few.
+	turn int
+}
+
+func (v *remoteView) askOtherRegion(actor string, request *pb.Request, reply func(*pb.Response)) {
+	there := v.region.Other().Name()
+	unreachable := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s does not answer over the link; ask one of its own nodes", there).Response()
+	topology := v.directory.Remote()
+	if topology == nil || len(topology.Directory) == 0 || !v.lease.Standing().LinkUp {
+		reply(unreachable)
+		return
+	}
+	turn := v.turn
+	to := topology.Members[topology.Directory[turn%len(topology.Directory)]]
+	q := &routerpb.Question{Actor: actor, Body: &routerpb.Question_Request{Request: request}}
+	v.line.AskInTurn(to.Peer, quota.AccountFor(actor, request), q, v.m.Now().Add(remoteViewWait), func(a *routerpb.Answer) {
+		response := a.GetResponse()
+		if response == nil {
+			v.turn, response = max(v.turn, turn+1), unreachable
+		}
+		reply(response)
+	})
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+)
+
+// A new membership takes effect at each replica when that replica learns that it is committed. If the
+// leader is lost just then, the replicas disagree about who votes. Raft stays safe, but it may elect
+// nobody: a replica that does not think itself a voter never campaigns, and if its log is the longest
+// it refuses its vote to all who do. The three rules in this file keep that from happening.
+
+// withholdUncommitted cuts an append down to its committed entries, unless this replica knows that it is a voter.
+//
+// Suppose that a and b are adding c. a sends c the promotion and one more entry, and loses power before
+// it has synced that entry. Now c has the longest log, so nobody else can be elected, and c does not know
+// that it may stand. With this rule a newcomer's log has only what a quorum of the voters has too.
+func (g *Group) withholdUncommitted(m *raftpb.Message) {
+	if membership, _ := g.committedMembership(); !slices.Contains(membership.GetVoters(), g.host.name) {
+		committed := m.GetCommit() - min(m.GetCommit(), m.GetIndex())
+		m.Entries = m.Entries[:min(uint64(len(m.Entries)), committed)]
+	}
+}
+
+// learnMembership commits a membership in this replica's log, if a report shows that another replica has.
+//
+// Suppose that a removes c from {a, b, c, d}, and dies when only c has heard of the commit. c no longer
+// campaigns. b and d believe that they need three votes of four, and c refuses if its log is longer.
+// Once they know what c knows, they need only each other.
+//
+// The log itself can show it too, since a leader proposes a membership only once the last is committed. That matters if every
+// replica has lost its note of the commit, and the longest log is that of a newcomer which does not know that it may stand.
+func (g *Group) learnMembership(r *replicapb.Report) {
+	if g.node == nil || g.leader != nil || g.lead != nil {
+		return
+	}
+	commit := g.log.head.Commit
+	if at := (position{r.Membership.GetTerm(), r.Membership.GetIndex()}); g.sharesHistory(r) && g.log.holds(at) {
+		commit = max(commit, at.index)
+	}
+	if memberships := g.log.memberships; len(memberships) > 1 {
+		commit = max(commit, memberships[len(memberships)-2].Index)
+	}
+	if commit > g.log.head.Commit { // Raft takes a commit index only from a leader, or from the disk as it starts.
+		g.stopRaft()
+		g.log.head.Commit = commit
+		g.startRaft()
+	}
+}
+
+// sharesHistory reports whether a position means the same entry to another replica as to this one. The other
+// may know of the commit of a Restart that this one only has in its log.
+func (g *Group) sharesHistory(r *replicapb.Report) bool {
+	committed, _ := g.lineage()
+	mine := lastRestartID(committed)
+	return !r.Suspect && r.RecoveryGeneration.GetNumber() == g.recoveryGeneration() && g.holdsRestartID(lastRestartID(r.Lineage)) && (mine == 0 || slices.Contains(r.Lineage, mine))
+}
+
+// membershipAnnounced reports whether this replica leads, and most voters know that its membership is committed.
+//
+// Until then a replica that has been removed must stay. In the example above, had c erased itself
+// on a's word, b and d would have had neither its vote nor its news.
+func (g *Group) membershipAnnounced() bool {
+	if g.lead == nil {
+		return false
+	}
+	membership, _ := g.committedMembership()
+	unaware := slices.DeleteFunc(without(membership.GetVoters(), g.host.name), func(node string) bool {
+		return g.follower(node).commit >= membership.GetIndex()
+	})
+	return 2*len(unaware) < len(membership.GetVoters())
+}

@@ -1,0 +1,126 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+)
+
+// vouchLasts covers the replicas that are only created once the directory is running again.
+const vouchLasts = 30 * second
+
+// VouchDisks is an operator's word that the voters that are down will not be back. Replicas that wait
+// for them go on with a majority, and whatever only the absent voters held is lost.
+func (h *Host) VouchDisks() {
+	h.vouchedUntil = h.now + vouchLasts
+	for _, g := range h.sorted {
+		g.nextPoll = 0
+	}
+}
+
+// Vouched reports whether that word still holds. The directory asks too, since a replica that it places
+// on the strength of the word can go on only on the same word.
+func (h *Host) Vouched() bool { return h.now < h.vouchedUntil }
+
+// beginRecoveryGeneration goes on without some voters. Should one return after all, its log may hold committed
+// entries that ours contradict, which Raft cannot mend. So replicas of different recovery generations exchange no Raft
+// messages, and one that was left out is erased once the others have replaced it.
+func (g *Group) beginRecoveryGeneration(heirs []string) {
+	recoveryGeneration := &replicapb.RecoveryGeneration{Number: g.recoveryGeneration() + 1, Heirs: heirs}
+	for _, node := range heirs {
+		nonce := g.nonce
+		if node != g.host.name {
+			nonce = g.reports[node].Nonce
+		}
+		recoveryGeneration.HeirNonces = append(recoveryGeneration.HeirNonces, nonce)
+	}
+	g.logger().Warn("going on without some voters, as vouched for", "with", heirs)
+	g.enterRecoveryGeneration(recoveryGeneration)
+	g.vouched = true
+}
+
+// followRecoveryGeneration moves the replica into a later recovery generation, unless it was left out of that and has a log.
+func (g *Group) followRecoveryGeneration(recoveryGeneration *replicapb.RecoveryGeneration) {
+	if recoveryGeneration.GetNumber() <= g.recoveryGeneration() || g.installing {
+		return
+	}
+	i := slices.Index(recoveryGeneration.Heirs, g.host.name)
+	if i >= 0 && i < len(recoveryGeneration.HeirNonces) && recoveryGeneration.Number == g.recoveryGeneration()+1 {
+		vouched := recoveryGeneration.HeirNonces[i] == g.nonce
+		if g.compared && g.log.last().before(g.bestLog) { // its floor may be the log of a voter that is now left out
+			g.suspect()
+			g.publish()
+		}
+		g.enterRecoveryGeneration(recoveryGeneration)
+		g.vouched = vouched
+		return
+	}
+	if g.compared {
+		g.suspect()
+		g.publish()
+	}
+	if g.log.last().index == 0 {
+		g.log.head.RecoveryGeneration = recoveryGeneration
+	} else if recoveryGeneration.Number > g.leftOutOf.GetNumber() {
+		g.leftOutOf = recoveryGeneration
+	}
+}
+
+// judgeLeftOut decides what becomes of a replica that was left out of a recovery generation. To erase it at once would lose a
+// write although both of the disks that were vouched for are current:
+//
+//  1. b is slow, so a write is acknowledged by a and c alone. All three lose power, and a stays down.
+//  2. b begins a recovery generation with c, and c's disk dies before b has been sent the write.
+//  3. a returns with the only replica.
+//
+// So it stays out of Raft, and keeps what it has, until the heirs have committed the recovery generation's Restart. Two of them then
+// hold all that any of them had. If they cannot get that far, they have written nothing that its log could contradict,
+// and it joins the recovery generation as it is.
+func (g *Group) judgeLeftOut() {
+	lacks := func(lineage []uint32) bool { return !g.holdsRestartID(lastRestartID(lineage)) }
+	for _, node := range slices.Sorted(maps.Keys(g.reports)) {
+		if r := g.reports[node]; r.RecoveryGeneration.GetNumber() > g.recoveryGeneration() && lacks(r.Lineage) {
+			g.noteFork(r)
+			g.erase("the group went on without it")
+			return
+		}
+	}
+	heirs, heardAll := g.remainingHeirs()
+	stalled := len(heirs) < len(g.leftOutOf.Heirs) || slices.ContainsFunc(heirs, (*replicapb.Report).GetSuspect)
+	working := !stalled && slices.ContainsFunc(heirs, func(r *replicapb.Report) bool { return !r.Sound })
+	switch {
+	case !heardAll || working:
+	case slices.ContainsFunc(heirs, func(r *replicapb.Report) bool { return !lacks(r.PendingLineage) }):
+		g.logger().Warn("rejoining a group that could not go on without this replica")
+		g.enterRecoveryGeneration(g.leftOutOf)
+	default:
+		g.erase("the group may have gone on without it") // whoever committed that Restart is gone, or has forgotten
+	}
+}
+
+// remainingHeirs returns the reports of the recovery generation's other heirs, less any that an operator has since said will not be back.
+func (g *Group) remainingHeirs() (heirs []*replicapb.Report, heardAll bool) {
+	for _, node := range without(g.leftOutOf.Heirs, g.host.name) {
+		switch r := g.reports[node]; {
+		case g.host.Up(node) && r.GetEcho() == g.nonce:
+			heirs = append(heirs, r)
+		case g.host.Up(node) || !g.host.Vouched():
+			return nil, false
+		}
+	}
+	return heirs, len(heirs) > 0
+}
+
+// enterRecoveryGeneration carries the replica over, and with it what the other heirs have reported.
+func (g *Group) enterRecoveryGeneration(recoveryGeneration *replicapb.RecoveryGeneration) {
+	for _, node := range recoveryGeneration.Heirs {
+		if r := g.answer(node); r != nil {
+			r.RecoveryGeneration = recoveryGeneration
+		}
+	}
+	g.log.head.RecoveryGeneration, g.leftOutOf = recoveryGeneration, nil
+	g.log.saveHead()
+	g.wrote = g.host.syncer.request()
+	g.host.turnSoon()
+}

@@ -1,0 +1,78 @@
+package directory
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/region/placement"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Topology is one region's members and placement at some moment. It is never changed once shared.
+type Topology struct {
+	// Members is sorted by name.
+	Members []Member
+	// Shards has, for each shard, the indexes of the members that hold it. The first is the likely leader.
+	Shards [][]int
+	// Directory has the same for the directory's own group.
+	Directory []int
+}
+
+// Member is a node of a region.
+type Member struct {
+	Name string
+	Peer machine.Peer
+	GRPC string
+	HTTP string
+	// Down says that the directory has not heard from it lately.
+	Down bool
+}
+
+// DirectoryURLs returns the HTTP addresses of the few members that hold the directory. The topology may be nil.
+func (a *Topology) DirectoryURLs() (urls []string) {
+	if a == nil {
+		return nil
+	}
+	for _, member := range a.Directory {
+		if url := a.Members[member].HTTP; url != "" {
+			urls = append(urls, url)
+		}
+	}
+	return urls
+}
+
+// Geography is where everything is, as far as a node knows. It is safe from any goroutine.
+type Geography interface {
+	// Near returns this region's topology, or nil before the node has heard.
+	Near() *Topology
+	// Remote returns the other region's, or nil before the regions have met.
+	Remote() *Topology
+}
+
+// newTopology returns what the rest of the node sees of a cluster map, or nil unless it places every group.
+func newTopology(c *clusterMap, site machine.Site, shards int) *Topology {
+	if len(c.Groups) != shards+1 {
+		return nil
+	}
+	a := &Topology{Members: make([]Member, len(c.Members))}
+	index := make(map[string]int, len(c.Members))
+	for i, m := range c.Members {
+		index[m.Name] = i
+		a.Members[i] = Member{Name: m.Name, Peer: machine.Peer{Site: site, Address: m.Peer}, GRPC: m.Grpc, HTTP: m.Http, Down: m.Down}
+	}
+	groups := make([][]int, len(c.Groups))
+	all := make([]int, 0, placement.Replicas*len(c.Groups))
+	for i, g := range c.Groups {
+		start := len(all)
+		for _, name := range holders(g) {
+			if at, ok := index[name]; ok {
+				all = append(all, at)
+			}
+		}
+		groups[i] = slices.Clip(all[start:])
+		if len(groups[i]) == 0 {
+			return nil
+		}
+	}
+	a.Shards, a.Directory = groups[:shards:shards], groups[shards]
+	return a
+}

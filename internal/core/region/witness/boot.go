@@ -1,0 +1,160 @@
+package witness
+
+import (
+	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// boot is the rules, and all that the witness knows. It does no I/O.
+type boot struct {
+	id           uint64
+	failoverTerm *leasepb.FailoverTerm
+	east, west   side
+}
+
+// side is what a boot knows of one region.
+type side struct {
+	// incarnation is that of the directory that is believed, since switched.
+	incarnation uint64
+	switched    machine.Instant
+
+	// replaces is the boot that the lease record named when this one first read it.
+	replaces   *uint64
+	registered bool
+
+	// attempt never falls. voted says that a vote is held for it.
+	attempt uint64
+	voted   bool
+
+	// heard is when the region last showed that it both speaks and hears, as it has done without a
+	// Gap from since. asked is when it last asked for a lease.
+	heard, since, asked machine.Instant
+	// pinged is when any of its nodes last said that it runs, as they do while their lease is not being renewed.
+	pinged machine.Instant
+	// length is that of the leases that it last asked for. All that it may hold are over by outstanding.
+	length      lease.Length
+	outstanding machine.Instant
+	// lingers is until when it may hold leases from before it learned that it was deposed. If it was a rival it
+	// granted those itself, and the winner's own wait was over long ago.
+	lingers machine.Instant
+	// backlog is from its latest ask, and is only passed on.
+	backlog *uint64
+}
+
+func newBoot(random uint64) *boot { return &boot{id: random | 1} }
+
+// successor returns a boot that has registered nowhere. A failover term is a fact in any boot.
+func (l *boot) successor(random uint64) *boot {
+	next := newBoot(random)
+	next.failoverTerm = l.failoverTerm
+	return next
+}
+
+func (l *boot) side(r pb.Region) *side {
+	if r == pb.East {
+		return &l.east
+	}
+	return &l.west
+}
+
+func (l *boot) active() bool { return l.east.registered && l.west.registered }
+
+// believes reports whether an ask speaks for the region's directory as it now is. One that restarted
+// from old disks has a lower attempt than before, and a late message from before must not raise it
+// and so release a vote. Only an ask sent after the last switch can make another.
+func (l *boot) believes(s *side, ask *leasepb.Ask) bool {
+	echo := ask.GetEcho()
+	return !ask.GetWaiting() && echo.GetBootId() == l.id &&
+		(ask.GetLeaseRecord().GetIncarnation() == s.incarnation || machine.Instant(echo.GetInstant()) >= s.switched)
+}
+
+// displaced reports whether the region's lease record names a boot that this one cannot replace.
+//
+// A boot reads both lease records before it asks either to change, and then replaces only what it read.
+// So of two boots that overlap, it cannot be that each is the later one in one region.
+func (l *boot) displaced(r pb.Region, ask *leasepb.Ask) bool {
+	s, named := l.side(r), ask.GetLeaseRecord().GetWitness()
+	return l.believes(s, ask) && s.replaces != nil && named != *s.replaces && named != l.id
+}
+
+func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *leasepb.WitnessAnswer {
+	s, other, leaseRecord := l.side(r), l.side(r.Other()), ask.GetLeaseRecord()
+	if leaseRecord.GetFailoverTerm().Outranks(l.failoverTerm) {
+		l.failoverTerm = leaseRecord.GetFailoverTerm()
+	}
+	s.length = lease.Announced(ask.GetLength())
+	if !ask.GetDeaf() {
+		if now.Sub(s.heard) >= s.length.Gap() {
+			s.since = now
+		}
+		s.heard = now
+	}
+	a := &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: &leasepb.Stamp{BootId: l.id, Instant: int64(now)}}
+	if l.believes(s, ask) {
+		l.read(now, r, leaseRecord)
+		switch {
+		case leaseRecord.GetWitness() == l.id:
+			s.asked, s.outstanding = now, max(s.outstanding, now.Add(s.length.WaitOut()))
+			a.Granted = l.judge(now, r, ask)
+		case other.replaces != nil:
+			a.Replaces = s.replaces
+		}
+		a.Voted = s.voted // no late ask can release it now
+	}
+	s.backlog, a.OtherBacklog = ask.Backlog, other.backlog
+	a.FailoverTerm, a.Active, a.Attempt = l.failoverTerm, l.active(), s.attempt
+	a.Quiet, a.Outstanding = int64(now.Sub(other.asked)), int64(other.outstanding.Sub(now))
+	return a
+}
+
+// read takes in a lease record: its registration, its attempt and its decision.
+func (l *boot) read(now machine.Instant, r pb.Region, c *leasepb.LeaseRecord) {
+	s := l.side(r)
+	if c.GetIncarnation() != s.incarnation {
+		s.incarnation, s.switched = c.GetIncarnation(), now
+	}
+	if s.replaces == nil {
+		s.replaces = new(c.GetWitness())
+	}
+	if c.GetAttempt() > s.attempt {
+		s.attempt, s.voted = c.GetAttempt(), false
+	}
+	if c.GetAttempt() == s.attempt && c.GetFailoverTerm().IsSurvivor(r) {
+		s.voted = true // decided on an earlier boot's vote, or on an operator's word
+	}
+	if c.GetLingering() {
+		s.lingers = now.Add(lease.Longest.WaitOut())
+	} else if c.GetAttempt() == s.attempt {
+		s.lingers = 0
+	}
+	if !s.registered && c.GetWitness() == l.id {
+		// An earlier boot granted until now at the latest, and this one cannot know for how long.
+		s.registered, s.outstanding = true, now.Add(lease.Longest.WaitOut())
+	}
+}
+
+// judge casts the vote if the region asks for it and may have it, and says whether to grant its lease.
+func (l *boot) judge(now machine.Instant, r pb.Region, ask *leasepb.Ask) (granted bool) {
+	s, other, leaseRecord := l.side(r), l.side(r.Other()), ask.GetLeaseRecord()
+	if !l.active() || l.failoverTerm.Outranks(leaseRecord.GetFailoverTerm()) {
+		return false
+	}
+	granted = !other.voted && now >= other.lingers && l.failoverTerm.Deposed() != r
+	var agreed bool
+	switch ask.GetVoteRequest() {
+	case leasepb.VoteRequest_VOTE_REQUEST_NONE:
+	case leasepb.VoteRequest_VOTE_REQUEST_SILENT:
+		agreed = granted && other.length.Lost(now.Sub(other.heard), now.Sub(other.pinged)) &&
+			!ask.GetDeaf() && now.Sub(s.since) >= other.length.Steady()
+	case leasepb.VoteRequest_VOTE_REQUEST_ORDERED:
+		agreed = granted
+	case leasepb.VoteRequest_VOTE_REQUEST_CONFIRMED:
+		agreed = true // with a vote for each region it grants to neither, so the one that is down stays fenced
+	}
+	if agreed && leaseRecord.GetAttempt() == s.attempt {
+		s.voted = true
+	}
+	return granted
+}

@@ -1,0 +1,126 @@
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Idempotency records are stored by generation, so that the oldest go in one range deletion, and compaction only
+// rewrites the newest. Each is kept for at least four whole generations: an hour, and a margin for a
+// leader whose clock runs fast.
+const (
+	generationAge   = 15*time.Minute + 30*time.Second
+	liveGenerations = 5
+)
+
+// idempotencyRecord remembers the answer to an idempotency key.
+type idempotencyRecord struct {
+	fingerprint        uint64
+	origin             pb.Region
+	offset, epoch, seq uint64
+}
+
+func (r idempotencyRecord) appendTo(b []byte) []byte {
+	b = append(binary.LittleEndian.AppendUint64(b, r.fingerprint), byte(r.origin))
+	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.offset), r.epoch), r.seq)
+}
+
+func parseIdempotencyRecord(b []byte) *idempotencyRecord {
+	if len(b) < 9 {
+		return nil
+	}
+	r := &idempotencyRecord{fingerprint: binary.LittleEndian.Uint64(b), origin: pb.Region(b[8])}
+	uvarints(b[9:], &r.offset, &r.epoch, &r.seq)
+	return r
+}
+
+// idempotencyRecordKey returns what a write's idempotency record is kept under: its idempotency key, unless another write has that.
+func idempotencyRecordKey(w *shardpb.Entry) string {
+	if w.KeyTaken {
+		return spareKey(w.IdempotencyKey, w.Fingerprint)
+	}
+	return w.IdempotencyKey
+}
+
+// spareKey is the same for every forced replay of one write, whichever item of the ledger it was made from.
+func spareKey(key string, fingerprint uint64) string {
+	return fmt.Sprintf("%s\x00%x", key, fingerprint)
+}
+
+// MayRemember reports false if no write with this idempotency key has been applied here. It reads only memory.
+func (s *Shard) MayRemember(tenant, key string) bool {
+	for range s.idempotencyRecords.generationsWith(hashKey(tenant, key), s.state.IdempotencyGeneration) {
+		return key != ""
+	}
+	return false
+}
+
+// Remembers reports whether a write with this idempotency key has been applied here. It blocks, and is safe from any goroutine.
+func (s *Shard) Remembers(tenant, key string) (found bool) {
+	s.look(func(r *reading) { found = r.findIdempotencyRecord(tenant, key) != nil })
+	return found
+}
+
+// findIdempotencyRecord asks the store for every generation, since a reader has no Bloom filter.
+func (r *reading) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
+	h, newest := hashKey(tenant, key), r.shard.ahead.Load().idempotencyGeneration
+	for back := range min(newest+1, liveGenerations) {
+		if found := parseIdempotencyRecord(r.get(r.idempotencyRecord(newest-back, h))); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+func (c *change) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
+	if key == "" {
+		return nil
+	}
+	h := hashKey(tenant, key)
+	for generation := range c.bloomFilter.generationsWith(h, c.state.IdempotencyGeneration) {
+		if r := parseIdempotencyRecord(c.get(c.idempotencyRecord(generation, h))); r != nil {
+			return r
+		}
+	}
+	return nil
+}
+
+// generationsWith yields the generations that are worth looking in, newest first. Nearly every key is
+// new, and then there are none.
+func (s *bloomFilter) generationsWith(h keyHash, newest uint32) func(yield func(uint32) bool) {
+	return func(yield func(uint32) bool) {
+		for back := range min(newest+1, liveGenerations) {
+			if s.mayHold(newest-back, h) && !yield(newest-back) {
+				return
+			}
+		}
+	}
+}
+
+func (c *change) keepIdempotencyRecord(tenant, key string, r idempotencyRecord) {
+	h := hashKey(tenant, key)
+	c.set(c.idempotencyRecord(c.state.IdempotencyGeneration, h), r.appendTo(c.scratch()))
+	c.bloomFilter.add(c.state.IdempotencyGeneration, h)
+}
+
+func (c *change) dropIdempotencyRecord(tenant, key string) {
+	h := hashKey(tenant, key)
+	for generation := range c.bloomFilter.generationsWith(h, c.state.IdempotencyGeneration) {
+		c.delete(c.idempotencyRecord(generation, h))
+	}
+}
+
+// nextGeneration begins one, and drops the oldest.
+func (c *change) nextGeneration() {
+	c.state.IdempotencyGeneration++
+	c.state.GenerationBeganMs = c.state.AgeMs
+	if newest := c.state.IdempotencyGeneration; newest >= liveGenerations {
+		oldest := newest - liveGenerations + 1
+		c.deleteRange(c.start(tableIdempotencyRecords, 0), c.idempotencyRecord(oldest, keyHash{}))
+		c.bloomFilter.dropBefore(oldest)
+	}
+}

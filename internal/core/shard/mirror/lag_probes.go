@@ -1,0 +1,92 @@
+package mirror
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// lagProbesPeriod is how often a node asks for the lag probes of those that share its shards, and so how
+	// much a shard's lag jumps by when its leader dies.
+	lagProbesPeriod = 500 * time.Millisecond
+	// rollCallLead is how long before each heartbeat a leader calls the roll, so that the heartbeat's lag probe is fresh.
+	rollCallLead = 5 * time.Millisecond
+)
+
+// lagProbes is what one replica of a shard knows of lag, in both directions. Lag probes are made by leaders, and
+// kept by every replica of both regions, so that they outlive a leader and even a region.
+type lagProbes struct {
+	shard  *shard.Shard
+	opened machine.Instant
+	// received is of the peer shard's log. delivered is of the outbox, for a peer shard that comes back knowing nothing.
+	received, delivered trail
+	// returning is set by an outage of this region, and lasts until lag is normal again (catchup.go).
+	returning bool
+	// drainBegan is since when lag has been long though the other region answers, or zero.
+	drainBegan machine.Instant
+	// seeder is the shard state of the last peer shard that greeted this node and could send a snapshot, and seederHeard is when.
+	seeder      *ownership.ShardState
+	seederHeard machine.Instant
+}
+
+func (k *lagProbes) receive(m lagProbe) { k.received.add(m, k.shard.ShardState().Inbox) }
+
+func (k *lagProbes) lag(now machine.Instant) time.Duration {
+	return k.received.lag(k.shard.ShardState().Inbox, now)
+}
+
+// probeOutbox makes a lag probe like those that the peer shard makes of this stream's heartbeats.
+//
+// A lag probe is dated when its maker last knew that it led, and not now. A leader that has been replaced
+// believes for a moment that it leads, and would pass the log's old end off as news.
+func (s *stream) probeOutbox() {
+	if outbox := s.shard.ShardState().Outbox; s.flowing() {
+		s.lagProbes.delivered.add(lagProbeOf(outbox, s.shard.LedAt()), &ownership.Log{Spans: outbox.Spans, End: s.delivered})
+	}
+}
+
+// askLagProbes runs at every heartbeat. A node with a replica that has no lag probe asks each time, since the only one may be
+// with a leader that is about to die.
+func (mr *Mirror) askLagProbes() {
+	asked, lacking := mr.m.Now(), false
+	for _, k := range mr.replicas {
+		lacking = lacking || k.received.reached.at == 0
+	}
+	if !lacking && asked.Sub(mr.lagProbesAsked) < lagProbesPeriod {
+		return
+	}
+	shards, _ := mr.placed()
+	mr.lagProbesAsked = asked
+	for _, address := range sharers(mr.geography.Near(), shards) {
+		if address != mr.m.Self().Peer {
+			mr.near.Ask(address, &mirrorpb.LagProbesQuestion{}, asked.Add(lagProbesPeriod), func(a *mirrorpb.LagProbesAnswer) { mr.takeLagProbes(a, asked) })
+		}
+	}
+}
+
+func (mr *Mirror) showLagProbes(_ machine.Sender, _ *mirrorpb.LagProbesQuestion, answer func(*mirrorpb.LagProbesAnswer)) {
+	a := &mirrorpb.LagProbesAnswer{Clock: int64(mr.m.Now())}
+	for _, id := range slices.Sorted(maps.Keys(mr.replicas)) {
+		k := mr.replicas[id]
+		a.Shards = append(a.Shards, &mirrorpb.ShardLagProbes{Shard: id, Received: k.received.reached.encode(), Delivered: k.delivered.reached.encode()})
+	}
+	answer(a)
+}
+
+func (mr *Mirror) takeLagProbes(a *mirrorpb.LagProbesAnswer, asked machine.Instant) {
+	sent := dating{theirs: machine.Instant(a.GetClock()), ours: asked}
+	for _, theirs := range a.GetShards() {
+		if k := mr.replicas[theirs.Shard]; k != nil {
+			k.receive(sent.decode(theirs.Received))
+			if m := sent.decode(theirs.Delivered); m.newerThan(k.delivered.reached) {
+				k.delivered.reached = m
+			}
+		}
+	}
+}

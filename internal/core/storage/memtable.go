@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"bytes"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+)
+
+// indexBytes is about what the index and the order take for a key.
+const indexBytes = 20
+
+// memtable is the changes between two checkpoints. Its space's lock guards it until it is sealed.
+type memtable struct {
+	// order has each key once, linked to its newest value. A value is linked to the one before it,
+	// and is nil for a deletion.
+	order
+	values arena
+	index  index // of the keys
+	seed   uint64
+
+	closed    atomic.Bool // it is no longer the open memtable
+	uncounted bool        // in the store's unsaved bytes
+
+	written, committed extent
+}
+
+// extent is how far a memtable had come at some moment.
+type extent struct {
+	last ref // value
+	// dropped is what has been deleted by range from all that lies beneath the memtable.
+	dropped ranges
+	size    int
+}
+
+// find returns a key's ref or zero, and its hash.
+func (l *memtable) find(key []byte) (k ref, hash uint32) {
+	hash = uint32(xxh3.HashSeed(key, l.seed))
+	for s := range l.index.probe(hash) {
+		k = s.ref
+		if k == 0 || s.hash == hash && bytes.Equal(l.keys.bytes(k), key) {
+			break
+		}
+	}
+	return k, hash
+}
+
+// get returns a key's value at an extent, unless the memtable leaves that to what lies beneath it.
+func (l *memtable) get(key []byte, at *extent) (value []byte, decided bool) {
+	if k, _ := l.find(key); k != 0 {
+		for v := l.keys.link(k); v != 0; v = l.values.link(v) {
+			if v <= at.last {
+				return l.values.bytes(v), true
+			}
+		}
+	}
+	return nil, at.dropped.around(key) != nil
+}
+
+// set deletes the key if the value is nil.
+func (l *memtable) set(key, value []byte) {
+	k, hash := l.find(key)
+	if k == 0 {
+		k = l.keys.add(0, key)
+		l.index.add(slot{hash, k})
+		l.fresh = append(l.fresh, k)
+		l.written.size += indexBytes + itemHeader + len(key)
+	}
+	l.supersede(k, value)
+}
+
+func (l *memtable) supersede(k ref, value []byte) {
+	l.written.last = l.values.add(l.keys.link(k), value)
+	l.written.size += itemHeader + len(value)
+	l.keys.relink(k, l.written.last)
+}
+
+// deleteRange deletes the memtable's own keys one by one, so that ranges need no order among the values.
+func (l *memtable) deleteRange(start, end []byte) {
+	for c := l.within(start, end); c.key() != nil; {
+		l.supersede(c.take(), nil)
+	}
+	l.written.dropped = l.written.dropped.with(bytes.Clone(start), bytes.Clone(end))
+	l.written.size += len(start) + len(end)
+}

@@ -1,0 +1,155 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/core/storage/segments"
+)
+
+// readView is a space's memtables as they once were, newest first. They only grow, so it copies nothing.
+type readView struct {
+	space     *Space
+	memtables []pinned
+}
+
+type pinned struct {
+	memtable *memtable
+	order    order
+	extent   extent
+}
+
+// pin returns a moment, and what open makes of the saved keys at that moment.
+func pin[T any](s *Space, at progress, open func() (T, error), discard func(T)) (readView, T, error) {
+	for {
+		m := readView{space: s}
+		s.mu.Lock()
+		for _, l := range slices.Backward(s.memtables) {
+			m.memtables = append(m.memtables, pinned{l, l.order, *at(l)})
+		}
+		s.mu.Unlock()
+
+		saved, err := open()
+
+		// The engine may have the sealed memtables or not, to the same effect. But it must not have what
+		// the open one has gained since, and cannot while that is still open.
+		if !m.memtables[0].memtable.closed.Load() || err != nil {
+			return m, saved, err
+		}
+		discard(saved)
+	}
+}
+
+func (m readView) get(key []byte) (value []byte, decided bool) {
+	m.space.mu.Lock()
+	defer m.space.mu.Unlock()
+	for i := 0; i < len(m.memtables) && !decided; i++ {
+		value, decided = m.memtables[i].memtable.get(key, &m.memtables[i].extent)
+	}
+	return value, decided
+}
+
+func (s *Space) scan(at progress, start, end []byte, visit func(key, value []byte) bool) error {
+	if bytes.Compare(start, end) >= 0 {
+		return nil
+	}
+	open := func() (*segments.Iterator, error) { return s.saved.Iterate(engine.Range{Start: start, End: end}) }
+	m, saved, err := pin(s, at, open, func(unread *segments.Iterator) { _ = unread.Close() })
+	if err != nil {
+		return err
+	}
+	return errors.Join(m.merge(saved, start, end, visit), saved.Close())
+}
+
+// merge visits the memtables' keys and the saved ones, in order.
+func (m readView) merge(saved *segments.Iterator, start, end []byte, visit func(key, value []byte) bool) error {
+	cursors := make([]*cursor, len(m.memtables))
+	for i := range m.memtables {
+		cursors[i] = m.memtables[i].order.within(start, end)
+	}
+	for changed, more := takeLeast(cursors), saved.First(); ; {
+		more = more && m.skipDropped(saved)
+		if !more && (changed == nil || saved.Error() != nil) {
+			return saved.Error()
+		}
+		if more && (changed == nil || bytes.Compare(saved.Key(), changed) < 0) {
+			if value, err := saved.Value(); err != nil || !visit(saved.Key(), value) {
+				return err
+			}
+			more = saved.Next()
+			continue
+		}
+		value, decided := m.get(changed)
+		if value != nil && !visit(changed, value) {
+			return nil
+		}
+		if decided && more && bytes.Equal(saved.Key(), changed) {
+			more = saved.Next()
+		}
+		changed = takeLeast(cursors)
+	}
+}
+
+// takeLeast moves the cursors past the least of their keys and returns it, or nil if they have none.
+func takeLeast(cursors []*cursor) (least []byte) {
+	for _, c := range cursors {
+		if key := c.key(); key != nil && (least == nil || bytes.Compare(key, least) < 0) {
+			least = key
+		}
+	}
+	for _, c := range cursors {
+		if least != nil && bytes.Equal(c.key(), least) {
+			c.take()
+		}
+	}
+	return least
+}
+
+// skipDropped moves on from a saved key that a memtable has dropped, and reports whether there is another.
+func (m readView) skipDropped(saved *segments.Iterator) bool {
+	for i := 0; i < len(m.memtables); i++ {
+		if r := m.memtables[i].extent.dropped.around(saved.Key()); r != nil {
+			if !saved.SeekGE(r.End) {
+				return false
+			}
+			i = -1 // it may have landed in another memtable's range
+		}
+	}
+	return true
+}
+
+// Snapshot is a space at one moment, for as long as it is open.
+type Snapshot struct {
+	readView readView
+	saved    segments.View
+}
+
+// Snapshot takes one, which must be closed.
+func (s *Space) Snapshot() *Snapshot {
+	m, saved, _ := pin(s, committed, func() (segments.View, error) { return s.saved.View(), nil }, segments.View.Close)
+	return &Snapshot{m, saved}
+}
+
+// Get implements Reader, as does Scan.
+func (n *Snapshot) Get(key []byte) ([]byte, error) {
+	if value, decided := n.readView.get(key); decided {
+		return value, nil
+	}
+	return n.saved.Get(key, nil)
+}
+
+func (n *Snapshot) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	if bytes.Compare(start, end) >= 0 {
+		return nil
+	}
+	saved, err := n.saved.Iterate(engine.Range{Start: start, End: end})
+	if err != nil {
+		return err
+	}
+	return errors.Join(n.readView.merge(saved, start, end, visit), saved.Close())
+}
+
+// Close releases the snapshot.
+func (n *Snapshot) Close() { n.saved.Close() }
