@@ -352,7 +352,7 @@ var mutants = []mutant{
 		"wipe a shard before its snapshot is whole",
 		[]edit{{"shard/staging.go", "if s.Piece == 0 {", `if s.Piece == 0 {
 			c.deleteRange(c.span())
-			c.openBank()
+			rc.banks.openBank(c)
 			a.Hollow, a.Outbox, a.Inbox, a.UndoFloor = true, &ownership.Log{}, &ownership.Log{}, 0`}},
 		catcher{"test/simulation", "TestSeedsThatOnceFailed"},
 	},
