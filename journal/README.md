@@ -154,7 +154,7 @@ Names in the API, the flags, the metrics and on disk did not change, so `far`, `
 | convener, convene | bootstrapper, bootstrap |
 | copy (of a shard or a group) | replica |
 | crowd | active streams |
-| crumb | small frame |
+| crumb | tiny frame |
 | cut (an offset in a log) | fork offset. A broken link is still a cut |
 | doubt (of the lease) | epoch bump |
 | doubt (of a Raft group) | suspected loss |
@@ -167,18 +167,18 @@ Names in the API, the flags, the metrics and on disk did not change, so `far`, `
 | lane (in admission) | turn queue. A class of connection between nodes is still a lane |
 | layer | memtable |
 | life | boot, or boot ID for its number |
-| mark | lag probe (in the mirror), restart ID (in a Raft group), cursor (in a memtable) or tag (in compression) |
+| mark | lag probe (in the mirror), restart ID (in a Raft group), extent (in a memtable) or tag (in compression) |
 | meet | reconcile |
 | moment (of a store) | read view |
 | packing, pack, unpack | compression, compress, decompress |
 | patience | timeout |
 | payer | quota account |
-| presence; present, absent | continuous uptime; with it, without it |
+| presence | continuous uptime |
 | pulse | heartbeat |
 | receipt | idempotency record |
 | reign | failover term |
 | relic | stale replica |
-| ripe | the old lease has expired |
+| ripe | the old lease has expired, so the takeover is in effect |
 | roster | membership |
 | ruler | survivor |
 | sieve | Bloom filter |
