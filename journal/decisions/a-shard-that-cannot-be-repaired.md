@@ -88,6 +88,9 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
 - **We blamed the checker for failing on writes that were made up from their records.** In seed 1050000246, of an ordinary sweep, such an item had two of its write's five operations. We searched every disk for the write's idempotency key,
   and the whole command was intact in the leader's Raft log. The search for a damaged value restores only documents, and the damage had hit the bytes around them. The salvage now looks for the command itself
   (`completeFromCommands`), and the seed passes, on the same course and with the checker unchanged.
+- **We supposed that a record which a simulated run had lost was intact nowhere.** We made 2,000 runs in which regions return to old disks of different ages and stores are ruined, and in each one that ended with a lost record we searched
+  every file for bytes that would give the record's checksum. There were two such runs, and every one of the documents that we looked for was there, in an entry of a log or in a command. The search went by the record's remains, and a zeroed
+  sector leaves none. A record is now made again from any write of its key (`remake` in `shard/rebuild.go`). One of those runs then passes on the same course. The other takes another course, and its shard stops.
 - A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 
@@ -115,5 +118,6 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.
 - Each search for a value that stays lost reads all the log's files, on every replica of the shard. The pause between searches grows to a minute. We have not timed one at full size.
 - The simulator counts a copy in a retired log file as intact, although the log may write over it before any node knows of the damage. A run could fail for that reason, through no fault of the system.
-- A simulated run can still end with a lost record, if a region returns to old disks of which the newest has a ruined store. That happened once in 1,200 runs that were all made to return to old disks.
-  The record is refused, with an alarm. We suppose that it was intact nowhere, and have not traced it.
+- A simulated run can still fail if a region returns to old disks of which the newest has a ruined store, since that fault then damages the only copy of some writes. Of the four such failures that we traced in 2,000 runs, two had
+  records that are now made again. In one the fault had destroyed every copy of an idempotency key, so the write's item lacked it. In one the shard stopped and kept all that it had, as described above. The simulator excuses neither.
+- A zeroed record whose write had no idempotency key is lost if its entry of the outbox is lost too, although its command may be intact. Nothing then says which offset and seq it had.

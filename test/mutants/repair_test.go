@@ -173,6 +173,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestARejoinThatMeetsALostEntryFilesTheWholeWriteFromTheRaftLog"},
 	},
 	{
+		"repair: look for a record only by its remains",
+		[]edit{{"shard/rebuild.go", "r.whole[place] = stored", "_ = stored"}},
+		catcher{"internal/core/shard", "TestAZeroedRecordIsMadeAgainFromItsWrite"},
+	},
+	{
 		"repair: give way without a dictionary that no entry has carried",
 		[]edit{{"shard/unsent.go", "return a.UnsentDictionary != 0 &&", "return false &&"}},
 		catcher{"internal/core", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
@@ -18,6 +19,9 @@ import (
 // perhaps a run of the undo or an item of the ledger. Each value has its own checksum, so one may be damaged on every
 // replica while another has the document whole. What is left of the damaged one says which documents it had, and where.
 // A dictionary lies whole in a proposal too, and counts here as a document that names no record.
+//
+// A zeroed sector leaves nothing of a record to go by. But its key is in the index, and the rest of it is only its document and
+// its write's place in the order. So it is made again from any entry that has the key, or from a command and its idempotency record.
 
 // Rebuild returns each damaged value with its documents restored from the store and from some Raft proposals, or nil
 // where that does not give the value's checksum. It is replica.Config.Rebuild, and blocks.
@@ -37,11 +41,12 @@ func Rebuild(id replica.GroupID, store storage.Reader, damage []*engine.Damage, 
 		r.offerProposal(proposal)
 	}
 	for i, d := range damage {
-		if r.whole[i] != nil || !restore(values[i], sites[i], d.Checksum) {
-			values[i] = r.whole[i]
+		if r.whole[i] == nil && restore(values[i], sites[i], d.Checksum) {
+			r.whole[i] = values[i]
 		}
 	}
-	return values
+	r.remakeFromLogs()
+	return r.whole
 }
 
 // documentSite is where a damaged value has a document.
@@ -72,7 +77,7 @@ type rebuilding struct {
 	sites  []*documentSite // of the value that is being taken apart
 	bySize map[int][]*documentSite
 
-	// A piece of a re-seed has whole values.
+	// A piece of a re-seed has whole values, and a record can be made again whole.
 	damage []*engine.Damage
 	places map[string]int // in the damage, by portable key
 	whole  [][]byte
@@ -188,8 +193,11 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 	}
 	r.offer("", "", command.GetDictionary())
 	r.offerOps(command.GetCommit().GetTenant(), command.GetCommit().GetOps())
-	for _, raw := range command.GetBatch().GetEntries() {
-		r.offerEntry(looseEntry(raw))
+	r.remakeFromCommit(command.GetCommit())
+	for i, raw := range command.GetBatch().GetEntries() {
+		e := looseEntry(raw)
+		r.offerEntry(e)
+		r.remake(command.GetBatch().Origin, command.GetBatch().First+uint64(i), e)
 	}
 	for _, e := range command.GetSalvage().GetEntries() {
 		r.offerEntry(e)
@@ -199,6 +207,67 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 			if place, damaged := r.places[string(portable)]; damaged && engine.ChecksumOf(seed.Values[i]) == r.damage[place].Checksum {
 				r.whole[place] = bytes.Clone(seed.Values[i])
 			}
+		}
+	}
+}
+
+// wantedRecord returns the place in the damage of a record that is yet to be made whole.
+func (r *rebuilding) wantedRecord(tenant, key string) (place int, wanted bool) {
+	place, wanted = r.places[string(r.portable(r.record(tenant, key)))]
+	return place, wanted && r.whole[place] == nil
+}
+
+// remake takes each record that an entry wrote, if it has the checksum of a damaged one.
+func (r *rebuilding) remake(origin pb.Region, offset uint64, e *shardpb.Entry) {
+	for _, op := range e.Ops {
+		if place, wanted := r.wantedRecord(e.Tenant, op.Key); wanted {
+			if stored := (record{origin, offset, e.Epoch, e.Seq, op.Value}).appendTo(nil); engine.ChecksumOf(stored) == r.damage[place].Checksum {
+				r.whole[place] = stored
+			}
+		}
+	}
+}
+
+// remakeFromCommit does not ask the state which generations of idempotency records there are, since the state may be damaged too.
+func (r *rebuilding) remakeFromCommit(commit *pb.CommitRequest) {
+	wanted := func(op *pb.Op) bool { _, wanted := r.wantedRecord(commit.Tenant, op.Key); return wanted }
+	if commit.GetIdempotencyKey() == "" || !slices.ContainsFunc(commit.Ops, wanted) {
+		return
+	}
+	for _, src := range r.banks() {
+		var oldest uint32
+		start, end := src.table(tableIdempotencyRecords)
+		src.scan(start, end, func(key, _ []byte) bool { oldest = binary.BigEndian.Uint32(src.rest(key)); return false })
+		for later := range uint32(liveGenerations) {
+			if answer := parseIdempotencyRecord(src.get(src.idempotencyRecord(oldest+later, hashKey(commit.Tenant, commit.IdempotencyKey)))); answer != nil {
+				r.remake(answer.origin, answer.offset, &shardpb.Entry{Tenant: commit.Tenant, Ops: commit.Ops, Epoch: answer.epoch, Seq: answer.seq})
+			}
+		}
+	}
+}
+
+// remakeFromLogs reads the outbox and the inbox, for as long as some record is still damaged.
+func (r *rebuilding) remakeFromLogs() {
+	var records []int
+	for portable, place := range r.places {
+		if table(portable[0]) == tableRecords {
+			records = append(records, place)
+		}
+	}
+	wanted := func() bool {
+		return slices.ContainsFunc(records, func(place int) bool { return r.whole[place] == nil })
+	}
+	for _, src := range r.banks() {
+		for _, origin := range []pb.Region{pb.East, pb.West} {
+			if !wanted() {
+				return
+			}
+			src.runs(src.log(origin), 0, func(in run) bool {
+				for i, raw := range in.items {
+					r.remake(origin, in.first+uint64(i), looseEntry(raw))
+				}
+				return wanted()
+			})
 		}
 	}
 }

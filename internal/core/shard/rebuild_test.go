@@ -74,6 +74,32 @@ func TestAValueIsTakenFromTheReseedThatBroughtIt(t *testing.T) {
 	checkRebuilt(t, l, key, value, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: seed}})
 }
 
+func TestAZeroedRecordIsMadeAgainFromItsWrite(t *testing.T) {
+	write := &shardpb.Entry{Tenant: "shop", Epoch: 3, Seq: 7, Ops: []*pb.Op{{Key: "a", Value: []byte("a document")}}}
+	value := record{pb.East, 1, 3, 7, write.Ops[0].Value}.appendTo(nil)
+	for _, source := range []string{"the outbox", "a batch", "a command"} {
+		t.Run(source, func(t *testing.T) {
+			l, command := startLone(t, pb.East, loneMemoryBytes), &shardpb.Command{}
+			b := l.group.Store().Batch()
+			switch source {
+			case "the outbox":
+				b.Set(firstRunKey(l), runOf(write))
+			case "a batch":
+				command.Body = &shardpb.Command_Batch{Batch: &shardpb.Batch{Origin: pb.East, First: 1, Entries: [][]byte{codec.Encode(write)}}}
+			default:
+				b.Set(l.keys.idempotencyRecord(9, hashKey("shop", "older")), idempotencyRecord{}.appendTo(nil))
+				b.Set(l.keys.idempotencyRecord(11, hashKey("shop", "key")), idempotencyRecord{0, pb.East, 1, 3, 7}.appendTo(nil))
+				command.Body = &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "shop", IdempotencyKey: "key", Ops: write.Ops}}
+			}
+			b.Commit()
+			damage := &engine.Damage{Key: l.keys.record("shop", "a"), Checksum: engine.ChecksumOf(value), Remains: make([]byte, len(value))}
+			if got := Rebuild(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{codec.Encode(command)}))[0]; !bytes.Equal(got, value) {
+				t.Fatalf("rebuilt %q, want %q", got, value)
+			}
+		})
+	}
+}
+
 func TestAZeroedRunHasNoItems(t *testing.T) {
 	if items := parseRun(1<<20, make([]byte, 4096)).items; len(items) > 0 {
 		t.Fatalf("it has %d", len(items))
