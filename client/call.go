@@ -11,12 +11,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-const (
-	sendTimeout = 10 * time.Second
-	// doTimeout outlasts a failover.
-	doTimeout = 30 * time.Second
-)
-
 // Call is a request for [Client.Send].
 type Call struct {
 	// Request is not changed, and not used once Send has returned.
@@ -98,7 +92,7 @@ func (c *Client) Send(spec Call) {
 	k := &call{
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
 		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone,
-		started: now, deadline: now.Add(cmp.Or(spec.Timeout, sendTimeout)), region: c.region(name),
+		started: now, deadline: now.Add(cmp.Or(spec.Timeout, limits.SendTimeout)), region: c.region(name),
 	}
 	k.needsLink = k.both || request.GetCreateTenant() != nil
 	k.traits.roams = k.traits.roams && !spec.Pinned && c.pin == 0
@@ -141,7 +135,7 @@ func (c *Client) do(ctx context.Context, spec Call) (Result, error) {
 	if err := ctx.Err(); err != nil {
 		return Result{}, err
 	}
-	spec.Timeout = doTimeout + spec.Request.Wait()
+	spec.Timeout = limits.CallTimeout + spec.Request.Wait()
 	if deadline, ok := ctx.Deadline(); ok {
 		spec.Timeout = max(time.Until(deadline), 1)
 	}

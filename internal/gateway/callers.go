@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -86,7 +87,7 @@ func (c *callers) Learn(ctx context.Context, token string, hash auth.Hash) *pb.E
 	case len(token) > longestToken || token == "":
 		return errUnknownToken
 	}
-	ctx, cancel := context.WithTimeout(ctx, holdTime)
+	ctx, cancel := context.WithTimeout(ctx, limits.GatewayHold)
 	defer cancel()
 	if c.questions.Acquire(ctx, 1) != nil {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the gateway could not ask a node about this token in time; try again")
@@ -102,7 +103,7 @@ func (c *callers) Learn(ctx context.Context, token string, hash auth.Hash) *pb.E
 func (c *callers) ask(ctx context.Context, token string) *pb.Error {
 	answered := make(chan client.Result, 1)
 	c.nodes.Send(client.Call{
-		Request: &pb.Request{Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}, Token: token, Timeout: holdTime, Gone: ctx.Done(),
+		Request: &pb.Request{Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}, Token: token, Timeout: limits.GatewayHold, Gone: ctx.Done(),
 		Done: func(result client.Result) { answered <- result },
 	})
 	result := <-answered

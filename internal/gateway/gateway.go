@@ -25,6 +25,7 @@ import (
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
 	"tidewell.dev/homeport/internal/system/memory"
@@ -49,7 +50,7 @@ type Config struct {
 }
 
 // drainTime lets a gateway that is stopping see a held write through its takeover.
-const drainTime = holdTime + time.Second
+const drainTime = limits.GatewayHold + time.Second
 
 // leastThreads go on serving while the kernel has given one of them a wait behind the machine's applications.
 const leastThreads = 3

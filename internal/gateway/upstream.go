@@ -11,9 +11,6 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// holdTime is how long a request may go on being retried. It outlasts a takeover.
-const holdTime = 10 * time.Second
-
 // upstream is the cluster, as the backend of a gateway's server.
 type upstream struct {
 	*callers
@@ -72,7 +69,7 @@ func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Re
 }
 
 func timeoutOf(request *pb.Request) time.Duration {
-	timeout := holdTime + request.Wait()
+	timeout := limits.GatewayHold + request.Wait()
 	if commit := request.GetCommit(); commit != nil {
 		timeout += limits.TimeForSize(commit.SizeVT())
 	}

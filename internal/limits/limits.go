@@ -50,15 +50,6 @@ const DefaultShards = 48
 // MessageBytes bounds one message between processes. The largest is a stranded commit with what it overwrote.
 const MessageBytes = 64 << 20
 
-// How long a request may wait inside a region.
-const (
-	DefaultTokenWait = time.Second
-	LongestWait      = 30 * time.Second // for a token or a log entry
-	WriteWait        = 3 * time.Second  // to be proposed
-	OutcomeWait      = 5 * time.Second  // beyond that, for the outcome of a write that may have been
-	RemoteWriteWait  = 900 * time.Millisecond
-)
-
 // SmallWriteBytes is the largest write that even a new connection carries over the link within RemoteWriteWait.
 const SmallWriteBytes = 32 << 10
 

@@ -105,7 +105,7 @@ func (w *writer) forward(j *job, s *shard.Shard, epoch uint64, looked bool) {
 		w.lookForRepeat(j, s, epoch)
 	case stale && commit.IdempotencyKey == "": // only the owner is sure to know a key
 		w.jobs.refuse(j, shard.StaleEpoch(commit.Epoch, epoch, other))
-	case j.hops > 0 && w.mirror.Silence(s.ID, j.entered()) >= mirror.RetryWait || !linked && !w.lease.Standing().LinkUp:
+	case j.hops > 0 && w.mirror.Silence(s.ID, j.entered()) >= limits.RemoteRetryWait || !linked && !w.lease.Standing().LinkUp:
 		w.jobs.refuse(j, w.errOwnerUnreachable(request))
 	case !linked:
 		w.jobs.later(j, w.errOwnerUnreachable(request))

@@ -4,14 +4,14 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
 // A replica is current while it can prove that it has applied all that its group had committed
-// staleAfter ago. This file alone decides that. Whether a node is ready, whether a replica may serve a
+// limits.StaleAfter ago. This file alone decides that. Whether a node is ready, whether a replica may serve a
 // read, and what operators are told is behind, all follow from it.
 //
 // Nothing has to notice that a replica is no longer current. The proof is an instant on the node's own
@@ -23,16 +23,13 @@ import (
 // instant. If a majority was still in the leader's term after an instant, then no successor had committed
 // anything by that instant. So the commit index that the leader gave after it covers all that was committed.
 
-// staleAfter is long enough for an election, so that the death of a leader interrupts no read.
-const staleAfter = 3 * time.Second
-
 // currency is a replica's proof that it is current.
 type currency struct {
 	// currentUntil is an Instant, and zero while the replica is not Ready.
 	currentUntil atomic.Int64
 	// unapplied has the recent commits that the replica has yet to reach, oldest first.
 	unapplied []commitProof
-	// linkedUntil is staleAfter past the last time that the replica was current and had no broken link.
+	// linkedUntil is limits.StaleAfter past the last time that the replica was current and had no broken link.
 	linkedUntil machine.Instant
 }
 
@@ -69,7 +66,7 @@ func (h *Host) Ready() bool { return int64(h.m.Now()) < h.readyUntil.Load() }
 func (h *Host) reviewReadiness() {
 	until := int64(math.MaxInt64)
 	if h.syncer.busySince != 0 {
-		until = int64(h.syncer.began.Add(staleAfter))
+		until = int64(h.syncer.began.Add(limits.StaleAfter))
 	}
 	for _, g := range h.sorted {
 		if g.needed() {
@@ -115,7 +112,7 @@ func (g *Group) brokenLinks() (nodes []string) {
 // reportsCurrent reports whether one voter has lately said that another is current.
 func (g *Group) reportsCurrent(voter, other string) bool {
 	s, after := g.standingOf(voter)
-	return s != nil && !slices.Contains(s.Missing, other) && g.host.m.Now().Sub(after) < staleAfter
+	return s != nil && !slices.Contains(s.Missing, other) && g.host.m.Now().Sub(after) < limits.StaleAfter
 }
 
 // BrokenLinks names the nodes that this one is not ready for want of a link to.
@@ -194,7 +191,7 @@ func (g *Group) standingOf(node string) (_ *replicapb.Standing, after machine.In
 // knownCurrent reports whether a member has lately said that it is a current voter.
 func (g *Group) knownCurrent(node string) bool {
 	s, after := g.standingOf(node)
-	return s.GetCurrent() && g.host.Up(node) && g.host.m.Now().Sub(after) < staleAfter
+	return s.GetCurrent() && g.host.Up(node) && g.host.m.Now().Sub(after) < limits.StaleAfter
 }
 
 // latestCommit makes a proof from the voters' standings. It has no instant if they prove nothing.
@@ -230,7 +227,7 @@ func (g *Group) proveCurrent() {
 	}
 	now := g.host.m.Now()
 	g.unapplied = slices.DeleteFunc(append(g.unapplied, g.latestCommit()), func(proof commitProof) bool {
-		until := proof.by.Add(staleAfter)
+		until := proof.by.Add(limits.StaleAfter)
 		if proof.by == 0 || until <= now {
 			return true
 		}
@@ -240,13 +237,13 @@ func (g *Group) proveCurrent() {
 		return proof.index <= g.applied.Index
 	})
 	if g.Current(now) && len(g.brokenLinks()) == 0 {
-		g.linkedUntil = now.Add(staleAfter)
+		g.linkedUntil = now.Add(limits.StaleAfter)
 	}
 }
 
-// Stalled reports whether the replica leads, has entries to commit, and has committed none for staleAfter.
+// Stalled reports whether the replica leads, has entries to commit, and has committed none for limits.StaleAfter.
 func (g *Group) Stalled() bool {
-	return g.lead != nil && g.lead.waitingSince != 0 && g.host.m.Now().Sub(g.lead.waitingSince) >= staleAfter
+	return g.lead != nil && g.lead.waitingSince != 0 && g.host.m.Now().Sub(g.lead.waitingSince) >= limits.StaleAfter
 }
 
 func (g *Group) watchCommits() {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/limits"
 )
 
 // outlast makes a fault that lasts longer than a proof does.
@@ -12,11 +14,11 @@ func (s *storm) outlast(begin func(*node) (end func())) func(*node) {
 }
 
 // watchCurrency demands, from outside the nodes' loops, that no replica is current without all that was
-// acknowledged staleAfter ago. The slack is for clocks that run slow.
+// acknowledged limits.StaleAfter ago. The slack is for clocks that run slow.
 func (s *storm) watchCurrency() {
-	const slack = staleAfter / 40
+	const slack = limits.StaleAfter / 40
 	acknowledged := append([]int(nil), s.acknowledged...)
-	s.After(staleAfter+slack, func() {
+	s.After(limits.StaleAfter+slack, func() {
 		for _, n := range s.nodes {
 			for id, l := range n.lists {
 				if l.group.Current(n.m.Now()) && l.length < acknowledged[id] {

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"tidewell.dev/homeport/internal/limits"
 )
 
 const (
@@ -12,8 +14,7 @@ const (
 	// preVoteEvery is short because a pre-vote disturbs no one, and is often refused only because
 	// the other voter has yet to miss the leader.
 	preVoteEvery = 2 // ticks
-	// electionTime is what a real election is given, doubled each time that it was not enough.
-	electionTime = second / 4
+	electionTime = ticks(limits.ElectionRound / tick)
 )
 
 // changeRole follows Raft after its term, its role or its leader has changed.

@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
 )
@@ -113,7 +114,7 @@ type Host struct {
 type ticks int64
 
 const (
-	tick   = 50 * time.Millisecond
+	tick   = limits.RaftTick
 	second = ticks(time.Second / tick)
 )
 

@@ -6,11 +6,12 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
 const (
-	nodeHeartbeatEvery = 3 // ticks
+	nodeHeartbeatEvery = ticks(limits.RaftHeartbeat / tick)
 	// wantedFor is how long heartbeats go on after the last sign that either side has a use for them.
 	wantedFor = 3 * second
 )

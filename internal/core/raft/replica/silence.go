@@ -1,12 +1,14 @@
 package replica
 
+import "tidewell.dev/homeport/internal/limits"
+
 // How long to wait for a silent node is a trade. Its tenants wait that long when it has died. But if
 // it was only short of CPU, an election leaves the writes in flight with unknown outcomes, for nothing.
 // No one figure suits every machine, so each peer is judged by its own record: one that has always been
 // punctual is given up quickly, and one that has lately been late and come back gets longer.
 const (
-	steadyDownAfter   = 8  // ticks of silence
-	unsteadyDownAfter = 15 // likewise
+	steadyDownAfter   = ticks(limits.SteadyDownAfter / tick)
+	unsteadyDownAfter = ticks(limits.UnsteadyDownAfter / tick)
 	// A peer is unsteady, for unsteadyFor, once it has broken a silence from shortestHiccup to
 	// longestHiccup. Heartbeats alone leave shorter ones, and a longer one was an outage.
 	shortestHiccup = nodeHeartbeatEvery + 2

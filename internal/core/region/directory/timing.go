@@ -3,6 +3,7 @@ package directory
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -33,7 +34,9 @@ func silence(members int) time.Duration { return silentBeats * beat(members) }
 
 // credentialLeaseLength is how long a node judges callers without word from a controller. Up to two beats of it are
 // gone when the controller falls silent, and the rest outlasts two failed elections, as the region's lease does.
-func credentialLeaseLength(members int) time.Duration { return 5*time.Second + 2*beat(members) }
+func credentialLeaseLength(members int) time.Duration {
+	return limits.CredentialLease + 2*beat(members)
+}
 
 // publishGap is the least time between two editions, each of which costs a message to every node.
 func publishGap(members int) time.Duration {

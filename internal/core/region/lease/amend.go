@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -129,7 +130,7 @@ func (k *keeper) overridden(now machine.Instant) bool {
 		return true
 	default:
 		// If the witness answers after all, its vote is safer than the word.
-		return k.order.word == WitnessStoppedToo && (!k.witnessUp(now) || now.Sub(k.order.given) >= voteWait)
+		return k.order.word == WitnessStoppedToo && (!k.witnessUp(now) || now.Sub(k.order.given) >= limits.VoteWait)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -20,7 +21,9 @@ type link struct {
 	tried int
 }
 
-func (l *link) up(now machine.Instant) bool { return l.probed != 0 && now.Sub(l.probed) < linkTimeout }
+func (l *link) up(now machine.Instant) bool {
+	return l.probed != 0 && now.Sub(l.probed) < limits.LinkTimeout
+}
 
 // targets returns whom the node of that rank in its region should probe.
 func (l *link) targets(now machine.Instant, rank int, remote *directory.Topology) []machine.Peer {

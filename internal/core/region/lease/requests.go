@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -103,7 +104,7 @@ func (l *leadership) answerOrder() {
 	case l.swapping || k.order.word == WitnessStoppedToo || k.overridden(l.s.m.Now()):
 	case k.config.Witness == "":
 		l.endOrder(needsConfirmDown(k.region, "there is no witness to vote"))
-	case l.s.m.Now().Sub(k.order.given) < voteWait:
+	case l.s.m.Now().Sub(k.order.given) < limits.VoteWait:
 	case k.order.word == RegionDown:
 		l.endOrder(pb.Errorf(pb.Code_CODE_CONFLICT, "the witness has not recorded the order, and may renew %s's lease when that comes back; "+
 			"stop or restart the witness, then repeat with witness_stopped", k.region.Other().Name()))

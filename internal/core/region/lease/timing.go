@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/limits"
 )
 
 // Length is how long a lease lasts, from when it was asked for. Every wait that depends on it is derived here.
@@ -17,24 +18,54 @@ type Length time.Duration
 // The lengths that may be set. journal/decisions/the-length-of-a-lease.md has the measurements behind them.
 const (
 	// Shortest still outlasts one election in a directory.
-	Shortest = Length(2 * time.Second)
+	Shortest = Length(limits.ShortestLease)
 	// Longest outlasts two failed ones. Safety rests on it, so it can never be raised on a running cluster.
-	Longest = Length(5 * time.Second)
+	Longest = Length(limits.LongestLease)
 	// Default is the longest with which a dead region's tenants are writable within 4.5 s: see journal/decisions/a-quicker-takeover.md.
-	Default = Length(3250 * time.Millisecond)
+	Default = Length(limits.DefaultLease)
 )
 
 // Check says why a length cannot be set, if it cannot.
 func (l Length) Check() error {
-	if l < Shortest || l > Longest {
+	if !l.inRange() {
 		return fmt.Errorf("%v is not from %v to %v", l, Shortest, Longest)
+	}
+	for _, r := range l.relations() {
+		if r.shorter >= r.longer {
+			return fmt.Errorf("at %v it is not so that %s: %v is not below %v", l, r.why, r.shorter, r.longer)
+		}
 	}
 	return nil
 }
 
+func (l Length) inRange() bool { return Shortest <= l && l <= Longest }
+
+// relation says that one wait must be shorter than another, and why.
+type relation struct {
+	why             string
+	shorter, longer time.Duration
+}
+
+// relations lists what must hold between the waits at this length. internal/limits/timeouts.go has those between constants.
+func (l Length) relations() []relation {
+	const roundTrip = limits.RoundTrip
+	return []relation{
+		{"a grantor outwaits the holder, though their clocks drift 1% each way", l.lasts() * 100 / 99, l.WaitOut() * 100 / 101},
+		{"a region that is taken over unasked has stopped writing", l.WaitOut(), l.Silence()},
+		{"a region that was heard all along waits no more for its vote", l.Steady() + l.Gap(), l.Silence()},
+		{"an answer is not overdue before it can arrive", l.beat() + roundTrip, l.overdue()},
+		{"other peers are tried before contact counts as lost", l.overdue() + l.beat() + roundTrip, l.Gap()},
+		{"a region at any length is heard while one is steady", Longest.overdue() + Longest.beat() + roundTrip, l.Steady()},
+		{"a node's share outlasts an election", l.beat() + roundTrip + l.slowestShare() + l.beat()/2 + limits.LeaderChange, discount(l.lasts())},
+		{"a survivor that wakes renews before its lease ends", listen + 2*l.beat(), l.lasts()},
+		{"an order's vote arrives before it is given up", limits.VoteWait, l.lasts()},
+		{"a takeover comes before clients and gateways stop waiting for one", l.Silence() + limits.VoteWait, limits.TakeoverWait},
+	}
+}
+
 // Announced returns the length that an ask names. One that could not have been set counts as the longest.
 func Announced(nanoseconds int64) Length {
-	if l := Length(nanoseconds); l.Check() == nil {
+	if l := Length(nanoseconds); l.inRange() {
 		return l
 	}
 	return Longest
@@ -84,10 +115,12 @@ func (l Length) overdue() time.Duration { return 2*l.beat() + l.beat()/2 }
 func (l Length) shareEvery(near *directory.Topology) time.Duration {
 	const largeRegion = 128
 	if near != nil && len(near.Members) > largeRegion {
-		return 4*l.beat() - l.beat()/2
+		return l.slowestShare()
 	}
 	return 2*l.beat() - l.beat()/2
 }
+
+func (l Length) slowestShare() time.Duration { return 4*l.beat() - l.beat()/2 }
 
 // These do not depend on the lease's length.
 const (
@@ -100,14 +133,10 @@ const (
 	probeOverdue = 2*probeEvery + probeEvery/2
 	// callers is how many of a region's nodes tell the witness that they run, while its lease is not being renewed.
 	callers = 16
-	// linkTimeout is how long after an answered probe was sent the link counts as up.
-	linkTimeout = 1600 * time.Millisecond
-	// contactTimeout is the same for the witness and the other region's directory.
+	// contactTimeout is how long after they last answered the witness and the other region's directory count as up.
 	contactTimeout = 2 * time.Second
 	// listen is how long a leader that has just woken leaves for news of a later failover term to reach it.
 	listen = 500 * time.Millisecond
-	// voteWait is how long an operator's order waits for the witness's vote.
-	voteWait = 1500 * time.Millisecond
 	// vouchShown is the least time for which a vouch stands, so that every shard sees it.
 	vouchShown = 3 * time.Second
 )

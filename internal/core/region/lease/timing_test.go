@@ -3,8 +3,6 @@ package lease
 import (
 	"testing"
 	"time"
-
-	"tidewell.dev/homeport/internal/core/region/directory"
 )
 
 func everyLength(yield func(Length) bool) {
@@ -29,22 +27,9 @@ func TestTheMarginsCoverOnePercentOfDriftEachWay(t *testing.T) {
 }
 
 func TestTheWaitsKeepTheirOrderAtEveryLength(t *testing.T) {
-	const roundTrip, election = 100 * time.Millisecond, time.Second
-	largest := &directory.Topology{Members: make([]directory.Member, 500)}
 	for l := range everyLength {
-		for why, pair := range map[string]struct{ shorter, longer time.Duration }{
-			"a suspect region has stopped writing":                    {l.WaitOut(), l.Silence()},
-			"a vote requester that was heard all along waits no more": {l.Steady() + l.Gap(), l.Silence()},
-			"an answer is not overdue before it can arrive":           {l.beat() + roundTrip, l.overdue()},
-			"other peers are tried before contact counts lost":        {l.overdue() + l.beat() + roundTrip, l.Gap()},
-			"a region at any length is heard while one is steady":     {Longest.overdue() + Longest.beat() + roundTrip, l.Steady()},
-			"a node's share outlasts an election":                     {l.beat() + roundTrip + l.shareEvery(largest) + l.beat()/2 + election, discount(l.lasts())},
-			"a survivor that wakes renews before its lease ends":      {listen + 2*l.beat(), l.lasts()},
-			"an order's vote arrives before it is given up":           {voteWait, l.lasts()},
-		} {
-			if pair.shorter >= pair.longer {
-				t.Errorf("at %v it is not so that %s: %v is not below %v", l, why, pair.shorter, pair.longer)
-			}
+		if err := l.Check(); err != nil {
+			t.Error(err)
 		}
 	}
 }

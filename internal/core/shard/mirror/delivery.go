@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -87,7 +88,7 @@ func (mr *Mirror) Committed(id uint32, offset uint64, pass admission.Pass) {
 // review takes how far the outbox has been delivered.
 func (c *counted) review(delivered uint64, flowing bool, now machine.Instant) {
 	if c.sample != 0 && c.sample <= delivered {
-		c.sample, c.keepsUp = 0, now.Sub(c.since) < lostAfter
+		c.sample, c.keepsUp = 0, now.Sub(c.since) < limits.PeerShardLostAfter
 	}
 	for c.writes.Len() > 0 && c.writes.Front().offset <= delivered {
 		c.writes.PopFront().End(true)

@@ -23,6 +23,7 @@ import (
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -31,9 +32,8 @@ const (
 	// heartbeatPeriod is how often a stream looks around, and an idle pair of nodes exchanges heartbeats.
 	heartbeatPeriod = 50 * time.Millisecond
 	// A peer shard that has been quiet for searchAfter is looked for among the shard's other replicas, and
-	// one quiet for lostAfter is sent nothing. That is sooner than a region reports the link down.
+	// one quiet for limits.PeerShardLostAfter is sent nothing. That is sooner than a region reports the link down.
 	searchAfter = 400 * time.Millisecond
-	lostAfter   = time.Second
 )
 
 // Config is how much of the logs to keep.
@@ -167,7 +167,7 @@ func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 	report.CatchUpSeconds = mr.catchUpTime(sh.ID).Seconds()
 	report.DrainingSeconds = mr.replicas[sh.ID].draining(mr.m.Now()).Seconds()
 	if s := mr.stream(sh.ID); s != nil {
-		report.Linked = s.heardWithin(lostAfter)
+		report.Linked = s.heardWithin(limits.PeerShardLostAfter)
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)
 		report.MissingEvents = s.missing()
 		report.Settled = s.settled()

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -107,7 +108,7 @@ func (p *peer) heartbeat() bool {
 	if now.Sub(p.sent) >= heartbeatPeriod/2 || now.Sub(p.beaten) >= beatSlack {
 		envelope := &mirrorpb.Envelope{}
 		for _, s := range p.streams {
-			if s.heardWithin(lostAfter) {
+			if s.heardWithin(limits.PeerShardLostAfter) {
 				envelope.Beats = append(envelope.Beats, s.beat())
 			}
 		}

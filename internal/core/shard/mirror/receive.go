@@ -5,6 +5,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
 )
 
 const (
@@ -89,7 +90,7 @@ func (s *stream) feed() {
 		return
 	}
 	// What is still held when a takeover comes is stranded, so with the peer shard gone there is no waiting.
-	if !s.takeFresh() && s.heardWithin(lostAfter) {
+	if !s.takeFresh() && s.heardWithin(limits.PeerShardLostAfter) {
 		s.mirror.drain()
 		return
 	}

@@ -18,13 +18,6 @@ import (
 // sender could give it up, on the clock of the very process that receives it: no two clocks need agree. A receiver that cannot
 // propose it by then says so, and the sender may try again.
 
-const (
-	// commitAllowance is how long before its sender may give up a remote write must have been proposed.
-	commitAllowance = 250 * time.Millisecond
-	// RetryWait is the silence after which no attempt is made, since it would expire before it had crossed.
-	RetryWait = 500 * time.Millisecond
-)
-
 // RemoteWrite is a write on its way to the region that owns its tenant.
 type RemoteWrite struct {
 	Request *pb.Request
@@ -80,7 +73,9 @@ func (mr *Mirror) Silence(id uint32, since machine.Instant) time.Duration {
 
 func (a *attempt) silentSince() machine.Instant { return max(a.Began, a.to.reachedAt) }
 
-func (a *attempt) sendBy() machine.Instant { return min(a.Deadline, a.silentSince().Add(RetryWait)) }
+func (a *attempt) sendBy() machine.Instant {
+	return min(a.Deadline, a.silentSince().Add(limits.RemoteRetryWait))
+}
 
 func (a *attempt) answerBy() machine.Instant {
 	return min(a.AnswerBy, a.silentSince().Add(limits.RemoteWriteWait))
@@ -99,12 +94,12 @@ func (a *attempt) inTurn(send func()) func(room bool) {
 // ask completes a question and sends it.
 func (a *attempt) ask(q *mirrorpb.RemoteWrite) {
 	mr, p := a.to.mirror, a.to
-	expiry := min(a.Deadline, a.answerBy().Add(-commitAllowance))
+	expiry := min(a.Deadline, a.answerBy().Add(-limits.CommitAllowance))
 	q.Actor, q.Epoch, q.BootId, q.Expiry = a.Actor, a.Epoch, p.clock.BootID, int64(p.clock.AtLeast(expiry))
-	ample := expiry.Sub(mr.m.Now()) >= commitAllowance
+	ample := expiry.Sub(mr.m.Now()) >= limits.CommitAllowance
 	until := func() machine.Instant {
 		if p.clock.BootID != q.BootId {
-			return expiry.Add(commitAllowance) // The process that answers the probes now never had the write.
+			return expiry.Add(limits.CommitAllowance) // The process that answers the probes now never had the write.
 		}
 		return a.answerBy()
 	}

@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -40,7 +41,7 @@ type seeding struct {
 // greetings of a leader that is damaged.
 func (mr *Mirror) CanReseed(id replica.GroupID, summary []byte) bool {
 	k, own := mr.replicas[uint32(id)], mr.summarized(summary)
-	return k != nil && k.seeder != nil && mr.m.Now().Sub(k.seederHeard) < lostAfter && own != nil && k.seeder.CanReseed(own)
+	return k != nil && k.seeder != nil && mr.m.Now().Sub(k.seederHeard) < limits.PeerShardLostAfter && own != nil && k.seeder.CanReseed(own)
 }
 
 // Unsent implements replica.Config.Unsent.
@@ -104,7 +105,7 @@ func (mr *Mirror) mayStageAnother() bool {
 }
 
 func (s *stream) needsSeed() bool {
-	return !s.ended && s.shard.ShardState().Phase >= ownership.Phase_PHASE_SALVAGING && s.heardWithin(lostAfter)
+	return !s.ended && s.shard.ShardState().Phase >= ownership.Phase_PHASE_SALVAGING && s.heardWithin(limits.PeerShardLostAfter)
 }
 
 // salvage hands the outbox over from an offset on, and then what the survivor has forgotten of its own log.

@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -53,8 +54,8 @@ func (s *stream) starved() bool { return s.m.Now().Sub(max(s.fedAt, s.peer.poure
 // stalled reports whether the path to the peer shard is at fault. A peer shard that is merely slow, or
 // that has no leader, is not stalled: another leader here would do no better.
 func (s *stream) stalled() bool {
-	if !s.heardWithin(lostAfter) {
-		return s.referredAt != 0 && s.m.Now().Sub(s.referredAt) < lostAfter
+	if !s.heardWithin(limits.PeerShardLostAfter) {
+		return s.referredAt != 0 && s.m.Now().Sub(s.referredAt) < limits.PeerShardLostAfter
 	}
 	return s.flowing() && (s.starved() || s.peerStarved)
 }
@@ -81,7 +82,7 @@ func (s *stream) watchStall(linkUp bool) {
 }
 
 func (s *stream) peerName() string {
-	if s.heardWithin(lostAfter) {
+	if s.heardWithin(limits.PeerShardLostAfter) {
 		return s.peer.name
 	}
 	return s.peerLeader

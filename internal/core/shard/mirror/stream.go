@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -97,7 +98,7 @@ func (s *stream) heardWithin(d time.Duration) bool {
 
 // flowing reports whether entries can be sent.
 func (s *stream) flowing() bool {
-	return s.agreed && s.shard.ShardState().Readable() && s.heardWithin(lostAfter)
+	return s.agreed && s.shard.ShardState().Readable() && s.heardWithin(limits.PeerShardLostAfter)
 }
 
 // settled reports whether nothing is left to do about the last takeover, on either side.

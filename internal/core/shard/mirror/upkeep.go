@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -127,7 +128,7 @@ func (s *stream) tick(standing lease.Standing) {
 	}
 	s.ticked = now
 	// If rivals both abandoned their logs, a re-seed would wipe the only copy of one side's writes.
-	if !s.heardWithin(lostAfter) && standing.Elected && standing.Deposed == a.Region.Other() {
+	if !s.heardWithin(limits.PeerShardLostAfter) && standing.Elected && standing.Deposed == a.Region.Other() {
 		tick.OwedBytes, tick.BudgetBytes = s.grown, s.mirror.config.BudgetBytes/uint64(max(len(s.mirror.replicas), 1))
 	}
 	s.grown = 0
