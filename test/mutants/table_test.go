@@ -594,6 +594,23 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestWritesInFlightBehindAMoveGoToTheNewOwner"},
 	},
 
+	// The assertions that stay on in production. Each of these ends in its assertion's panic, as does "apply a batch twice".
+	{
+		"skip a number in a tenant's order",
+		[]edit{{"shard/commit.go", "e.Epoch, e.Seq = t.epoch, t.seq+1", "e.Epoch, e.Seq = t.epoch, t.seq+2"}},
+		catcher{"internal/core/shard", "TestTheInboxTakesOnlyTheNextBatch"},
+	},
+	{
+		"take a tenant over under the epoch that it has",
+		[]edit{{"shard/takeover.go", "t.handOver(name, t.home, c.here, epoch)", "t.handOver(name, t.home, c.here, min(epoch, t.epoch))"}},
+		catcher{"internal/core/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
+	},
+	{
+		"apply a Raft entry twice",
+		[]edit{{"raft/replica/apply.go", "append(job.offered, request.Entries[i:]...)", "append(append(job.offered, request.Entries[i]), request.Entries[i:]...)"}},
+		catcher{"internal/core/shard", "TestTheInboxTakesOnlyTheNextBatch"},
+	},
+
 	// P3 One order
 	{
 		"apply a batch twice",

@@ -97,6 +97,7 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 
 func (ef *effects) enactWrite(c *change, origin pb.Region, offset uint64, e *shardpb.Entry) {
 	t := c.edit(e.Tenant)
+	c.mustFollow(t, e)
 	for _, op := range e.Ops {
 		var stored []byte
 		if len(op.Value) > 0 {

@@ -138,6 +138,9 @@ func (r *row) handOver(name string, home, owner pb.Region, epoch uint64) *shardp
 
 func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *shardpb.Entry, h *shardpb.Handover) {
 	t := c.edit(h.Tenant)
+	if origin == c.here {
+		c.mustRaiseEpoch(t, h)
+	}
 	if h.WasEpoch == 0 {
 		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
 		t.firstEpoch, t.firstEpochBumps = h.Epoch, e.EpochBumps

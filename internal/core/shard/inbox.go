@@ -39,7 +39,8 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 	var filed filing
 	wasOpen := a.ForkOpen()
 	e := &shardpb.Entry{} // nothing keeps it, or its list of operations
-	for _, raw := range b.Entries {
+	for i, raw := range b.Entries {
+		c.mustExtendInbox(b.First + uint64(i))
 		*e = shardpb.Entry{Ops: e.Ops[:0]}
 		if fault := w.misfit(c, b, raw, e); fault != nil {
 			w.halt(c, fmt.Sprintf("entry %d of log %s: %v", a.Inbox.End+1, pb.LogName(b.Origin, c.shard.ID), fault))

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -127,12 +128,23 @@ func (j *applyJob) run() {
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
-			if i > 0 && (j.batch.Size() >= mostJobBytes || m.Now().Sub(j.began) >= mostJobTime) || !j.take(e, yield) {
+			if i > 0 && (j.batch.Size() >= mostJobBytes || m.Now().Sub(j.began) >= mostJobTime) {
+				return
+			}
+			if j.mustFollow(e); !j.take(e, yield) {
 				return
 			}
 		}
 	})
 	j.took = m.Now().Sub(j.began)
+}
+
+// mustFollow asserts that an entry is the next, so that none is skipped or applied twice. Damage cannot make it fail: a log is aligned
+// with the applied index before Raft starts (alignWith), and ends before any entry that it cannot read.
+func (j *applyJob) mustFollow(e *raftpb.Entry) {
+	if e.GetIndex() != j.applied.Index+1 {
+		panic(fmt.Sprintf("group %d: an invariant is violated: it has applied index %d, and its next entry has index %d", j.group.id, j.applied.Index, e.GetIndex()))
+	}
 }
 
 // take counts a Raft entry as applied, and yields what it holds for the state machine.
