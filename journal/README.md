@@ -96,6 +96,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Reads between rivals](decisions/reads-between-rivals.md): when one region may answer for the other
 - [Taking things out](decisions/taking-things-out.md): Pebble, interfaces with one implementation and a cached clock went; what the router's queues are worth
 - [Splitting the two largest types](decisions/splitting-the-largest-types.md): the router and the application of commands, in parts that name what they use
+- [Timeouts that depend on each other, and assertions in production](decisions/timeouts-and-assertions.md): relations that the compiler checks, and what may panic in a replicated state machine
 - [A fair PostgreSQL](decisions/postgresql-peer.md): how the system that we compare with is set up
 
 ## Findings
