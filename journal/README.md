@@ -95,7 +95,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Checking every answer](decisions/checking-every-answer.md): the load generator's oracle, at 325,000 a second
 - [Reads between rivals](decisions/reads-between-rivals.md): when one region may answer for the other
 - [Taking things out](decisions/taking-things-out.md): Pebble, interfaces with one implementation and a cached clock went; what the router's queues are worth
-- [Splitting the two largest types](decisions/splitting-the-largest-types.md): the router and the application of commands, in parts that name what they use
+- [Splitting the largest types](decisions/splitting-the-largest-types.md): the router, the application of commands and a Raft replica, in parts that each have one responsibility
 - [Timeouts that depend on each other, and assertions in production](decisions/timeouts-and-assertions.md): relations that the compiler checks, and what may panic in a replicated state machine
 - [A fair PostgreSQL](decisions/postgresql-peer.md): how the system that we compare with is set up
 

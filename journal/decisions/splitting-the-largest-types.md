@@ -1,4 +1,4 @@
-# Splitting the two largest types
+# Splitting the largest types
 
 2027-01-05
 
@@ -29,6 +29,17 @@ A `change` lasts for one batch, and the parts need it. We weighed three ways to 
 We first gave the idempotency records a part of their own. They went back to `change`, because a verdict on a stranded write
 needs them together with the tenants' rows, through the interface that readers also implement.
 
+## A Raft replica
+
+`replica.Group` had some 280 methods. It keeps 37: the exported ones, the ways in from the host, and starting and stopping Raft.
+The others went to fourteen parts, of which the largest has 29, each with the fields that it chiefly writes.
+
+This split is weaker than the other two. Nearly every part needs the log, the Raft node and the role, and the node is replaced
+whenever Raft restarts, so each part embeds the `Group` and could still reach any other. What we gain is that it must name the
+other to do so: a search for `.holder.` finds all that depends on a replica's being held. The parts lie inside the `Group`, so
+they cost no allocation, and one more pointer to follow.
+
 ## How we know that nothing changed
 
-The simulator's trace hashes were the same before and after, on 60 seeds, 20 of them with damaged disks. Speed was not measured.
+The simulator's trace hashes were the same before and after, on 60 seeds, 20 of them with damaged disks, and for the replica
+on 50, half of them with damaged disks. Speed was not measured.

@@ -24,7 +24,7 @@ var memoryMutants = []mutant{
 	},
 	{
 		"tenants: apply every shard's takeover at once",
-		[]edit{{"raft/replica/largejobs.go", " || g.awaitsLargeJobs()", ""}},
+		[]edit{{"raft/replica/largejobs.go", " || ap.awaitsLargeJobs()", ""}},
 		catcher{"internal/core/raft/replica", "TestLargeJobsTakeTurnsAndSmallOnesNeverWait"},
 	},
 	{

@@ -34,32 +34,32 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: go on from half a batch",
-		[]edit{{"raft/replica/hold.go", "g.keys.Rewind()\n\tg.shown, g.applied = max(g.shown, g.applied.Index), g.sealed.applied", "g.keys.Rewind()"}},
+		[]edit{{"raft/replica/hold.go", "hd.keys.Rewind()\n\thd.shown, hd.applied = max(hd.shown, hd.applied.Index), hd.checkpointer.sealed.applied", "hd.keys.Rewind()"}},
 		catcher{"internal/core/raft/replica", "TestRandomDamage"},
 	},
 	{
 		"repair: make void a write that may have been acknowledged",
-		[]edit{{"raft/replica/void.go", "g.sound && j.failedOn.index > max(g.shown, g.bestLog.index)", "g.sound"}},
+		[]edit{{"raft/replica/void.go", "hd.verifier.sound && j.failedOn.index > max(hd.shown, hd.verifier.bestLog.index)", "hd.verifier.sound"}},
 		catcher{"internal/core/raft/replica", "TestAWriteThatWasEverAppliedIsNeverMadeVoid"},
 	},
 	{
 		"repair: delete the keys of a replica that is left behind",
-		[]edit{{"raft/replica/erase.go", "g.giveUp(why, true, false)", "g.giveUp(why, false, false)"}},
+		[]edit{{"raft/replica/erase.go", "er.giveUp(why, true, false)", "er.giveUp(why, false, false)"}},
 		catcher{"internal/core/raft/replica", "TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced"},
 	},
 	{
 		"repair: forget the entries of a log that is erased",
-		[]edit{{"raft/replica/erase.go", "g.log.keep(givenUp, &fragment{slots: g.log.slots})", ""}},
+		[]edit{{"raft/replica/erase.go", "er.log.keep(givenUp, &fragment{slots: er.log.slots})", ""}},
 		catcher{"internal/core/raft/replica", "TestWritesOfAReplicaThatAVouchLeftOutAreRescued"},
 	},
 	{
 		"repair: let the segments of an erased log be used again before a damaged value is sought in them",
-		[]edit{{"raft/replica/erase.go", "g.log.keep(givenUp, &fragment{slots: g.log.slots})", ""}},
+		[]edit{{"raft/replica/erase.go", "er.log.keep(givenUp, &fragment{slots: er.log.slots})", ""}},
 		catcher{"internal/core/raft/replica", "TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced"},
 	},
 	{
 		"repair: trim a log that has yet to be searched",
-		[]edit{{"raft/replica/retain.go", "g.mayNeedItsLog())", "false)"}},
+		[]edit{{"raft/replica/retain.go", "g.repairer.mayNeedItsLog())", "false)"}},
 		catcher{"internal/core/raft/replica", "TestALogIsKeptUntilItHasBeenSearched"},
 	},
 	{
@@ -94,7 +94,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: keep what a shard has trimmed only in its store",
-		[]edit{{"raft/replica/checkpoint.go", "g.logSummary()", ""}},
+		[]edit{{"raft/replica/checkpoint.go", "cp.repairer.logSummary()", ""}},
 		catcher{"internal/core/raft/replica", "TestACheckpointPutsItsSummaryInTheLog"},
 	},
 	{
@@ -134,7 +134,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: search for a value only in the entries that the log knows of",
-		[]edit{{"raft/replica/rebuild.go", "files.everyProposal(g.id)", "files.everyProposal(DirectoryGroup)"}},
+		[]edit{{"raft/replica/rebuild.go", "files.everyProposal(rr.id)", "files.everyProposal(DirectoryGroup)"}},
 		catcher{"internal/core/raft/replica", "TestAValueComesFromAnEntryThatIsDamagedInAnotherWrite"},
 	},
 	{
@@ -144,7 +144,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: look for a value only through the index",
-		[]edit{{"raft/replica/rebuild.go", "g.savedKeys().FindUnindexed(damage, values)", ""}},
+		[]edit{{"raft/replica/rebuild.go", "rr.savedKeys().FindUnindexed(damage, values)", ""}},
 		catcher{"internal/core", "TestAReplicaWithoutAnIndexSuppliesAValue"},
 	},
 	{
@@ -194,7 +194,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: drop the entries beyond a gap that cannot be filled",
-		[]edit{{"raft/replica/gap.go", "g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))", ""}},
+		[]edit{{"raft/replica/gap.go", "g.logMender.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))", ""}},
 		catcher{"internal/core/raft/replica", "TestEntriesBeyondAGapThatCannotBeFilledAreNotLost"},
 	},
 	{
@@ -214,17 +214,17 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: erase a replica that has moved away before its writes are rescued",
-		[]edit{{"raft/replica/report.go", " && g.rescued(from.name)", ""}},
+		[]edit{{"raft/replica/report.go", " && vf.logMender.rescued(from.name)", ""}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpAreRescuedBeforeTheirReplicasMoveAway"},
 	},
 	{
 		"repair: drop the log of a replica that is left behind, if the group is placed elsewhere",
-		[]edit{{"raft/replica/erase.go", "(keepKeys || !g.unplaced())", "!g.unplaced()"}},
+		[]edit{{"raft/replica/erase.go", "(keepKeys || !er.verifier.unplaced())", "!er.verifier.unplaced()"}},
 		catcher{"internal/core/raft/replica", "TestWritesOfAReplicaThatWasLeftOutAndReplacedAreRescued"},
 	},
 	{
 		"repair: erase replicas for the lineage of one that has nothing else",
-		[]edit{{"raft/replica/report.go", "if g.lostAllButLineage() {", "if false {"}},
+		[]edit{{"raft/replica/report.go", "if vf.historian.lostAllButLineage() {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestAReplicaThatHasOnlyItsLineageLeftErasesNobody"},
 	},
 	{
@@ -249,7 +249,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: rescue writes that the group has applied",
-		[]edit{{"raft/replica/rescue.go", "if !inHistory(g.applied, w.Entry) {", "if true {"}},
+		[]edit{{"raft/replica/rescue.go", "if !inHistory(lm.applied, w.Entry) {", "if true {"}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem"},
 	},
 	{

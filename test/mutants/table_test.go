@@ -66,7 +66,7 @@ var mutants = []mutant{
 	// P1 Saved
 	{
 		"answer before the fsync",
-		[]edit{{"raft/replica/sync.go", "if g.wrote <= s.durable {", "if true {"}},
+		[]edit{{"raft/replica/sync.go", "if g.pipeline.wrote <= s.durable {", "if true {"}},
 		catcher{"internal/core", "TestAWriteSurvivesAPowerLossAtTheMomentOfItsAnswer"},
 	},
 	{
@@ -111,7 +111,7 @@ var mutants = []mutant{
 	},
 	{
 		"apply on, however far checkpoints are behind",
-		[]edit{{"raft/replica/apply.go", "if g.awaitsMemory() {", "if false {"}},
+		[]edit{{"raft/replica/apply.go", "if ap.awaitsMemory() {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestAGroupIsHeldWhileCheckpointsAreBehind"},
 	},
 	{
@@ -136,8 +136,8 @@ var mutants = []mutant{
 	},
 	{
 		"cut the Raft log back without a checkpoint",
-		[]edit{{"raft/replica/retire.go", "if g.log.lastIn(through) > g.sealed.applied.Index {", "if false {"}, {"raft/replica/retire.go", "g.log.carryForward(through, g.saved)", ""},
-			{"raft/replica/retire.go", "return g.needsOldEntries(through)", "return false"}},
+		[]edit{{"raft/replica/retire.go", "if g.log.lastIn(through) > g.checkpointer.sealed.applied.Index {", "if false {"}, {"raft/replica/retire.go", "g.log.carryForward(through, g.checkpointer.saved)", ""},
+			{"raft/replica/retire.go", "return g.checkpointer.needsOldEntries(through)", "return false"}},
 		catcher{"internal/core/raft/replica", "TestAQuietGroupIsSavedBeforeItsLogIsCutBack"},
 	},
 	{
@@ -222,7 +222,7 @@ var mutants = []mutant{
 	},
 	{
 		"keep the floor of a voter that was vouched to be gone",
-		[]edit{{"raft/replica/compare.go", "if g.compared && g.waitsInVain(", "if false && g.waitsInVain("}},
+		[]edit{{"raft/replica/compare.go", "if vf.compared && vf.waitsInVain(", "if false && vf.waitsInVain("}},
 		catcher{"internal/core/raft/replica", "TestVouchingGoesOnWithoutAVoterThatReportedAndDied"},
 	},
 	{
@@ -252,12 +252,12 @@ var mutants = []mutant{
 	},
 	{
 		"save a checkpoint without the undos that wait",
-		[]edit{{"raft/replica/checkpoint.go", "\tg.settle(func() {\n\t\tif g.applied", "\tg.whenIdle(func() {\n\t\tif g.applied"}},
+		[]edit{{"raft/replica/checkpoint.go", "\tcp.settle(func() {\n\t\tif cp.applied", "\tcp.whenIdle(func() {\n\t\tif cp.applied"}},
 		simulator,
 	},
 	{
 		"send a snapshot without the undos that wait",
-		[]edit{{"raft/replica/snapshot_send.go", "g.settle(func() {", "g.whenIdle(func() {"}},
+		[]edit{{"raft/replica/snapshot_send.go", "sn.checkpointer.settle(func() {", "sn.whenIdle(func() {"}},
 		catcher{"internal/core/raft/replica", "TestASnapshotHasWhatWasKeptInMemory"},
 	},
 	{
@@ -267,7 +267,7 @@ var mutants = []mutant{
 	},
 	{
 		"call a replica current that has not applied what is committed",
-		[]edit{{"raft/replica/current.go", "if proof.index <= g.applied.Index {", "if true {"}},
+		[]edit{{"raft/replica/current.go", "if proof.index <= pv.applied.Index {", "if true {"}},
 		catcher{"internal/core", "TestAReplicaThatFallsBehindSaysSoAndPassesItsReadsOn"},
 	},
 	{
@@ -282,12 +282,12 @@ var mutants = []mutant{
 	},
 	{
 		"let the log outrun a snapshot",
-		[]edit{{"raft/replica/snapshot_send.go", "min(max(g.overdue(o), least), most)", "min(least, most)"}},
+		[]edit{{"raft/replica/snapshot_send.go", "min(max(sn.overdue(o), least), most)", "min(least, most)"}},
 		catcher{"internal/core/raft/replica", "TestOneSnapshotIsEnoughUnderLoad"},
 	},
 	{
 		"give up a replica for room while only one other is current",
-		[]edit{{"raft/replica/snapshot_room.go", "return !g.knownCurrent(node)", "return false"}},
+		[]edit{{"raft/replica/snapshot_room.go", "return !sn.prover.knownCurrent(node)", "return false"}},
 		catcher{"internal/core/raft/replica", "TestAReplicaIsNotGivenUpForRoomUnlessTwoOthersAreWhole"},
 	},
 	{
@@ -654,7 +654,7 @@ var mutants = []mutant{
 	},
 	{
 		"arm the watermark before catching up",
-		[]edit{{"raft/replica/watermark.go", "case w.armed() || slices.ContainsFunc(h.sorted, (*Group).behind):", "case w.armed():"}},
+		[]edit{{"raft/replica/watermark.go", "case w.armed() || slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.verifier.behind() }):", "case w.armed():"}},
 		catcher{"internal/core/raft/replica", "TestOneProvedReplicaIsNotEnough"},
 	},
 
@@ -716,7 +716,7 @@ var mutants = []mutant{
 	},
 	{
 		"pass on groups that make every leader slow",
-		[]edit{{"raft/replica/slow.go", "if g.candidateOn(from).slow {", "if false {"}},
+		[]edit{{"raft/replica/slow.go", "if el.candidateOn(from).slow {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestLeadershipComesToRestUnderLoad"},
 	},
 	{
@@ -731,12 +731,12 @@ var mutants = []mutant{
 	},
 	{
 		"return leadership as readily every time",
-		[]edit{{"raft/replica/handover.go", "g.returns+1, h.now", "0, h.now"}},
+		[]edit{{"raft/replica/handover.go", "el.returns+1, h.now", "0, h.now"}},
 		catcher{"internal/core/raft/replica", "TestAFaultThatKeepsComingBackMovesLeadershipLessAndLess"},
 	},
 	{
 		"return leadership to a replica that is behind in applying",
-		[]edit{{"raft/replica/handover.go", "lagging: g.applied.Index < g.fitness.commit", "lagging: false"}},
+		[]edit{{"raft/replica/handover.go", "lagging: g.applied.Index < g.elector.fitness.commit", "lagging: false"}},
 		catcher{"internal/core/raft/replica", "TestLeadershipDoesNotReturnToANodeThatIsBehindInApplying"},
 	},
 	{
@@ -763,7 +763,7 @@ var mutants = []mutant{
 	// P6 Faults cost time
 	{
 		"let a stale replica vote",
-		[]edit{{"raft/replica/group.go", "if (position{m.GetLogTerm(), m.GetIndex()}).before(g.bestLog) {", "if false {"}},
+		[]edit{{"raft/replica/group.go", "if (position{m.GetLogTerm(), m.GetIndex()}).before(g.verifier.bestLog) {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestAReplicaVotesOnlyForALogThatReachesItsFloor"},
 	},
 	{
@@ -773,27 +773,27 @@ var mutants = []mutant{
 	},
 	{
 		"spare a voter when only one of the others is proved current",
-		[]edit{{"raft/replica/absent.go", "len(g.lacking(proved, others)) == 0", "len(g.lacking(proved, others)) <= 1"}},
+		[]edit{{"raft/replica/absent.go", "len(vf.lacking(proved, others)) == 0", "len(vf.lacking(proved, others)) <= 1"}},
 		catcher{"internal/core/raft/replica", "TestOneProvedReplicaIsNotEnough"},
 	},
 	{
 		"go on without a voter in terms that it may have used",
-		[]edit{{"raft/replica/compare.go", "term += g.unheardTerms(others)", "term += 0"}},
+		[]edit{{"raft/replica/compare.go", "term += vf.unheardTerms(others)", "term += 0"}},
 		catcher{"internal/core/raft/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
 	},
 	{
 		"follow a rival history that has a higher term",
-		[]edit{{"raft/replica/group.go", "&& g.mayBeRival(from.name) {", "&& false {"}},
+		[]edit{{"raft/replica/group.go", "&& g.historian.mayBeRival(from.name) {", "&& false {"}},
 		catcher{"internal/core/raft/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
 	},
 	{
 		"take a paused rival's word that it leads",
-		[]edit{{"raft/replica/report.go", "(!g.mayBeRival(from.name) || g.outvoted(r.Term))", "from != nil"}},
+		[]edit{{"raft/replica/report.go", "(!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r.Term))", "from != nil"}},
 		catcher{"internal/core/raft/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
 	},
 	{
 		"overlook a contradiction in the trimmed part of a log",
-		[]edit{{"raft/replica/lineage.go", "return index < g.log.head.BaseIndex && term > g.log.head.BaseTerm", "return false"}},
+		[]edit{{"raft/replica/lineage.go", "return index < hs.log.head.BaseIndex && term > hs.log.head.BaseTerm", "return false"}},
 		catcher{"internal/core/raft/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
 	},
 	{
@@ -808,7 +808,7 @@ var mutants = []mutant{
 	},
 	{
 		"let voters that are all empty compare logs among themselves",
-		[]edit{{"raft/replica/compare.go", " || g.log.last().index == 0 && !slices.ContainsFunc(present, g.hasLog)", ""}},
+		[]edit{{"raft/replica/compare.go", " || vf.log.last().index == 0 && !slices.ContainsFunc(present, vf.historian.hasLog)", ""}},
 		catcher{"internal/core/raft/replica", "TestEmptyVotersWaitForTheReplicaThatRevivesTheGroup"},
 	},
 	{
@@ -828,7 +828,7 @@ var mutants = []mutant{
 	},
 	{
 		"erase a rival history and report no loss",
-		[]edit{{"raft/replica/rival.go", "g.log.head.Forked = true", "g.log.head.Forked = false"}},
+		[]edit{{"raft/replica/rival.go", "hs.log.head.Forked = true", "hs.log.head.Forked = false"}},
 		catcher{"internal/core/raft/replica", "TestErasingARivalHistoryReportsALoss"},
 	},
 	{
@@ -838,37 +838,37 @@ var mutants = []mutant{
 	},
 	{
 		"let any Restart stand for the report of a rival history",
-		[]edit{{"raft/replica/rival.go", "g.suspectedLoss.lossy && restartID != g.suspectedRestartID", "g.suspectedLoss.lossy"}},
+		[]edit{{"raft/replica/rival.go", "hs.verifier.suspectedLoss.lossy && restartID != hs.verifier.suspectedRestartID", "hs.verifier.suspectedLoss.lossy"}},
 		catcher{"internal/core/raft/replica", "TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory"},
 	},
 	{
 		"erase a contradicted history and report no loss",
-		[]edit{{"raft/replica/group.go", "g.noteFork(g.answer(from.name))", ""}},
+		[]edit{{"raft/replica/group.go", "g.historian.noteFork(g.verifier.answer(from.name))", ""}},
 		catcher{"internal/core/raft/replica", "TestARivalHistoryThatStayedUpIsReported"},
 	},
 	{
 		"erase a rival history of an earlier recovery generation and report no loss",
-		[]edit{{"raft/replica/recovery_generation.go", "g.noteFork(r)", ""}},
+		[]edit{{"raft/replica/recovery_generation.go", "hs.noteFork(r)", ""}},
 		catcher{"internal/core/raft/replica", "TestARivalHistoryThatAVouchLeftOutIsReported"},
 	},
 	{
 		"put two histories in one term",
-		[]edit{{"raft/replica/absent.go", "least + drawn%least", "least + drawn%1"}, {"raft/replica/lead.go", "g.ask(from) //", "g.sendReport(from, false) //"}},
+		[]edit{{"raft/replica/absent.go", "least + drawn%least", "least + drawn%1"}, {"raft/replica/lead.go", "rep.verifier.ask(from) //", "rep.verifier.sendReport(from, false) //"}},
 		catcher{"internal/core/raft/replica", "TestARivalHistoryThatStayedUpIsReported"},
 	},
 	{
 		"prove a replica current by voters of another history",
-		[]edit{{"raft/replica/current.go", " && g.holdsRestartID(s.RestartId)", ""}},
+		[]edit{{"raft/replica/current.go", " && pv.historian.holdsRestartID(s.RestartId)", ""}},
 		catcher{"internal/core/raft/replica", "TestARivalThatWakesIsNotCurrent"},
 	},
 	{
 		"wait for empty voters while another replica has the group",
-		[]edit{{"raft/replica/compare.go", "if g.lastReplica() {", "if false {"}},
+		[]edit{{"raft/replica/compare.go", "if vf.historian.lastReplica() {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestRandomLossesInAMove"},
 	},
 	{
 		"be ready without a link to the other follower",
-		[]edit{{"raft/replica/current.go", " && len(g.brokenLinks()) == 0", ""}},
+		[]edit{{"raft/replica/current.go", " && len(pv.brokenLinks()) == 0", ""}},
 		catcher{"internal/core", "TestFollowersThatCannotReachEachOtherAreNotReady"},
 	},
 	{
@@ -878,7 +878,7 @@ var mutants = []mutant{
 	},
 	{
 		"erase a replica as soon as it hears that a vouch left it out",
-		[]edit{{"raft/replica/recovery_generation.go", "\tg.leftOutOf = recoveryGeneration", `g.erase("left out")`}},
+		[]edit{{"raft/replica/recovery_generation.go", "\ths.verifier.leftOutOf = recoveryGeneration", "hs.eraser.erase(\"left out\")"}},
 		catcher{"internal/core/raft/replica", "TestALeftOutReplicaKeepsTheLastCopyOfAWrite"},
 	},
 	{
@@ -898,22 +898,22 @@ var mutants = []mutant{
 	},
 	{
 		"let a standing word cover an emptied disk",
-		[]edit{{"raft/replica/report.go", "VouchAfter > 0 && g.log.head.CaughtUp", "VouchAfter > 0"}},
+		[]edit{{"raft/replica/report.go", "VouchAfter > 0 && vf.log.head.CaughtUp", "VouchAfter > 0"}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverAnEmptiedDisk"},
 	},
 	{
 		"let a standing word cover lost entries once the replica has missed a Restart",
-		[]edit{{"raft/replica/erase.go", "g.log.head.CaughtUp && !g.stateless", "!g.stateless"}},
+		[]edit{{"raft/replica/erase.go", "er.log.head.CaughtUp && !er.holder.stateless", "!er.holder.stateless"}},
 		catcher{"internal/core/raft/replica", "TestComingLateDoesNotMakeUpForHavingLostEntries"},
 	},
 	{
 		"take a standing word for proof",
-		[]edit{{"raft/replica/absent.go", "len(g.lacking(proved, voters))", "len(g.lacking(presumed, voters))"}},
+		[]edit{{"raft/replica/absent.go", "len(vf.lacking(proved, voters))", "len(vf.lacking(presumed, voters))"}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordGoesOnAfterAPowerLossAndSaysSo"},
 	},
 	{
 		"give a learner entries that are not committed",
-		[]edit{{"raft/replica/group.go", "g.withholdUncommitted(m)", ""}},
+		[]edit{{"raft/replica/group.go", "g.memberKeeper.withholdUncommitted(m)", ""}},
 		catcher{"internal/core/raft/replica", "TestASmallGroupSurvivesAPowerLossWhileItGrows"},
 	},
 	{

@@ -36,11 +36,11 @@ const latecomersWait = second
 //
 // The amount is drawn from the nonces of those that go on, since a may have gone on without c in the same way.
 // A fixed amount would then put both histories in one term, where Raft takes them for one.
-func (g *Group) unheardTerms(others []string) uint64 {
+func (vf *verifier) unheardTerms(others []string) uint64 {
 	const least = 1 << 20
-	drawn := g.nonce
+	drawn := vf.nonce
 	for _, node := range others {
-		drawn ^= g.answer(node).Nonce
+		drawn ^= vf.answer(node).Nonce
 	}
 	return least + drawn%least
 }
@@ -50,40 +50,40 @@ func proved(r *replicapb.Report) bool { return r.GetSound() || r.GetIntact() }
 func presumed(r *replicapb.Report) bool { return proved(r) || r.GetPresumedIntact() }
 
 // lacking returns the voters for which there is no such evidence. That includes any that has not answered.
-func (g *Group) lacking(evidence func(*replicapb.Report) bool, voters []string) []string {
+func (vf *verifier) lacking(evidence func(*replicapb.Report) bool, voters []string) []string {
 	return slices.DeleteFunc(slices.Clone(voters), func(node string) bool {
-		if node == g.host.name {
-			return evidence(g.report())
+		if node == vf.host.name {
+			return evidence(vf.report())
 		}
-		return evidence(g.answer(node))
+		return evidence(vf.answer(node))
 	})
 }
 
 // mayHaveLost reports whether a committed entry could be gone. Each was on two voters at least, unless the
 // group has only one, so that takes two which may have forgotten it.
-func (g *Group) mayHaveLost(voters []string) bool {
-	unproved := len(g.lacking(proved, voters))
+func (vf *verifier) mayHaveLost(voters []string) bool {
+	unproved := len(vf.lacking(proved, voters))
 	return unproved > 1 || unproved == len(voters)
 }
 
 // canSpare reports whether the group needs no operator to go on without this voter.
-func (g *Group) canSpare(node string, voters []string) bool {
-	others, waited := without(voters, node), g.host.now-g.suspectSince
-	if waited >= latecomersWait && len(g.lacking(proved, others)) == 0 {
+func (vf *verifier) canSpare(node string, voters []string) bool {
+	others, waited := without(voters, node), vf.host.now-vf.suspectSince
+	if waited >= latecomersWait && len(vf.lacking(proved, others)) == 0 {
 		return true
 	}
-	after := g.host.config.VouchAfter
-	return after > 0 && time.Duration(waited)*tick >= after && len(g.lacking(presumed, others)) == 0
+	after := vf.host.config.VouchAfter
+	return after > 0 && time.Duration(waited)*tick >= after && len(vf.lacking(presumed, others)) == 0
 }
 
 // quorumOf returns those of the nodes that have answered, this one included, and whether they are
 // enough: all of them, or a majority, if the rest are down and can be spared or were vouched to be gone.
-func (g *Group) quorumOf(nodes []string) (present []string, enough bool) {
+func (vf *verifier) quorumOf(nodes []string) (present []string, enough bool) {
 	enough = true
 	for _, node := range nodes {
-		if node == g.host.name || g.answer(node) != nil {
+		if node == vf.host.name || vf.answer(node) != nil {
 			present = append(present, node)
-		} else if g.host.Up(node) || !g.vouched && !g.host.Vouched() && !g.canSpare(node, nodes) {
+		} else if vf.host.Up(node) || !vf.vouched && !vf.host.Vouched() && !vf.canSpare(node, nodes) {
 			enough = false
 		}
 	}
@@ -94,20 +94,20 @@ func (g *Group) quorumOf(nodes []string) (present []string, enough bool) {
 //
 // Say c reported the longest log and was then destroyed. Its report would keep the floor above a and b
 // for ever, and neither could lead. So they must compare afresh, without it.
-func (g *Group) waitsInVain(voters []string) bool {
+func (vf *verifier) waitsInVain(voters []string) bool {
 	return slices.ContainsFunc(voters, func(node string) bool {
-		return g.answer(node) != nil && !g.host.Up(node) && (g.host.Vouched() || g.canSpare(node, voters))
+		return vf.answer(node) != nil && !vf.host.Up(node) && (vf.host.Vouched() || vf.canSpare(node, voters))
 	})
 }
 
 // noteCaughtUp records in the log that the replica, whatever it may have lost before, now lacks nothing.
 // Its next answer waits for the note, since the leader may then make it a voter that the group cannot do without.
-func (g *Group) noteCaughtUp() {
-	if !g.log.head.CaughtUp {
-		g.log.head.CaughtUp = true
-		g.log.saveHead()
-		g.wrote = g.host.syncer.request()
-		g.host.turnSoon()
+func (vf *verifier) noteCaughtUp() {
+	if !vf.log.head.CaughtUp {
+		vf.log.head.CaughtUp = true
+		vf.log.saveHead()
+		vf.pipeline.wrote = vf.host.syncer.request()
+		vf.host.turnSoon()
 	}
 }
 
@@ -120,10 +120,10 @@ func (l *raftLog) noteForgotten() {
 // Awaited names the silent nodes that this node's replicas cannot go on without.
 func (h *Host) Awaited() (nodes []string) {
 	for _, g := range h.sorted {
-		if g.sound || g.outsider || g.leader != nil || h.now-g.suspectSince < 2*latecomersWait {
+		if g.verifier.sound || g.verifier.outsider || g.leader != nil || h.now-g.verifier.suspectSince < 2*latecomersWait {
 			continue
 		}
-		nodes = union(nodes, slices.DeleteFunc(slices.Clone(g.picture().voters), h.Up))
+		nodes = union(nodes, slices.DeleteFunc(slices.Clone(g.verifier.picture().voters), h.Up))
 	}
 	return nodes
 }

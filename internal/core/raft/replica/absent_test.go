@@ -66,7 +66,7 @@ func TestAReplicaThatHasNotCaughtUpIsNotProvedByItsNode(t *testing.T) {
 	c.Run(time.Second)
 	c.withheld = false
 	c.tell(b, 0)
-	c.await("b to compare logs", time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.compared })
+	c.await("b to compare logs", time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.verifier.compared })
 	c.kill(a)
 	c.Run(100 * time.Millisecond)
 	c.killProcess(b)
@@ -106,10 +106,10 @@ func TestProvedReplicasGoOnWithoutAVoterThatReportedAndDied(t *testing.T) {
 	c.heal()
 	c.start(c.nodes...)
 	c.await("both to take a's log as their floor", time.Second, func() bool {
-		return b.lists[0].group.compared && third.lists[0].group.compared
+		return b.lists[0].group.verifier.compared && third.lists[0].group.verifier.compared
 	})
 	c.kill(a)
-	if g := b.lists[0].group; !g.log.last().before(g.bestLog) {
+	if g := b.lists[0].group; !g.log.last().before(g.verifier.bestLog) {
 		t.Fatal("b was to be below its floor")
 	}
 	c.write(3)
@@ -304,7 +304,7 @@ func TestAStandingWordCoversAReplicaThatWasErasedForComingLate(t *testing.T) {
 func TestComingLateDoesNotMakeUpForHavingLostEntries(t *testing.T) {
 	c, a, b, third := armed(t, 2*time.Second)
 	c.isolate(a)
-	a.lists[0].group.distrustLog()
+	a.lists[0].group.holder.distrustLog()
 	a.lists[0].group.log.saveHead()
 	a.host.syncer.request()
 	c.Run(time.Second)
@@ -380,7 +380,7 @@ func TestARivalThatWakesIsNotCurrent(t *testing.T) {
 		if rival.Current(a.m.Now()) {
 			t.Fatalf("a would serve reads from a history that the group has left\n%s", c)
 		}
-		return rival.erasing
+		return rival.eraser.erasing
 	})
 }
 
@@ -410,12 +410,12 @@ func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
 	c.start(c.nodes...)
 	c.await("a's doubt", time.Second, func() bool {
 		l := a.lists[0]
-		return l != nil && l.group.log.head.Forked && l.group.suspectedLoss.lossy
+		return l != nil && l.group.log.head.Forked && l.group.verifier.suspectedLoss.lossy
 	})
 	c.isolate(a)
 	c.await("b and c to settle that term", 10*time.Second, func() bool {
 		l := c.leader(0)
-		return l != nil && l.group.applied.RestartTerm >= a.lists[0].group.suspectedLoss.term
+		return l != nil && l.group.applied.RestartTerm >= a.lists[0].group.verifier.suspectedLoss.term
 	})
 	c.wantLossy(1)
 	c.heal()

@@ -46,19 +46,29 @@ type applyJob struct {
 	diverged bool // see void.go
 }
 
+// applier hands a replica's committed entries to workers, one job at a time.
+type applier struct {
+	*Group
+
+	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied
+	listed      bool              // among the host's unapplied
+	lastJobTook time.Duration
+	jobBytes    int // see SetJobBytes
+}
+
 // startApplying starts a job for each group that has entries to apply, and may.
 func (h *Host) startApplying() {
 	var shared []*applyJob
 	waiting := h.unapplied
 	h.unapplied = nil
 	for _, g := range waiting {
-		g.listed = false
-		switch job := g.nextJob(); {
+		g.applier.listed = false
+		switch job := g.applier.nextJob(); {
 		case job == nil:
 		case g.id == DirectoryGroup:
 			job.run()
 			job.finish()
-		case g.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes:
+		case g.applier.lastJobTook >= ownWorkerTime || dataBytes(job.offered) >= ownWorkerBytes:
 			h.runJobs([]*applyJob{job})
 		default:
 			shared = append(shared, job)
@@ -70,35 +80,35 @@ func (h *Host) startApplying() {
 }
 
 // applySoon lists the group for startApplying.
-func (g *Group) applySoon() {
-	if !g.listed {
-		g.listed = true
-		g.host.unapplied = append(g.host.unapplied, g)
+func (ap *applier) applySoon() {
+	if !ap.listed {
+		ap.listed = true
+		ap.host.unapplied = append(ap.host.unapplied, ap.Group)
 	}
 }
 
 // nextJob returns nil if the group has nothing to apply, or is held. The entries of a group that is held stay in its
 // log. Its leader's admission window then fills, so new writes wait there and are refused if they wait too long.
-func (g *Group) nextJob() *applyJob {
-	if len(g.committed) == 0 || g.busy() || g.held != nil || g.spoiled || g.stopAt != 0 && g.applied.Index >= g.stopAt {
+func (ap *applier) nextJob() *applyJob {
+	if len(ap.committed) == 0 || ap.busy() || ap.holder.held != nil || ap.holder.spoiled || ap.holder.stopAt != 0 && ap.applied.Index >= ap.holder.stopAt {
 		return nil
 	}
-	if g.awaitsMemory() {
-		g.applySoon()
+	if ap.awaitsMemory() {
+		ap.applySoon()
 		return nil
 	}
-	job := &applyJob{group: g, batch: g.keys.Batch(), applied: g.applied, voids: g.log.committedVoids(), reservedBytes: g.reservation()}
-	g.host.reservedBytes += job.reservedBytes
-	for _, request := range g.committed {
+	job := &applyJob{group: ap.Group, batch: ap.keys.Batch(), applied: ap.applied, voids: ap.log.committedVoids(), reservedBytes: ap.reservation()}
+	ap.host.reservedBytes += job.reservedBytes
+	for _, request := range ap.committed {
 		// If Raft was restarted during the last job, it offers that job's entries again.
-		if i := slices.IndexFunc(request.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() > g.applied.Index }); i >= 0 {
+		if i := slices.IndexFunc(request.Entries, func(e *raftpb.Entry) bool { return e.GetIndex() > ap.applied.Index }); i >= 0 {
 			job.offered = append(job.offered, request.Entries[i:]...)
 		}
 	}
-	if g.stopAt != 0 {
-		job.offered = slices.DeleteFunc(job.offered, func(e *raftpb.Entry) bool { return e.GetIndex() > g.stopAt })
+	if ap.holder.stopAt != 0 {
+		job.offered = slices.DeleteFunc(job.offered, func(e *raftpb.Entry) bool { return e.GetIndex() > ap.holder.stopAt })
 	}
-	g.busySince = g.host.now
+	ap.busySince = ap.host.now
 	return job
 }
 
@@ -180,23 +190,23 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 func (j *applyJob) finish() {
 	g := j.group
 	defer g.release()
-	g.lastJobTook = j.took
+	g.applier.lastJobTook = j.took
 	if g.host.reservedBytes -= j.reservedBytes; j.reservedBytes > 0 {
 		g.host.turnSoon()
 	}
-	if g.noteFailure(j); g.erasing || !g.survives(j.err, "applying") {
+	if g.holder.noteFailure(j); g.eraser.erasing || !g.holder.survives(j.err, "applying") {
 		return
 	}
-	g.keepSkipped()
+	g.repairer.keepSkipped()
 	before := g.membership()
 	if lastRestartID(j.applied.Lineage) != lastRestartID(g.applied.Lineage) {
 		g.log.saveHeadWith(j.applied)
 	}
 	g.applied = j.applied
 	if g.membership() != before && g.node != nil {
-		g.switchMembership(before)
+		g.memberKeeper.switchMembership(before)
 	}
-	g.reportApplied()
+	g.applier.reportApplied()
 	if g.lead != nil {
 		g.lead.unapplied = max(0, g.lead.unapplied-j.bytes)
 		g.lead.stopwatch.apply(g.host.m, j)
@@ -205,30 +215,30 @@ func (j *applyJob) finish() {
 	if g.state.Applied(j.batch); g.lead != nil {
 		g.host.applying += j.took + g.host.m.Now().Sub(began)
 	}
-	g.sortKeys()
-	g.finishTurn()
-	g.checkpointIfAdvanced()
+	g.checkpointer.sortKeys()
+	g.pipeline.finishTurn()
+	g.repairer.checkpointIfAdvanced()
 	g.host.saveLargest()
 }
 
 // reportApplied tells Raft exactly how far the state machine has come, which may be the middle of a request, and frees
 // the entries that both are done with. Raft reads the others before it campaigns, and panics if they are not in memory.
-func (g *Group) reportApplied() {
-	for len(g.committed) > 0 && g.committed[0].Entries[0].GetIndex() <= g.applied.Index {
-		request := g.committed[0]
-		n := min(len(request.Entries), int(g.applied.Index+1-request.Entries[0].GetIndex()))
+func (ap *applier) reportApplied() {
+	for len(ap.committed) > 0 && ap.committed[0].Entries[0].GetIndex() <= ap.applied.Index {
+		request := ap.committed[0]
+		n := min(len(request.Entries), int(ap.applied.Index+1-request.Entries[0].GetIndex()))
 		response := request.Responses[0]
 		response.Entries, request.Entries = request.Entries[:n], request.Entries[n:]
-		_ = g.node.Step(response)
+		_ = ap.node.Step(response)
 		if len(request.Entries) == 0 {
-			g.committed = slices.Delete(g.committed, 0, 1)
+			ap.committed = slices.Delete(ap.committed, 0, 1)
 		}
 	}
-	done := g.applied.Index
-	if g.node != nil {
-		done = min(done, g.node.BasicStatus().Applied) // It may have been restarted during the job, and have yet to offer them again.
+	done := ap.applied.Index
+	if ap.node != nil {
+		done = min(done, ap.node.BasicStatus().Applied) // It may have been restarted during the job, and have yet to offer them again.
 	}
-	g.log.release(g.applied.Index, done)
+	ap.log.release(ap.applied.Index, done)
 }
 
 func dataBytes(entries []*raftpb.Entry) (n int) {

@@ -25,27 +25,27 @@ func (g *Group) Barrier(done func(error)) {
 		g.host.m.Soon(func() { done(ErrBusy) })
 	default:
 		l.barriers = append(l.barriers, barrier{round: l.rounds + 1, done: done})
-		g.touch()
+		g.pipeline.touch()
 		g.wake()
 	}
 }
 
-func (g *Group) submitBarriers() {
-	l := g.lead
+func (pl *pipeline) submitBarriers() {
+	l := pl.lead
 	if n := len(l.barriers); n > 0 && l.barriers[n-1].round > l.rounds {
 		l.rounds++
-		g.node.ReadIndex(binary.BigEndian.AppendUint64(nil, l.rounds))
+		pl.node.ReadIndex(binary.BigEndian.AppendUint64(nil, l.rounds))
 	}
 }
 
-func (g *Group) confirmBarriers(confirmed []raft.ReadState) {
-	if g.lead == nil {
+func (pl *pipeline) confirmBarriers(confirmed []raft.ReadState) {
+	if pl.lead == nil {
 		return
 	}
 	for _, c := range confirmed {
 		round := binary.BigEndian.Uint64(c.RequestCtx)
-		for i := range g.lead.barriers {
-			b := &g.lead.barriers[i]
+		for i := range pl.lead.barriers {
+			b := &pl.lead.barriers[i]
 			if b.round > round {
 				break
 			}
@@ -56,10 +56,10 @@ func (g *Group) confirmBarriers(confirmed []raft.ReadState) {
 	}
 }
 
-func (g *Group) finishBarriers() {
-	for l := g.lead; l != nil && len(l.barriers) > 0; {
+func (pl *pipeline) finishBarriers() {
+	for l := pl.lead; l != nil && len(l.barriers) > 0; {
 		b := l.barriers[0]
-		if b.index == 0 || b.index > g.applied.Index {
+		if b.index == 0 || b.index > pl.applied.Index {
 			return
 		}
 		l.barriers = l.barriers[1:]
@@ -67,9 +67,9 @@ func (g *Group) finishBarriers() {
 	}
 }
 
-func (g *Group) failBarriers() {
-	for _, b := range g.lead.barriers {
-		g.host.m.Soon(func() { b.done(ErrNotLeader) })
+func (pl *pipeline) failBarriers() {
+	for _, b := range pl.lead.barriers {
+		pl.host.m.Soon(func() { b.done(ErrNotLeader) })
 	}
-	g.lead.barriers = nil
+	pl.lead.barriers = nil
 }

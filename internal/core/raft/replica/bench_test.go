@@ -109,7 +109,7 @@ func (r *benchRun) start(b *testing.B) []*Group {
 	}
 	for id, g := range leaders {
 		for settled := false; !settled; time.Sleep(time.Millisecond) {
-			processes[id%3].Call(func() { settled = g.settled() })
+			processes[id%3].Call(func() { settled = g.replicator.settled() })
 		}
 	}
 	return leaders

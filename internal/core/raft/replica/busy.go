@@ -38,8 +38,8 @@ func (g *Group) release() {
 		g.queued = g.queued[1:]
 		next()
 	}
-	if len(g.committed) > 0 {
-		g.applySoon()
+	if len(g.applier.committed) > 0 {
+		g.applier.applySoon()
 		g.host.turnSoon()
 	}
 }
@@ -52,8 +52,8 @@ func (h *Host) watchWorkers() {
 			continue
 		}
 		h.syncer.stall()
-		if g.lead != nil && h.now-g.busySince > stuckFor && g.replaceable() {
-			g.stepDown("it cannot apply its entries")
+		if g.lead != nil && h.now-g.busySince > stuckFor && g.elector.replaceable() {
+			g.replicator.stepDown("it cannot apply its entries")
 		}
 	}
 }

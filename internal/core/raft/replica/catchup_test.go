@@ -181,7 +181,7 @@ func TestAReplicaIsNotGivenUpForRoomUnlessTwoOthersAreWhole(t *testing.T) {
 			c, _ := away(t, smallDiskBytes)
 			n := c.node("c")
 			c.start(n)
-			c.await("it to compare logs", time.Second, func() bool { return n.lists[0].group.compared })
+			c.await("it to compare logs", time.Second, func() bool { return n.lists[0].group.verifier.compared })
 			old := n.lists[0]
 			spoil(c)
 			c.Run(time.Minute)

@@ -19,6 +19,15 @@ const (
 	longestUnsavedIfFull = 2 * second
 )
 
+// checkpointer takes what a replica has applied to the store, and says which entries of its log are still needed.
+type checkpointer struct {
+	*Group
+
+	sealed  checkpoint
+	saved   uint64 // the index of the last checkpoint that is durable
+	sorting bool
+}
+
 // unsavedShare is how much the replicas of a node may hold in memory before one is saved.
 func unsavedShare(memoryBytes int64) int { return int(min(memoryBytes/16, 64<<20)) }
 
@@ -29,36 +38,36 @@ type checkpoint struct {
 }
 
 // sortKeys keeps the replica's newest keys in order, off the loop.
-func (g *Group) sortKeys() {
-	if !g.sorting && g.keys.Unsorted() {
-		g.sorting = true
-		g.host.offLoop(func() error { g.keys.Sort(); return nil }, func(error) { g.sorting = false })
+func (cp *checkpointer) sortKeys() {
+	if !cp.sorting && cp.keys.Unsorted() {
+		cp.sorting = true
+		cp.host.offLoop(func() error { cp.keys.Sort(); return nil }, func(error) { cp.sorting = false })
 	}
 }
 
 // unsealed returns how many bytes a checkpoint of the replica would save.
-func (g *Group) unsealed() int {
-	if g.installing || g.erasing || g.spoiled {
+func (cp *checkpointer) unsealed() int {
+	if cp.snapshotter.installing || cp.eraser.erasing || cp.holder.spoiled {
 		return 0 // its keys are being replaced
 	}
-	return g.keys.Unsealed()
+	return cp.keys.Unsealed()
 }
 
 // settle makes the replica's keys say all that its state machine knows, and then calls settled on the loop, before
 // anything more is applied. If damage prevents that, settled is not called.
-func (g *Group) settle(settled func()) {
-	g.whenIdle(func() {
-		switch b := g.keys.Batch(); {
-		case g.erasing || g.spoiled:
-		case g.held != nil:
+func (cp *checkpointer) settle(settled func()) {
+	cp.whenIdle(func() {
+		switch b := cp.keys.Batch(); {
+		case cp.eraser.erasing || cp.holder.spoiled:
+		case cp.holder.held != nil:
 			settled() // It has applied nothing since its last checkpoint.
-		case g.id == DirectoryGroup:
+		case cp.id == DirectoryGroup:
 			settled() // It keeps nothing back, and must never wait for a worker.
 		default:
-			g.occupy(g.host.m.Compute, func() error { return g.state.Settle(b) }, func(err error) {
-				if !g.erasing && g.survives(err, "settling") {
+			cp.occupy(cp.host.m.Compute, func() error { return cp.state.Settle(b) }, func(err error) {
+				if !cp.eraser.erasing && cp.holder.survives(err, "settling") {
 					b.Commit()
-					g.summarize()
+					cp.repairer.summarize()
 					settled()
 				}
 			})
@@ -67,21 +76,21 @@ func (g *Group) settle(settled func()) {
 }
 
 // seal begins a checkpoint, which awaitSaved makes durable.
-func (g *Group) seal() {
-	if g.installing || g.applied.Index == g.sealed.applied.Index {
+func (cp *checkpointer) seal() {
+	if cp.snapshotter.installing || cp.applied.Index == cp.sealed.applied.Index {
 		return
 	}
-	g.settle(func() {
-		if g.applied.Index == g.sealed.applied.Index {
+	cp.settle(func() {
+		if cp.applied.Index == cp.sealed.applied.Index {
 			return // another was queued before this one
 		}
-		g.logSummary()
-		b := g.keys.Batch()
-		b.Set(g.id.appliedKey(), codec.Encode(g.applied))
-		b.Set(g.id.spareAppliedKey(), codec.Encode(g.applied))
+		cp.repairer.logSummary()
+		b := cp.keys.Batch()
+		b.Set(cp.id.appliedKey(), codec.Encode(cp.applied))
+		b.Set(cp.id.spareAppliedKey(), codec.Encode(cp.applied))
 		b.Commit()
-		g.keys.Seal()
-		g.sealed = checkpoint{g.applied, g.host.now}
+		cp.keys.Seal()
+		cp.sealed = checkpoint{cp.applied, cp.host.now}
 	})
 }
 
@@ -92,20 +101,20 @@ func (h *Host) checkpointsBehind() bool {
 
 // awaitsCheckpoints reports whether the group may apply nothing until memory is freed. One that has little of that memory
 // goes on, so that one tenant's bulk writes hold only its own shard. All such together can take one share more.
-func (g *Group) awaitsCheckpoints() bool {
-	h := g.host
-	return g.id != DirectoryGroup && h.checkpointsBehind() && g.keys.Unsaved() > unsavedShare(h.config.MemoryBytes)/len(h.sorted)
+func (cp *checkpointer) awaitsCheckpoints() bool {
+	h := cp.host
+	return cp.id != DirectoryGroup && h.checkpointsBehind() && cp.keys.Unsaved() > unsavedShare(h.config.MemoryBytes)/len(h.sorted)
 }
 
 // saveLargest keeps what is unsaved within its share of memory, and lets the shards that were held for it go on.
 func (h *Host) saveLargest() {
 	if h.store.Unsaved() > unsavedShare(h.config.MemoryBytes) && !h.saving {
-		g := slices.MaxFunc(h.sorted, func(a, b *Group) int { return cmp.Compare(a.unsealed(), b.unsealed()) })
-		if g.unsealed() > 0 {
+		g := slices.MaxFunc(h.sorted, func(a, b *Group) int { return cmp.Compare(a.checkpointer.unsealed(), b.checkpointer.unsealed()) })
+		if g.checkpointer.unsealed() > 0 {
 			h.save(g)
 		}
 	}
-	if slices.ContainsFunc(h.unapplied, func(g *Group) bool { return !g.awaitsMemory() }) {
+	if slices.ContainsFunc(h.unapplied, func(g *Group) bool { return !g.applier.awaitsMemory() }) {
 		h.turnSoon()
 	}
 }
@@ -115,15 +124,17 @@ func (h *Host) saveStale() {
 	if h.pressure.Load().DiskFull {
 		longest = longestUnsavedIfFull
 	}
-	stale := slices.DeleteFunc(slices.Clone(h.sorted), func(g *Group) bool { return h.now <= g.sealed.at+longest || g.unsealed() == 0 })
+	stale := slices.DeleteFunc(slices.Clone(h.sorted), func(g *Group) bool {
+		return h.now <= g.checkpointer.sealed.at+longest || g.checkpointer.unsealed() == 0
+	})
 	if len(stale) > 0 && !h.saving {
-		h.save(slices.MinFunc(stale, func(a, b *Group) int { return cmp.Compare(a.sealed.at, b.sealed.at) }))
+		h.save(slices.MinFunc(stale, func(a, b *Group) int { return cmp.Compare(a.checkpointer.sealed.at, b.checkpointer.sealed.at) }))
 	}
 }
 
 func (h *Host) save(g *Group) {
 	h.saving = true
-	g.seal()
+	g.checkpointer.seal()
 	h.awaitSaved([]*Group{g}, func() {
 		h.saving = false
 		h.saveLargest()
@@ -147,7 +158,7 @@ func (h *Host) awaitSaved(groups []*Group, done func()) {
 func (h *Host) saveSealed(groups []*Group, done func()) {
 	errs, sealed := make([]error, len(groups)), make([]uint64, len(groups))
 	for i, g := range groups {
-		sealed[i] = g.sealed.applied.Index
+		sealed[i] = g.checkpointer.sealed.applied.Index
 	}
 	h.offLoop(func() error {
 		for i, g := range groups {
@@ -156,8 +167,8 @@ func (h *Host) saveSealed(groups []*Group, done func()) {
 		return nil
 	}, func(error) {
 		for i, g := range groups {
-			if g.survives(errs[i], "saving a checkpoint") {
-				g.saved = min(max(g.saved, sealed[i]), g.sealed.applied.Index) // a snapshot may have come between
+			if g.holder.survives(errs[i], "saving a checkpoint") {
+				g.checkpointer.saved = min(max(g.checkpointer.saved, sealed[i]), g.checkpointer.sealed.applied.Index) // a snapshot may have come between
 			}
 		}
 		done()

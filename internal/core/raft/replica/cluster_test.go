@@ -258,7 +258,7 @@ func (c *cluster) settle() {
 	c.await("the groups to settle", 30*time.Second, func() bool {
 		for id, placement := range c.placements {
 			leader := c.leader(GroupID(id))
-			if leader == nil || leader.node.name != placement[0] || !leader.group.settled() {
+			if leader == nil || leader.node.name != placement[0] || !leader.group.replicator.settled() {
 				return false
 			}
 			if c.mayForget {
@@ -319,7 +319,7 @@ func (c *cluster) String() string {
 			if l := n.lists[GroupID(id)]; l != nil {
 				g := l.group
 				fmt.Fprintf(&b, "  %s: %d values, %+v, log %d..%v, applied %v, compared %v, best log %v, suspected loss %v, recovery generation %d\n",
-					n.name, l.length, l.status, g.log.head.BaseIndex, g.log.last(), g.applied, g.compared, g.bestLog, g.suspectedLoss, g.recoveryGeneration())
+					n.name, l.length, l.status, g.log.head.BaseIndex, g.log.last(), g.applied, g.verifier.compared, g.verifier.bestLog, g.verifier.suspectedLoss, g.recoveryGeneration())
 			}
 		}
 	}

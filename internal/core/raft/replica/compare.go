@@ -38,61 +38,69 @@ type suspectedLoss struct {
 	lossy bool
 }
 
+// verifier compares a replica with the others after it opens, since its disk may be old or empty.
+type verifier struct {
+	*Group
+
+	comparison
+	intact bool // the watermark proved, as it opened, that it had forgotten nothing
+}
+
 // suspect takes the replica out of Raft until it has compared logs.
-func (g *Group) suspect() {
-	g.stopRaft()
-	g.comparison = comparison{nonce: g.host.m.Random() | 1, suspectSince: g.host.now, reports: map[string]*replicapb.Report{}}
-	g.firstTime, g.promised = false, position{}
-	g.seededIn, g.shown = 0, 0 // its floor will cover whatever it has shown
-	g.currentUntil.Store(0)
-	g.host.readyUntil.Store(0)
-	g.wake()
+func (vf *verifier) suspect() {
+	vf.stopRaft()
+	vf.comparison = comparison{nonce: vf.host.m.Random() | 1, suspectSince: vf.host.now, reports: map[string]*replicapb.Report{}}
+	vf.holder.firstTime, vf.holder.promised = false, position{}
+	vf.snapshotter.seededIn, vf.holder.shown = 0, 0 // its floor will cover whatever it has shown
+	vf.prover.currentUntil.Store(0)
+	vf.host.readyUntil.Store(0)
+	vf.wake()
 }
 
 // compare ends the replica's suspicion if it has heard enough. It runs again while the replica is below
 // its floor with no leader, because the log that set the floor may itself have been lost since.
-func (g *Group) compare() {
-	if g.installing || g.compared && g.leader != nil {
+func (vf *verifier) compare() {
+	if vf.snapshotter.installing || vf.compared && vf.leader != nil {
 		return
 	}
-	if g.leftOutOf != nil {
-		g.judgeLeftOut()
+	if vf.leftOutOf != nil {
+		vf.historian.judgeLeftOut()
 		return
 	}
-	if g.lastReplica() {
-		g.revive()
+	if vf.historian.lastReplica() {
+		vf.historian.revive()
 	}
-	if g.compared && !g.log.last().before(g.bestLog) {
-		g.eraseIfLeftOut()
+	if vf.compared && !vf.log.last().before(vf.bestLog) {
+		vf.eraseIfLeftOut()
 		return
 	}
-	p := g.picture()
-	if g.compared && g.waitsInVain(p.voters) {
-		g.suspect()
+	p := vf.picture()
+	if vf.compared && vf.waitsInVain(p.voters) {
+		vf.suspect()
 		return
 	}
-	if len(p.voters) == 0 && g.found() {
-		p = g.picture()
+	if len(p.voters) == 0 && vf.found() {
+		p = vf.picture()
 	}
-	present, enough := g.quorumOf(p.voters)
-	if !g.holdsRestartID(p.restartID) && g.log.last().index != 0 && (enough || p.running) {
-		g.noteFork(p.main)
-		g.eraseOutdated("the group has restarted since this disk was part of it")
+	present, enough := vf.quorumOf(p.voters)
+	if !vf.historian.holdsRestartID(p.restartID) && vf.log.last().index != 0 && (enough || p.running) {
+		vf.historian.noteFork(p.main)
+		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
 		return
 	}
-	voter := slices.Contains(p.voters, g.host.name)
-	if !g.compared {
-		g.outsider = len(p.voters) > 0 && !voter
-		g.publish()
+	voter := slices.Contains(p.voters, vf.host.name)
+	if !vf.compared {
+		vf.outsider = len(p.voters) > 0 && !voter
+		vf.publish()
 	}
 	// Voters that are all empty know no term of the group, so an old Restart would settle their suspected loss. They wait for revive.
-	if !voter || !enough || g.log.last().index == 0 && !slices.ContainsFunc(present, g.hasLog) {
+	if !voter || !enough || vf.log.last().index == 0 && !slices.ContainsFunc(present, vf.historian.hasLog) {
 		return
 	}
-	if absent := without(p.voters, present...); len(absent) > 0 && !g.vouched && !g.canSpare(absent[0], p.voters) {
-		g.beginRecoveryGeneration(present)
+	if absent := without(p.voters, present...); len(absent) > 0 && !vf.vouched && !vf.canSpare(absent[0], p.voters) {
+		vf.historian.beginRecoveryGeneration(present)
 	}
-	g.conclude(p, without(present, g.host.name))
+	vf.conclude(p, without(present, vf.host.name))
 }
 
 // eraseIfLeftOut erases a replica that compared logs in good faith, if the group has since restarted
@@ -101,23 +109,23 @@ func (g *Group) compare() {
 // Suppose that the group moved from c to d, and a, b and c are back on disks from before that. They go
 // on among themselves. d has the longest log, so a and b would elect it, and it could commit nothing,
 // since they hold a Restart that it lacks.
-func (g *Group) eraseIfLeftOut() {
-	if g.sound {
+func (vf *verifier) eraseIfLeftOut() {
+	if vf.sound {
 		return
 	}
-	if p := g.picture(); p.running && !g.holdsRestartID(p.restartID) && !slices.Contains(p.voters, g.host.name) {
-		g.noteFork(p.main)
-		g.erase("the group has restarted without it")
+	if p := vf.picture(); p.running && !vf.historian.holdsRestartID(p.restartID) && !slices.Contains(p.voters, vf.host.name) {
+		vf.historian.noteFork(p.main)
+		vf.eraser.erase("the group has restarted without it")
 	}
 }
 
 // conclude takes on every promise that this replica might have made. A vote went to a candidate, which
 // still has that term. An acknowledged entry came from a leader, and if it was committed then some
 // other voter has it. So the highest term and the best log of all the others cover them all.
-func (g *Group) conclude(p picture, others []string) {
-	term, bestLog, sound := g.term(), g.log.last(), 0
+func (vf *verifier) conclude(p picture, others []string) {
+	term, bestLog, sound := vf.term(), vf.log.last(), 0
 	for _, node := range others {
-		r := g.answer(node)
+		r := vf.answer(node)
 		term = max(term, r.Term)
 		if last := lastOf(r); bestLog.before(last) && holdsRestartID(r, p.restartID) {
 			bestLog = last
@@ -126,74 +134,74 @@ func (g *Group) conclude(p picture, others []string) {
 			sound++
 		}
 	}
-	g.bestLog, g.unheard = bestLog, without(without(p.voters, g.host.name), others...)
-	lossy := g.mayHaveLost(p.voters) || g.log.head.Forked
-	doubtful := g.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
-	if g.compared && !doubtful {
+	vf.bestLog, vf.unheard = bestLog, without(without(p.voters, vf.host.name), others...)
+	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked
+	doubtful := vf.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
+	if vf.compared && !doubtful {
 		return
 	}
 	if doubtful {
 		term++ // ends any leadership that could go on without a Restart
-		if lossy && len(g.unheard) > 0 {
-			term += g.unheardTerms(others)
+		if lossy && len(vf.unheard) > 0 {
+			term += vf.unheardTerms(others)
 		}
-		g.suspectedLoss, g.suspectedRestartID = suspectedLoss{term: term, whole: sound == 0, lossy: lossy}, p.restartID
-		g.owe(g.suspectedLoss)
+		vf.suspectedLoss, vf.suspectedRestartID = suspectedLoss{term: term, whole: sound == 0, lossy: lossy}, p.restartID
+		vf.owe(vf.suspectedLoss)
 	}
-	g.logger().Debug("compared logs", "term", term, "floor", bestLog.index, "last", g.log.last().index, "doubt", doubtful)
-	g.stopRaft()
-	g.compared = true
-	g.log.adoptTerm(term)
-	g.startRaft()
+	vf.logger().Debug("compared logs", "term", term, "floor", bestLog.index, "last", vf.log.last().index, "doubt", doubtful)
+	vf.stopRaft()
+	vf.compared = true
+	vf.log.adoptTerm(term)
+	vf.startRaft()
 	for _, node := range others {
-		g.sendReport(g.host.want(node), false)
+		vf.sendReport(vf.host.want(node), false)
 	}
 }
 
 // found creates the group, if every node of its placement has an empty replica and the same placement,
 // and this is the first of them. Its first entry is the membership; the others get it as they would any.
-func (g *Group) found() bool {
-	present, enough := g.quorumOf(g.placement)
-	if !enough || present[0] != g.host.name || g.log.last().index != 0 {
+func (vf *verifier) found() bool {
+	present, enough := vf.quorumOf(vf.placement)
+	if !enough || present[0] != vf.host.name || vf.log.last().index != 0 {
 		return false
 	}
 	for _, node := range present[1:] {
-		if r := g.answer(node); r.LastIndex != 0 || !slices.Equal(r.Placement, g.placement) {
+		if r := vf.answer(node); r.LastIndex != 0 || !slices.Equal(r.Placement, vf.placement) {
 			return false
 		}
 	}
-	if g.abandoned() {
-		g.eraseKeysToo("the group begins again from nothing")
+	if vf.eraser.abandoned() {
+		vf.eraser.eraseKeysToo("the group begins again from nothing")
 		return false
 	}
-	g.logger().Debug("founding the group", "voters", g.placement)
-	g.stopRaft() // it may have compared logs with a founder that was then wiped
-	g.compared = false
-	g.log.adoptTerm(1)
-	g.log.append([]*raftpb.Entry{membershipEntry(position{1, foundingIndex}, g.placement)})
-	g.log.head.Commit = foundingIndex
-	g.log.saveHead()
+	vf.logger().Debug("founding the group", "voters", vf.placement)
+	vf.stopRaft() // it may have compared logs with a founder that was then wiped
+	vf.compared = false
+	vf.log.adoptTerm(1)
+	vf.log.append([]*raftpb.Entry{membershipEntry(position{1, foundingIndex}, vf.placement)})
+	vf.log.head.Commit = foundingIndex
+	vf.log.saveHead()
 	return true
 }
 
 // owe remembers a suspected loss, so that this replica commits a Restart if it comes to lead. Every Raft message
 // carries its sender's suspected loss, so a leader learns of it with the votes that elect it.
-func (g *Group) owe(d suspectedLoss) {
-	if d.term > g.applied.RestartTerm {
-		g.owed = suspectedLoss{term: max(g.owed.term, d.term), whole: g.owed.whole || d.whole, lossy: g.owed.lossy || d.lossy}
+func (vf *verifier) owe(d suspectedLoss) {
+	if d.term > vf.applied.RestartTerm {
+		vf.owed = suspectedLoss{term: max(vf.owed.term, d.term), whole: vf.owed.whole || d.whole, lossy: vf.owed.lossy || d.lossy}
 	}
 }
 
-func (g *Group) checkSound() {
-	g.reportFork()
-	if g.suspectedLoss.term <= g.applied.RestartTerm {
-		g.suspectedLoss = suspectedLoss{}
+func (vf *verifier) checkSound() {
+	vf.historian.reportFork()
+	if vf.suspectedLoss.term <= vf.applied.RestartTerm {
+		vf.suspectedLoss = suspectedLoss{}
 	}
-	if g.owed.term <= g.applied.RestartTerm {
-		g.owed = suspectedLoss{}
+	if vf.owed.term <= vf.applied.RestartTerm {
+		vf.owed = suspectedLoss{}
 	}
-	if g.suspectedLoss.term == 0 && !(position{g.applied.Term, g.applied.Index}).before(g.bestLog) {
-		g.sound = true
-		g.noteCaughtUp()
+	if vf.suspectedLoss.term == 0 && !(position{vf.applied.Term, vf.applied.Index}).before(vf.bestLog) {
+		vf.sound = true
+		vf.noteCaughtUp()
 	}
 }

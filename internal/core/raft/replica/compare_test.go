@@ -134,7 +134,7 @@ func TestVouchingGoesOnWithoutAVoterThatReportedAndDied(t *testing.T) {
 	c, before := strandWrite(t)
 	a, b := c.node("a"), c.node("b")
 	c.start(a)
-	c.await("b to compare logs", time.Second, func() bool { return b.lists[0].group.compared })
+	c.await("b to compare logs", time.Second, func() bool { return b.lists[0].group.verifier.compared })
 	c.kill(a)
 	c.wantWaiting(b)
 	c.forget(0, before)
@@ -194,10 +194,10 @@ func TestAReplicaGivesNoSecondVoteInATermItMayHaveVotedIn(t *testing.T) {
 	b := c.node("b")
 	c.wipe(b)
 	c.start(b)
-	c.await("it to compare", time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.compared })
+	c.await("it to compare", time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.verifier.compared })
 
 	g := b.lists[0].group
-	g.forgetLeader()
+	g.elector.forgetLeader()
 	best := c.leader(0).group.log.last()
 	g.receive(b.host.peer("c"), envelope{message: &raftpb.Message{
 		Type: raftpb.MsgVote.Enum(), Term: new(g.term()), LogTerm: &best.term, Index: &best.index,
@@ -215,13 +215,13 @@ func TestAReplicaVotesOnlyForALogThatReachesItsFloor(t *testing.T) {
 	b, best := c.node("b"), c.leader(0).group.log.last()
 	c.wipe(b)
 	c.start(b)
-	c.await("it to compare", time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.compared })
+	c.await("it to compare", time.Second, func() bool { return b.lists[0] != nil && b.lists[0].group.verifier.compared })
 
 	g, short := b.lists[0].group, position{best.term, best.index - 1}
 	if short.before(g.log.last()) {
 		t.Fatal("it has caught up already, so Raft itself would refuse")
 	}
-	g.forgetLeader()
+	g.elector.forgetLeader()
 	votesFor := func(last position) bool {
 		g.receive(b.host.peer("c"), envelope{message: &raftpb.Message{
 			Type: raftpb.MsgVote.Enum(), Term: new(g.term() + 1), LogTerm: &last.term, Index: &last.index,
@@ -298,7 +298,7 @@ func TestTwoLearnersDoNotStopTheElection(t *testing.T) {
 	placement := leader.placement
 	leader.placement = nil // holds the membership still
 	c.heal()
-	c.await("them to catch up", 5*time.Second, func() bool { return leader.caughtUp("d") && leader.caughtUp("e") })
+	c.await("them to catch up", 5*time.Second, func() bool { return leader.replicator.caughtUp("d") && leader.replicator.caughtUp("e") })
 	c.Run(time.Second)
 
 	c.cut(a, c.node("b"))

@@ -47,8 +47,15 @@ type standings struct {
 	groups map[GroupID]*replicapb.Standing
 }
 
+// prover keeps up a replica's proof that it is current.
+type prover struct {
+	*Group
+
+	currency
+}
+
 // Current reports whether the replica is current at an instant. Safe from any goroutine.
-func (g *Group) Current(now machine.Instant) bool { return int64(now) < g.currentUntil.Load() }
+func (g *Group) Current(now machine.Instant) bool { return int64(now) < g.prover.currentUntil.Load() }
 
 // Isolated reports whether this node has heard no other that the group is placed on for longer than a busy node is ever silent.
 // One that is really cut off stays current for longer than that, so nobody waits for the verdict.
@@ -69,40 +76,42 @@ func (h *Host) reviewReadiness() {
 		until = int64(h.syncer.began.Add(limits.StaleAfter))
 	}
 	for _, g := range h.sorted {
-		if g.needed() {
-			until = min(until, g.dependableUntil(), int64(g.linkedUntil))
+		if g.prover.needed() {
+			until = min(until, g.prover.dependableUntil(), int64(g.prover.linkedUntil))
 		}
 	}
 	h.readyUntil.Store(until)
 }
 
 // needed reports whether the group counts on this node, or may.
-func (g *Group) needed() bool { return !g.unplaced() && (g.placement != nil || !g.outsider) }
+func (pv *prover) needed() bool {
+	return !pv.verifier.unplaced() && (pv.placement != nil || !pv.verifier.outsider)
+}
 
 // dependable reports whether the replica is current and votes.
-func (g *Group) dependable() bool { return int64(g.host.m.Now()) < g.dependableUntil() }
+func (pv *prover) dependable() bool { return int64(pv.host.m.Now()) < pv.dependableUntil() }
 
-func (g *Group) dependableUntil() int64 {
-	if !slices.Contains(g.membership().GetVoters(), g.host.name) {
+func (pv *prover) dependableUntil() int64 {
+	if !slices.Contains(pv.membership().GetVoters(), pv.host.name) {
 		return 0
 	}
-	return g.currentUntil.Load()
+	return pv.currentUntil.Load()
 }
 
 // Behind reports whether the group counts on a replica that is not current, or does not vote yet.
-func (g *Group) Behind() bool { return g.needed() && !g.dependable() }
+func (g *Group) Behind() bool { return g.prover.needed() && !g.prover.dependable() }
 
 // brokenLinks returns the voters that this replica cannot reach, although a third finds them current.
 //
 // Two followers that are cut from each other are both current, since both hear the leader. But if the leader were
 // stopped, neither could be elected. A voter that is merely dead is no broken link, or it would make its peers unready too.
-func (g *Group) brokenLinks() (nodes []string) {
-	voters := g.membership().GetVoters()
+func (pv *prover) brokenLinks() (nodes []string) {
+	voters := pv.membership().GetVoters()
 	for _, node := range voters {
 		findsCurrent := func(third string) bool {
-			return third != node && third != g.host.name && g.reportsCurrent(third, node)
+			return third != node && third != pv.host.name && pv.reportsCurrent(third, node)
 		}
-		if !g.host.Up(node) && slices.ContainsFunc(voters, findsCurrent) {
+		if !pv.host.Up(node) && slices.ContainsFunc(voters, findsCurrent) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -110,29 +119,29 @@ func (g *Group) brokenLinks() (nodes []string) {
 }
 
 // reportsCurrent reports whether one voter has lately said that another is current.
-func (g *Group) reportsCurrent(voter, other string) bool {
-	s, after := g.standingOf(voter)
-	return s != nil && !slices.Contains(s.Missing, other) && g.host.m.Now().Sub(after) < limits.StaleAfter
+func (pv *prover) reportsCurrent(voter, other string) bool {
+	s, after := pv.standingOf(voter)
+	return s != nil && !slices.Contains(s.Missing, other) && pv.host.m.Now().Sub(after) < limits.StaleAfter
 }
 
 // BrokenLinks names the nodes that this one is not ready for want of a link to.
 func (h *Host) BrokenLinks() (nodes []string) {
 	for _, g := range h.sorted {
-		if g.needed() && g.dependable() && h.m.Now() >= g.linkedUntil {
-			nodes = union(nodes, g.brokenLinks())
+		if g.prover.needed() && g.prover.dependable() && h.m.Now() >= g.prover.linkedUntil {
+			nodes = union(nodes, g.prover.brokenLinks())
 		}
 	}
 	return nodes
 }
 
 // standing returns nil for a replica that may have forgotten its term.
-func (g *Group) standing() *replicapb.Standing {
-	if !g.compared || g.erasing {
+func (pv *prover) standing() *replicapb.Standing {
+	if !pv.verifier.compared || pv.eraser.erasing {
 		return nil
 	}
-	s := &replicapb.Standing{Group: uint32(g.id), RecoveryGeneration: g.recoveryGeneration(), Term: g.term(), RestartId: g.newestRestartID(), Current: g.dependable()}
-	if g.lead != nil && g.status.Leading && g.status.RaftTerm == g.term() {
-		s.Commit = g.log.head.Commit
+	s := &replicapb.Standing{Group: uint32(pv.id), RecoveryGeneration: pv.recoveryGeneration(), Term: pv.term(), RestartId: pv.historian.newestRestartID(), Current: pv.dependable()}
+	if pv.lead != nil && pv.status.Leading && pv.status.RaftTerm == pv.term() {
+		s.Commit = pv.log.head.Commit
 	}
 	return s
 }
@@ -140,8 +149,8 @@ func (g *Group) standing() *replicapb.Standing {
 func (h *Host) standingsFor(p *peer) (list []*replicapb.Standing) {
 	for _, g := range h.sorted {
 		if _, member := changeFor(g.membership(), p.name); member {
-			if s := g.standing(); s != nil {
-				s.Missing = g.missingVoters(p.name)
+			if s := g.prover.standing(); s != nil {
+				s.Missing = g.prover.missingVoters(p.name)
 				list = append(list, s)
 			}
 		}
@@ -150,9 +159,9 @@ func (h *Host) standingsFor(p *peer) (list []*replicapb.Standing) {
 }
 
 // missingVoters returns the voters that are not known to be current, apart from this replica and the one that is to be told.
-func (g *Group) missingVoters(told string) (nodes []string) {
-	for _, node := range g.membership().GetVoters() {
-		if node != g.host.name && node != told && !g.knownCurrent(node) {
+func (pv *prover) missingVoters(told string) (nodes []string) {
+	for _, node := range pv.membership().GetVoters() {
+		if node != pv.host.name && node != told && !pv.knownCurrent(node) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -168,7 +177,7 @@ func (p *peer) hearStandings(heartbeat *replicapb.NodeHeartbeat) {
 	for _, s := range heartbeat.Standings {
 		p.standings.groups[GroupID(s.Group)] = s
 		if g := p.host.groups[GroupID(s.Group)]; g != nil {
-			g.proveCurrent()
+			g.prover.proveCurrent()
 		}
 	}
 	p.host.reviewReadiness()
@@ -176,12 +185,12 @@ func (p *peer) hearStandings(heartbeat *replicapb.NodeHeartbeat) {
 
 // standingOf returns where a member stood after some instant, or nil if that is not known. A member whose log has a
 // Restart that this one lacks may have gone on without it, and then its term says nothing of this replica's history.
-func (g *Group) standingOf(node string) (_ *replicapb.Standing, after machine.Instant) {
-	if node == g.host.name {
-		return g.standing(), g.host.m.Now()
+func (pv *prover) standingOf(node string) (_ *replicapb.Standing, after machine.Instant) {
+	if node == pv.host.name {
+		return pv.standing(), pv.host.m.Now()
 	}
-	if p := g.host.peers[raftID(node)]; p != nil {
-		if s := p.standings.groups[g.id]; s != nil && s.RecoveryGeneration == g.recoveryGeneration() && g.holdsRestartID(s.RestartId) {
+	if p := pv.host.peers[raftID(node)]; p != nil {
+		if s := p.standings.groups[pv.id]; s != nil && s.RecoveryGeneration == pv.recoveryGeneration() && pv.historian.holdsRestartID(s.RestartId) {
 			return s, p.standings.after
 		}
 	}
@@ -189,19 +198,19 @@ func (g *Group) standingOf(node string) (_ *replicapb.Standing, after machine.In
 }
 
 // knownCurrent reports whether a member has lately said that it is a current voter.
-func (g *Group) knownCurrent(node string) bool {
-	s, after := g.standingOf(node)
-	return s.GetCurrent() && g.host.Up(node) && g.host.m.Now().Sub(after) < limits.StaleAfter
+func (pv *prover) knownCurrent(node string) bool {
+	s, after := pv.standingOf(node)
+	return s.GetCurrent() && pv.host.Up(node) && pv.host.m.Now().Sub(after) < limits.StaleAfter
 }
 
 // latestCommit makes a proof from the voters' standings. It has no instant if they prove nothing.
-func (g *Group) latestCommit() (proof commitProof) {
-	voters := g.membership().GetVoters()
+func (pv *prover) latestCommit() (proof commitProof) {
+	voters := pv.membership().GetVoters()
 	instants := make([]machine.Instant, len(voters))
 	for i, node := range voters {
-		if s, after := g.standingOf(node); s != nil && s.Term <= g.term() {
+		if s, after := pv.standingOf(node); s != nil && s.Term <= pv.term() {
 			instants[i] = after
-			if s.Term == g.term() && s.Commit != 0 {
+			if s.Term == pv.term() && s.Commit != 0 {
 				proof = commitProof{s.Commit, after}
 			}
 		}
@@ -219,25 +228,25 @@ func reachedByMost(instants []machine.Instant) machine.Instant {
 }
 
 // proveCurrent renews the replica's proof, as far as it can.
-func (g *Group) proveCurrent() {
-	if !g.status.Ready {
-		g.currentUntil.Store(0)
-		g.unapplied = nil
+func (pv *prover) proveCurrent() {
+	if !pv.status.Ready {
+		pv.currentUntil.Store(0)
+		pv.unapplied = nil
 		return
 	}
-	now := g.host.m.Now()
-	g.unapplied = slices.DeleteFunc(append(g.unapplied, g.latestCommit()), func(proof commitProof) bool {
+	now := pv.host.m.Now()
+	pv.unapplied = slices.DeleteFunc(append(pv.unapplied, pv.latestCommit()), func(proof commitProof) bool {
 		until := proof.by.Add(limits.StaleAfter)
 		if proof.by == 0 || until <= now {
 			return true
 		}
-		if proof.index <= g.applied.Index {
-			g.currentUntil.Store(max(g.currentUntil.Load(), int64(until)))
+		if proof.index <= pv.applied.Index {
+			pv.currentUntil.Store(max(pv.currentUntil.Load(), int64(until)))
 		}
-		return proof.index <= g.applied.Index
+		return proof.index <= pv.applied.Index
 	})
-	if g.Current(now) && len(g.brokenLinks()) == 0 {
-		g.linkedUntil = now.Add(limits.StaleAfter)
+	if pv.Current(now) && len(pv.brokenLinks()) == 0 {
+		pv.linkedUntil = now.Add(limits.StaleAfter)
 	}
 }
 
@@ -246,21 +255,21 @@ func (g *Group) Stalled() bool {
 	return g.lead != nil && g.lead.waitingSince != 0 && g.host.m.Now().Sub(g.lead.waitingSince) >= limits.StaleAfter
 }
 
-func (g *Group) watchCommits() {
-	switch l := g.lead; {
-	case g.log.head.Commit == g.log.last().index:
+func (pv *prover) watchCommits() {
+	switch l := pv.lead; {
+	case pv.log.head.Commit == pv.log.last().index:
 		l.waitingSince = 0
-	case l.waitingSince == 0 || g.log.head.Commit != l.waitingAt:
-		l.waitingSince, l.waitingAt = g.host.m.Now(), g.log.head.Commit
+	case l.waitingSince == 0 || pv.log.head.Commit != l.waitingAt:
+		l.waitingSince, l.waitingAt = pv.host.m.Now(), pv.log.head.Commit
 	}
 }
 
 // reviewCurrency runs before each round of heartbeats.
 func (h *Host) reviewCurrency() {
 	for _, g := range h.sorted {
-		g.proveCurrent()
+		g.prover.proveCurrent()
 		if g.lead != nil {
-			g.watchCommits()
+			g.prover.watchCommits()
 		}
 	}
 	h.reviewReadiness()

@@ -88,7 +88,7 @@ func TestADamagedManifestIsReportedOnce(t *testing.T) {
 	b := c.node("b")
 	for _, damaged := range []bool{false, true, false} {
 		c.write(60)
-		b.lists[0].group.seal()
+		b.lists[0].group.checkpointer.seal()
 		if err := b.lists[0].group.keys.Save(); err != nil {
 			t.Fatal(err)
 		}

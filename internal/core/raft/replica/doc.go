@@ -1,6 +1,9 @@
 // Package replica hosts a node's replicas of many Raft groups, on one store, one log and one fsync.
 // It knows nothing of what the groups replicate.
 //
+// A Group (group.go) holds what all of a replica's work needs: its log, its keys, its Raft node and its role. The rest of its
+// state belongs to its parts, each of which has one responsibility. The Group's declaration lists them.
+//
 // # A turn
 //
 // Proposals wait for a round (round.go). Rounds and messages only mark their groups as touched. A

@@ -17,76 +17,88 @@ const (
 	electionTime = ticks(limits.ElectionRound / tick)
 )
 
-// changeRole follows Raft after its term, its role or its leader has changed.
-func (g *Group) changeRole(newTerm bool) {
-	s := g.node.BasicStatus()
-	leads := s.RaftState == raft.StateLeader
-	hadLeader := g.leader != nil || g.lead != nil
-	if !leads || newTerm {
-		g.endLeadership()
-	}
-	g.leader = g.host.peers[s.Lead]
-	switch {
-	case leads && g.lead == nil:
-		g.beginLeadership()
-		g.campaigns = 0
-	case g.leader != nil:
-		g.host.want(g.leader.name)
-		g.campaigns = 0
-	case newTerm:
-		wait := electionTime << min(g.campaigns, 4)
-		g.campaigns++
-		g.awaitElection(wait + g.host.jitter(wait))
-	case hadLeader:
-		g.awaitElection(0)
-	}
-	g.wake()
+// elector decides when a replica campaigns, and when a leader hands over to another.
+type elector struct {
+	*Group
+
+	campaignAt ticks
+	campaigns  int    // terms gone by without a leader
+	invitedTo  uint64 // the term that a leader last handed over to it
+	fitness    fitness
+	returns    int // of leadership to the first of the placement. See backoff.
+	returnedAt ticks
 }
 
-func (g *Group) forgetLeader() {
-	_ = g.node.ForgetLeader()
-	g.leader = nil
-	g.awaitElection(0)
-	g.touch()
+// changeRole follows Raft after its term, its role or its leader has changed.
+func (el *elector) changeRole(newTerm bool) {
+	s := el.node.BasicStatus()
+	leads := s.RaftState == raft.StateLeader
+	hadLeader := el.leader != nil || el.lead != nil
+	if !leads || newTerm {
+		el.replicator.endLeadership()
+	}
+	el.leader = el.host.peers[s.Lead]
+	switch {
+	case leads && el.lead == nil:
+		el.replicator.beginLeadership()
+		el.campaigns = 0
+	case el.leader != nil:
+		el.host.want(el.leader.name)
+		el.campaigns = 0
+	case newTerm:
+		wait := electionTime << min(el.campaigns, 4)
+		el.campaigns++
+		el.awaitElection(wait + el.host.jitter(wait))
+	case hadLeader:
+		el.awaitElection(0)
+	}
+	el.wake()
+}
+
+func (el *elector) forgetLeader() {
+	_ = el.node.ForgetLeader()
+	el.leader = nil
+	el.awaitElection(0)
+	el.pipeline.touch()
 }
 
 // awaitElection sets this replica's next campaign: after wait, and after those that would lead better have had their try.
-func (g *Group) awaitElection(wait ticks) {
-	h := g.host
+func (el *elector) awaitElection(wait ticks) {
+	h := el.host
 	var candidates []candidate
-	for _, node := range union(g.placement, g.membership().GetVoters()) {
+	for _, node := range union(el.placement, el.membership().GetVoters()) {
 		if p := h.peers[raftID(node)]; p != nil && p.up() {
-			candidates = append(candidates, g.candidateOn(p))
+			candidates = append(candidates, el.candidateOn(p))
 		} else if node == h.name {
-			candidates = append(candidates, candidate{name: node, handicap: g.ownHandicap()})
+			candidates = append(candidates, candidate{name: node, handicap: el.ownHandicap()})
 		}
 	}
 	rank := max(0, slices.IndexFunc(bestFirst(candidates), func(c candidate) bool { return c.name == h.name }))
-	if g.held != nil {
+	if el.holder.held != nil {
 		rank += len(candidates) // its peers do not know that it should come last
 	}
-	g.campaignAt = h.now + wait + ticks(rank)*rankGap
-	g.wake()
+	el.campaignAt = h.now + wait + ticks(rank)*rankGap
+	el.wake()
 }
 
-func (g *Group) maybeCampaign() {
-	h := g.host
-	if g.node == nil || g.leader != nil || h.now < g.campaignAt || g.log.last().before(g.bestLog) {
+func (el *elector) maybeCampaign() {
+	h := el.host
+	if el.node == nil || el.leader != nil || h.now < el.campaignAt || el.log.last().before(el.verifier.bestLog) {
 		return
 	}
 	// Its own vote may still be on its way to the disk.
-	if !g.quorumUp() || g.wrote > h.syncer.durable {
+	if !el.quorumUp() || el.pipeline.wrote > h.syncer.durable {
 		return
 	}
-	g.campaignAt = h.now + preVoteEvery<<min(g.campaigns, 3) + h.jitter(preVoteEvery)
-	_ = g.node.Campaign()
-	g.touch()
+	el.campaignAt = h.now + preVoteEvery<<min(el.campaigns, 3) + h.jitter(preVoteEvery)
+	_ = el.node.Campaign()
+	el.pipeline.touch()
 }
 
-func (g *Group) quorumUp() bool {
-	voters, up := g.membership().GetVoters(), 0
+func (el *elector) quorumUp() bool {
+	voters, up := el.membership().GetVoters(), 0
 	for _, node := range voters {
-		if g.host.Up(node) {
+		if el.host.Up(node) {
 			up++
 		}
 	}

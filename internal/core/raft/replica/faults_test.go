@@ -182,7 +182,7 @@ func (s *storm) swapDisk(n *node) {
 func (s *storm) recovered(n *node) bool {
 	for id := range s.placements {
 		leader, l := s.leader(GroupID(id)), n.lists[GroupID(id)]
-		if leader == nil || !leader.group.settled() || l != nil && (!l.status.Ready || n.host.syncer.busySince != 0) {
+		if leader == nil || !leader.group.replicator.settled() || l != nil && (!l.status.Ready || n.host.syncer.busySince != 0) {
 			return false
 		}
 	}
@@ -193,7 +193,7 @@ func (s *storm) recovered(n *node) bool {
 func (s *storm) move(n *node) {
 	id := GroupID(s.Rand.IntN(len(s.placements)))
 	placement := slices.Clone(s.placements[id])
-	if l := s.leader(id); l == nil || !l.group.settled() || !slices.Equal(l.group.placement, placement) {
+	if l := s.leader(id); l == nil || !l.group.replicator.settled() || !slices.Equal(l.group.placement, placement) {
 		return
 	}
 	if i := slices.Index(placement, n.name); i >= 0 {

@@ -32,6 +32,14 @@ type fragment struct {
 	termBefore uint64
 }
 
+// logMender fills the gaps in a replica's log, and rescues the writes in entries that the log has given up.
+type logMender struct {
+	*Group
+
+	gapSearch gapSearch
+	rescue    rescue
+}
+
 func (f *fragment) last() position {
 	return position{f.slots[len(f.slots)-1].term, f.first + uint64(len(f.slots)) - 1}
 }
@@ -197,17 +205,17 @@ func (s *gapSearch) overhear(r *replicapb.Report) {
 //
 // The damage may have taken every membership too. The replica cannot wait for its placement to name the others: that comes
 // from the directory, which after a restart waits for this node's report if it is a voter. So it asks those that wait for it.
-func (g *Group) gapDonors() []string {
-	if known := g.fellows(); len(known) > 0 {
+func (lm *logMender) gapDonors() []string {
+	if known := lm.repairer.fellows(); len(known) > 0 {
 		return known
 	}
-	return without(g.gapSearch.overheard.GetVoters(), g.host.name)
+	return without(lm.gapSearch.overheard.GetVoters(), lm.host.name)
 }
 
 // fillGap runs once a tick while the log has a gap. It waits for the nodes that a comparison of logs would wait for.
-func (g *Group) fillGap() {
-	h, s, f := g.host, &g.gapSearch, g.log.fragments[0]
-	others := without(g.gapDonors(), s.lacking...)
+func (lm *logMender) fillGap() {
+	h, s, f := lm.host, &lm.gapSearch, lm.log.fragments[0]
+	others := without(lm.gapDonors(), s.lacking...)
 	up := slices.DeleteFunc(slices.Clone(others), func(node string) bool { return !h.want(node).up() })
 	switch {
 	case s.busy:
@@ -216,25 +224,25 @@ func (g *Group) fillGap() {
 		s.turn++
 		node := up[s.turn%len(up)]
 		request := &replicapb.GapRequest{
-			Group: uint32(g.id), Index: f.first, Term: f.slots[0].term, Commit: g.log.head.Commit, RestartId: lastRestartID(g.applied.Lineage),
+			Group: uint32(lm.id), Index: f.first, Term: f.slots[0].term, Commit: lm.log.head.Commit, RestartId: lastRestartID(lm.applied.Lineage),
 		}
 		request.TailIndex, request.Tail = f.tail()
 		request.TermBefore, request.TailTermBefore = f.termBefore, f.termFollowedBy(request.TailIndex)
 		h.gaps.Ask(h.peer(node).address, request, h.m.Now().Add(repairWait), func(reply *replicapb.GapReply) {
-			if s.busy = false; reply != nil && !h.closed && !g.erasing {
-				g.receiveGap(node, f, reply)
+			if s.busy = false; reply != nil && !h.closed && !lm.eraser.erasing {
+				lm.receiveGap(node, f, reply)
 			}
 		})
-	case len(others) == 0 && (len(s.lacking) > 0 || g.placement != nil) || h.Vouched() || g.unplaced():
-		g.dropFragment(f)
+	case len(others) == 0 && (len(s.lacking) > 0 || lm.placement != nil) || h.Vouched() || lm.verifier.unplaced():
+		lm.dropFragment(f)
 	}
 }
 
 // dropFragment gives up entries that cannot be applied, since no replica has those before them in its log.
-func (g *Group) dropFragment(f *fragment) {
-	g.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
-	g.gapSearch = gapSearch{turn: g.gapSearch.turn}
-	g.log.giveUp(f)
+func (lm *logMender) dropFragment(f *fragment) {
+	lm.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
+	lm.gapSearch = gapSearch{turn: lm.gapSearch.turn}
+	lm.log.giveUp(f)
 }
 
 // tail encodes as many of the last entries as one message may carry.
@@ -267,62 +275,62 @@ func decodeFragment(first, termBefore uint64, encoded [][]byte) *fragment {
 }
 
 // adoptTail lengthens the log of a replica that has yet to compare logs, as an append from the entries' leader would have.
-func (g *Group) adoptTail(f *fragment) {
-	if l := g.log; f != nil && !g.compared && !g.installing && l.last().before(f.last()) && l.continuation(f) != 0 {
+func (lm *logMender) adoptTail(f *fragment) {
+	if l := lm.log; f != nil && !lm.verifier.compared && !lm.snapshotter.installing && l.last().before(f.last()) && l.continuation(f) != 0 {
 		l.fragments = append(l.fragments, f)
 		l.join()
 		l.keepFragments()
 	}
 }
 
-func (g *Group) receiveGap(from string, f *fragment, reply *replicapb.GapReply) {
+func (lm *logMender) receiveGap(from string, f *fragment, reply *replicapb.GapReply) {
 	slices.Reverse(reply.Entries)
 	switch found := decodeFragment(f.first-uint64(len(reply.Entries)), reply.TermBefore, reply.Entries); {
 	case found != nil:
-		g.extendFragment(from, f, found)
+		lm.extendFragment(from, f, found)
 	case reply.Leading: // it has all that was ever committed, and will send that
-		g.dropFragment(f)
+		lm.dropFragment(f)
 	default:
-		g.gapSearch.lacking = append(g.gapSearch.lacking, from)
+		lm.gapSearch.lacking = append(lm.gapSearch.lacking, from)
 		if len(reply.Scraps) > 0 {
 			for _, body := range reply.Scraps {
-				g.gapSearch.scraps = append(g.gapSearch.scraps, slices.Clone(body))
+				lm.gapSearch.scraps = append(lm.gapSearch.scraps, slices.Clone(body))
 			}
-			g.combineScraps(from, f)
+			lm.combineScraps(from, f)
 		}
 	}
 }
 
 // extendFragment puts the entries that were found just before a fragment at its front.
-func (g *Group) extendFragment(from string, f, found *fragment) {
+func (lm *logMender) extendFragment(from string, f, found *fragment) {
 	f.first, f.slots, f.entries = found.first, append(found.slots, f.slots...), append(found.entries, f.entries...)
-	f.termBefore, g.gapSearch = found.termBefore, gapSearch{turn: g.gapSearch.turn}
-	g.log.join()
-	g.log.head.Commit = min(max(g.log.head.Commit, foundingIndex), g.log.last().index)
-	g.log.keepFragments()
-	if !g.log.hasGap() {
-		g.logger().Info("filled the gap in the log", "from", from, "last", g.log.last().index)
+	f.termBefore, lm.gapSearch = found.termBefore, gapSearch{turn: lm.gapSearch.turn}
+	lm.log.join()
+	lm.log.head.Commit = min(max(lm.log.head.Commit, foundingIndex), lm.log.last().index)
+	lm.log.keepFragments()
+	if !lm.log.hasGap() {
+		lm.logger().Info("filled the gap in the log", "from", from, "last", lm.log.last().index)
 	}
 }
 
 func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer func(*replicapb.GapReply)) {
 	g := h.groups[GroupID(request.Group)]
-	if g == nil || h.closed || g.erasing {
+	if g == nil || h.closed || g.eraser.erasing {
 		answer(&replicapb.GapReply{})
 		return
 	}
 	if len(request.GivenUp) > 0 {
-		g.answerRescue(request.GivenUp, answer)
+		g.logMender.answerRescue(request.GivenUp, answer)
 		return
 	}
 	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
 	var found []*fragment
 	l, scraps, kept := g.log, g.log.scraps, g.log.keptEntries(fillGaps...)
-	if g.holdsRestartID(request.RestartId) { // a rival history may have used the same terms
-		g.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
+	if g.historian.holdsRestartID(request.RestartId) { // a rival history may have used the same terms
+		g.logMender.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
 		found = leadingUpTo(append([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments...), request)
 	}
-	if g.sound {
+	if g.verifier.sound {
 		kept = l.keptEntries() // the group has gone on, perhaps in the same terms
 	}
 	h.offLoop(func() error {

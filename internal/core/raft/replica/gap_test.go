@@ -282,8 +282,8 @@ func TestAReplicaThatHasLostItsMembershipAsksThoseThatWaitForItToFillItsGap(t *t
 	c.withheld = true
 	c.start(b)
 	c.Run(time.Second)
-	if g := b.host.groups[0]; !g.log.hasGap() || len(g.fellows()) > 0 {
-		t.Fatalf("b has a gap: %v, and knows of %v", g.log.hasGap(), g.fellows())
+	if g := b.host.groups[0]; !g.log.hasGap() || len(g.repairer.fellows()) > 0 {
+		t.Fatalf("b has a gap: %v, and knows of %v", g.log.hasGap(), g.repairer.fellows())
 	}
 	c.start(c.node("a"), c.node("c"))
 	c.await("a leader", 10*time.Second, func() bool { return c.leader(0) != nil })

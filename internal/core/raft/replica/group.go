@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"log/slog"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -29,55 +27,27 @@ type Group struct {
 	node   *raft.RawNode
 	leader *peer       // whom it follows, if anyone
 	lead   *leadership // if it leads
-	wrote  uint64      // the sync that covers its last write
-	acked  position    // the last acknowledgement given: the leader's term, and an index
 
-	readBacks []*readBack // for followers, while it leads
+	busySince ticks    // zero unless a worker has the state machine. See busy.go.
+	queued    []func() // for when none has
 
-	membershipSync uint64 // the sync that records that the membership is committed
+	awake bool
 
-	committed   []*raftpb.Message // Raft's requests to apply entries, until all their entries are applied
-	listed      bool              // among the host's unapplied
-	lastJobTook time.Duration
-	jobBytes    int      // see SetJobBytes
-	busySince   ticks    // zero unless a worker has the state machine. See busy.go.
-	queued      []func() // for when none has
-
-	sealed  checkpoint
-	saved   uint64 // the index of the last checkpoint that is durable
-	sorting bool
-
-	holding
-	heldMembership *replicapb.Membership // what Raft was started with, if the replica was held then
-	promised       position              // see void.go
-	repair         repair
-	gapSearch      gapSearch
-	rescue         rescue
-
-	lostValues    atomic.Pointer[map[string]lostValue] // repair.lost, for readers
-	troubledSince ticks
-	merge         *merge
-	reassembly    *reassembly
-	holes         *Holes // as of the last Load
-
-	currency
-	comparison
-	intact     bool // the watermark proved, as it opened, that it had forgotten nothing
-	campaignAt ticks
-	campaigns  int    // terms gone by without a leader
-	invitedTo  uint64 // the term that a leader last handed over to it
-
-	fitness    fitness
-	returns    int // of leadership to the first of the placement. See backoff.
-	returnedAt ticks
-
-	incoming   *incoming
-	seededIn   uint64 // the term whose leader sent this replica whole
-	installing bool
-	erasing    bool
-
-	touched bool
-	awake   bool
+	// Each part keeps its own state. It embeds the Group for the fields above, and must name another part to use that one.
+	pipeline     pipeline
+	applier      applier
+	checkpointer checkpointer
+	elector      elector
+	replicator   replicator
+	memberKeeper memberKeeper
+	prover       prover
+	verifier     verifier
+	historian    historian
+	eraser       eraser
+	holder       holder
+	repairer     repairer
+	logMender    logMender
+	snapshotter  snapshotter
 }
 
 // ID returns the group's ID. Safe from any goroutine.
@@ -95,30 +65,49 @@ func (g *Group) Store() *storage.Space { return g.keys }
 // Pressure is the host's. Safe from any goroutine.
 func (g *Group) Pressure() Pressure { return g.host.Pressure() }
 
+// connectParts must come before any other use of a group.
+func (g *Group) connectParts() {
+	g.pipeline.Group = g
+	g.applier.Group = g
+	g.checkpointer.Group = g
+	g.elector.Group = g
+	g.replicator.Group = g
+	g.memberKeeper.Group = g
+	g.prover.Group = g
+	g.verifier.Group = g
+	g.historian.Group = g
+	g.eraser.Group = g
+	g.holder.Group = g
+	g.repairer.Group = g
+	g.logMender.Group = g
+	g.snapshotter.Group = g
+}
+
 func (h *Host) openGroup(c storedReplica) *Group {
 	g := &Group{host: h, id: c.log.id, log: c.log, applied: c.applied}
-	g.keys, g.sealed, g.saved = h.store.Space(g.id.space()), checkpoint{g.applied, h.now}, g.applied.Index
-	g.suspect()
+	g.connectParts()
+	g.keys, g.checkpointer.sealed, g.checkpointer.saved = h.store.Space(g.id.space()), checkpoint{g.applied, h.now}, g.applied.Index
+	g.verifier.suspect()
 	h.add(g)
 	g.state = h.config.NewStateMachine(g)
-	g.intact = c.intact
-	if g.stateless = c.damage != nil; g.stateless {
-		g.hold(c.damage)
+	g.verifier.intact = c.intact
+	if g.holder.stateless = c.damage != nil; g.holder.stateless {
+		g.holder.hold(c.damage)
 	}
-	g.loadLog(g.log.readAtStart(g.applied.Index))
-	if g.abandoned() {
-		g.held, g.stateless = errAbandoned, true
+	g.holder.loadLog(g.log.readAtStart(g.applied.Index))
+	if g.eraser.abandoned() {
+		g.holder.held, g.holder.stateless = errAbandoned, true
 	} else {
-		g.loaded(g.state.Load())
+		g.holder.loaded(g.state.Load())
 	}
-	g.meetPeers()
+	g.memberKeeper.meetPeers()
 	return g
 }
 
 // receive takes a Raft message from a peer.
 func (g *Group) receive(from *peer, e envelope) {
 	if e.recoveryGeneration > g.recoveryGeneration() {
-		g.poll(from)
+		g.verifier.poll(from)
 	}
 	if g.node == nil || e.recoveryGeneration != g.recoveryGeneration() {
 		return
@@ -128,11 +117,11 @@ func (g *Group) receive(from *peer, e envelope) {
 	// Only a voter's suspected loss concerns the group. A replica from a history that the group has lost may ask
 	// for votes in a far later term, and since the leader never writes to it, nothing would settle that.
 	if e.suspectedLoss.term != 0 && slices.Contains(g.membership().GetVoters(), from.name) {
-		g.owe(e.suspectedLoss)
+		g.verifier.owe(e.suspectedLoss)
 	}
-	if (g.lead == nil || g.hearFollower(from, e)) && g.screen(from, m) {
+	if (g.lead == nil || g.replicator.hearFollower(from, e)) && g.screen(from, m) {
 		if m.GetType() == raftpb.MsgApp && m.GetTerm() >= g.term() {
-			g.owe(e.suspectedLoss) // a leader's does too, though the membership that names it may be yet to arrive
+			g.verifier.owe(e.suspectedLoss) // a leader's does too, though the membership that names it may be yet to arrive
 		}
 		g.step(m)
 	}
@@ -140,37 +129,37 @@ func (g *Group) receive(from *peer, e envelope) {
 
 // screen applies the rules that Raft lacks, and reports whether it should see the message.
 func (g *Group) screen(from *peer, m *raftpb.Message) bool {
-	if !raft.IsResponseMsg(m.GetType()) && g.mayBeRival(from.name) {
-		g.pollAll() // to learn whether it is one, and which history the other voters have
+	if !raft.IsResponseMsg(m.GetType()) && g.historian.mayBeRival(from.name) {
+		g.verifier.pollAll() // to learn whether it is one, and which history the other voters have
 		return false
 	}
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if from == g.leader && m.GetTerm() > g.term() {
-			g.forgetLeader() // it would not be asking if it still led
+			g.elector.forgetLeader() // it would not be asking if it still led
 		}
-		g.checkLeader() // Raft refuses the vote while this replica knows a leader
-		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.bestLog) {
+		g.verifier.checkLeader() // Raft refuses the vote while this replica knows a leader
+		if (position{m.GetLogTerm(), m.GetIndex()}).before(g.verifier.bestLog) {
 			return false
 		}
 	case raftpb.MsgTimeoutNow:
-		if g.log.last().before(g.bestLog) {
+		if g.log.last().before(g.verifier.bestLog) {
 			return false
 		}
-		g.invitedTo = m.GetTerm() + 1
-		g.noteHandOver(from)
+		g.elector.invitedTo = m.GetTerm() + 1
+		g.elector.noteHandOver(from)
 	case raftpb.MsgApp:
-		if g.contradictsCommitted(m) {
-			g.noteFork(g.answer(from.name))
-			g.erase("its leader has another history")
+		if g.historian.contradictsCommitted(m) {
+			g.historian.noteFork(g.verifier.answer(from.name))
+			g.eraser.erase("its leader has another history")
 			return false
 		}
-		g.withholdUncommitted(m)
-		if len(m.Entries) > 0 && (g.host.syncer.full() || g.backlogged()) {
+		g.memberKeeper.withholdUncommitted(m)
+		if len(m.Entries) > 0 && (g.host.syncer.full() || g.holder.backlogged()) {
 			return false
 		}
 	case raftpb.MsgHeartbeat:
-		g.acked = position{} // the leader may have missed it
+		g.pipeline.acked = position{} // the leader may have missed it
 		if m.GetCommit() > g.log.last().index {
 			m.Commit = nil // meant for a replica that has been erased since
 		}
@@ -180,43 +169,43 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 
 // tend runs once a tick while the group is awake, and reports whether it should stay so.
 func (g *Group) tend() bool {
-	if g.erasing {
+	if g.eraser.erasing {
 		return false
 	}
 	if g.log.hasGap() {
-		g.fillGap()
+		g.logMender.fillGap()
 		return true
 	}
-	g.tendIncoming()
+	g.snapshotter.tendIncoming()
 	switch {
 	case g.lead != nil:
-		return g.tendLeadership()
-	case g.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0:
-		g.eraseKeysToo("it is placed elsewhere")
+		return g.replicator.tendLeadership()
+	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0:
+		g.eraser.eraseKeysToo("it is placed elsewhere")
 		return false
 	case g.leader != nil && !g.leader.up():
-		g.forgetLeader()
+		g.elector.forgetLeader()
 	}
-	if g.leader == nil || g.unplaced() {
-		g.pollAll()
-		g.maybeCampaign()
+	if g.leader == nil || g.verifier.unplaced() {
+		g.verifier.pollAll()
+		g.elector.maybeCampaign()
 		return true
 	}
-	return g.incoming != nil
+	return g.snapshotter.incoming != nil
 }
 
 // publish tells the state machine and the host of any change in the replica's standing.
 func (g *Group) publish() {
-	s := Status{Ready: g.sound && g.serving() && !g.installing && !g.erasing, RaftTerm: g.term()}
+	s := Status{Ready: g.verifier.sound && g.holder.serving() && !g.snapshotter.installing && !g.eraser.erasing, RaftTerm: g.term()}
 	if g.leader != nil {
 		s.Leader = g.leader.name
 	} else if g.lead != nil {
 		s.Leader = g.host.name
-		s.Leading = s.Ready && g.applied.Term == g.term() && g.owed.term == 0
+		s.Leading = s.Ready && g.applied.Term == g.term() && g.verifier.owed.term == 0
 	}
 	if s != g.status {
 		g.status = s
-		g.proveCurrent()
+		g.prover.proveCurrent()
 		g.host.reviewReadiness()
 		g.wake()
 		g.state.Changed(s)
@@ -234,6 +223,6 @@ func (g *Group) wake() {
 func (g *Group) term() uint64               { return g.log.head.Term }
 func (g *Group) recoveryGeneration() uint64 { return g.log.head.RecoveryGeneration.GetNumber() }
 func (g *Group) membership() *replicapb.Membership {
-	return cmp.Or(g.heldMembership, g.applied.Membership)
+	return cmp.Or(g.memberKeeper.heldMembership, g.applied.Membership)
 }
 func (g *Group) logger() *slog.Logger { return g.host.m.Log().With("group", g.id) }

@@ -30,7 +30,7 @@ func (h *Host) reviewFitness() {
 		if h.config.Handicap != nil {
 			own.linkFaults = h.config.Handicap(g.id)
 		}
-		g.fitness = fitness{handicap: own, lagging: g.applied.Index < g.fitness.commit, commit: g.log.head.Commit}
+		g.elector.fitness = fitness{handicap: own, lagging: g.applied.Index < g.elector.fitness.commit, commit: g.log.head.Commit}
 		if g.lead != nil && own != (handicap{}) {
 			g.wake()
 		}
@@ -40,9 +40,9 @@ func (h *Host) reviewFitness() {
 // handicapsFor lists what a peer should know. While all is well that is nothing.
 func (h *Host) handicapsFor(p *peer) (list []*replicapb.Handicap) {
 	for _, g := range h.sorted {
-		if own := g.fitness.handicap; (own != handicap{} || g.fitness.lagging) && slices.Contains(g.placement, p.name) {
+		if own := g.elector.fitness.handicap; (own != handicap{} || g.elector.fitness.lagging) && slices.Contains(g.placement, p.name) {
 			list = append(list, &replicapb.Handicap{
-				Group: uint32(g.id), DiskFull: own.diskFull, LinkFaults: own.linkFaults, Slow: own.slow, Lagging: g.fitness.lagging,
+				Group: uint32(g.id), DiskFull: own.diskFull, LinkFaults: own.linkFaults, Slow: own.slow, Lagging: g.elector.fitness.lagging,
 			})
 		}
 	}
@@ -56,25 +56,25 @@ func (p *peer) hearHandicaps(list []*replicapb.Handicap) {
 	}
 }
 
-func (g *Group) ownHandicap() handicap {
-	own := g.fitness.handicap
-	own.unable = g.host.syncer.stalled() || g.unplaced()
+func (el *elector) ownHandicap() handicap {
+	own := el.fitness.handicap
+	own.unable = el.host.syncer.stalled() || el.verifier.unplaced()
 	return own
 }
 
 // candidateOn describes a peer's replica as its heartbeats do.
-func (g *Group) candidateOn(p *peer) candidate {
-	declared := p.handicaps[g.id]
+func (el *elector) candidateOn(p *peer) candidate {
+	declared := p.handicaps[el.id]
 	return candidate{
-		name: p.name, first: slices.Index(g.placement, p.name) == 0, lagging: declared.GetLagging(),
+		name: p.name, first: slices.Index(el.placement, p.name) == 0, lagging: declared.GetLagging(),
 		handicap: handicap{unable: p.stalled, diskFull: declared.GetDiskFull(), linkFaults: declared.GetLinkFaults(), slow: declared.GetSlow()},
 	}
 }
 
 // placedVoters lists the other voters that are placed and up, in the placement's order.
-func (g *Group) placedVoters() (peers []*peer) {
-	for _, node := range g.placement {
-		if p := g.host.peers[raftID(node)]; p != nil && p.up() && slices.Contains(g.membership().GetVoters(), node) {
+func (el *elector) placedVoters() (peers []*peer) {
+	for _, node := range el.placement {
+		if p := el.host.peers[raftID(node)]; p != nil && p.up() && slices.Contains(el.membership().GetVoters(), node) {
 			peers = append(peers, p)
 		}
 	}
@@ -82,8 +82,8 @@ func (g *Group) placedVoters() (peers []*peer) {
 }
 
 // replaceable reports whether a follower could lead at once.
-func (g *Group) replaceable() bool {
-	return slices.ContainsFunc(g.placedVoters(), func(p *peer) bool { return !p.stalled && g.caughtUp(p.name) })
+func (el *elector) replaceable() bool {
+	return slices.ContainsFunc(el.placedVoters(), func(p *peer) bool { return !p.stalled && el.replicator.caughtUp(p.name) })
 }
 
 // standingClaim is a follower's claim, and when it began.
@@ -93,18 +93,18 @@ type standingClaim struct {
 }
 
 // reviewClaims returns the followers that have a claim to lead. Any other's starts anew when it next has one.
-func (g *Group) reviewClaims(own handicap) (claimants []candidate) {
-	l, now := g.lead, g.host.now
+func (el *elector) reviewClaims(own handicap) (claimants []candidate) {
+	l, now := el.lead, el.host.now
 	before := l.claims
 	l.claims = map[string]standingClaim{}
-	for _, p := range g.placedVoters() {
-		c := g.candidateOn(p)
+	for _, p := range el.placedVoters() {
+		c := el.candidateOn(p)
 		if why := c.claimAgainst(own); why != noClaim {
 			standing := before[p.name]
 			if standing.claim != why {
 				standing = standingClaim{why, now}
 			}
-			l.claims[p.name], c.claimedFor, c.caughtUp = standing, now-standing.since, g.caughtUp(p.name)
+			l.claims[p.name], c.claimedFor, c.caughtUp = standing, now-standing.since, el.replicator.caughtUp(p.name)
 			claimants = append(claimants, c)
 		}
 	}
@@ -112,58 +112,58 @@ func (g *Group) reviewClaims(own handicap) (claimants []candidate) {
 }
 
 // tendHandOver moves leadership to where it should be, and reports whether it may have to move yet.
-func (g *Group) tendHandOver() bool {
-	h, l, own := g.host, g.lead, g.ownHandicap()
+func (el *elector) tendHandOver() bool {
+	h, l, own := el.host, el.lead, el.ownHandicap()
 	if l.successor != nil {
 		if h.now > l.handOverBy {
-			g.callOffHandOver()
+			el.callOffHandOver()
 		}
 		return true
 	}
-	if own == (handicap{}) && (g.placement == nil || g.placement[0] == h.name) {
+	if own == (handicap{}) && (el.placement == nil || el.placement[0] == h.name) {
 		l.claims, l.failures = nil, 0
 		return false
 	}
-	if h.now-g.returnedAt > returnsLast {
-		g.returns = 0
+	if h.now-el.returnedAt > returnsLast {
+		el.returns = 0
 	}
-	next, why := chooseSuccessor(own, g.reviewClaims(own), backoff{failures: l.failures, returns: g.returns, idle: h.turnaround.mean == 0})
+	next, why := chooseSuccessor(own, el.reviewClaims(own), backoff{failures: l.failures, returns: el.returns, idle: h.turnaround.mean == 0})
 	if why == noClaim || h.now < l.handOverAt {
 		return true
 	}
 	if why == claimFirst && l.failures == 0 {
-		g.returns, g.returnedAt = g.returns+1, h.now
+		el.returns, el.returnedAt = el.returns+1, h.now
 	}
-	g.logger().Info("handing over", "to", next.name, "because", string(why),
+	el.logger().Info("handing over", "to", next.name, "because", string(why),
 		"disk_full", own.diskFull, "link_faults", own.linkFaults, "slow", own.slow)
-	g.beginHandOver(h.peer(next.name))
+	el.beginHandOver(h.peer(next.name))
 	return true
 }
 
-func (g *Group) callOffHandOver() {
-	h, l := g.host, g.lead
-	g.node.TransferLeader(raftID(h.name))
+func (el *elector) callOffHandOver() {
+	h, l := el.host, el.lead
+	el.node.TransferLeader(raftID(h.name))
 	l.successor, l.handOverAt = nil, h.now+handOverRest
 	l.claims, l.failures = nil, l.failures+1
 	l.branched = false // the successor may yet be elected, without what follows
-	g.touch()
+	el.pipeline.touch()
 }
 
-func (g *Group) beginHandOver(to *peer) {
-	g.lead.successor, g.lead.handOverBy = to, g.host.now+handOverTime
-	g.wake()
-	g.touch()
+func (el *elector) beginHandOver(to *peer) {
+	el.lead.successor, el.lead.handOverBy = to, el.host.now+handOverTime
+	el.wake()
+	el.pipeline.touch()
 }
 
 // handOver lets the successor campaign once every proposal has been applied here, so that a planned
 // change of leader leaves no outcome unknown.
-func (g *Group) handOver() {
-	l := g.lead
-	if l != nil && l.successor != nil && len(l.proposals)+len(l.barriers) == 0 && g.applied.Index == g.log.last().index {
-		if g.node.BasicStatus().LeadTransferee != l.successor.id {
+func (el *elector) handOver() {
+	l := el.lead
+	if l != nil && l.successor != nil && len(l.proposals)+len(l.barriers) == 0 && el.applied.Index == el.log.last().index {
+		if el.node.BasicStatus().LeadTransferee != l.successor.id {
 			// Under load most of the time has gone on those proposals. To give up now and take new ones would race with the election.
-			l.handOverBy = g.host.now + handOverTime
+			l.handOverBy = el.host.now + handOverTime
 		}
-		g.node.TransferLeader(l.successor.id)
+		el.node.TransferLeader(l.successor.id)
 	}
 }

@@ -21,7 +21,7 @@ func TestASuccessorGetsItsWholeTimeHoweverLongTheLeaderTookToFinish(t *testing.T
 		t.Fatal(err)
 	}
 	last := g.log.last().index
-	g.beginHandOver(a.host.peer("b"))
+	g.elector.beginHandOver(a.host.peer("b"))
 	c.await("the proposal", whole, func() bool { return g.log.head.Commit > last })
 	c.Run(whole * 4 / 5)
 	if g.lead == nil || a.lists[0].propose() == nil {

@@ -32,138 +32,146 @@ type holding struct {
 	stopAt uint64
 }
 
+// holder holds a replica that meets damage, and lets it go on once that is repaired or the proposal is void.
+type holder struct {
+	*Group
+
+	holding
+	promised position // see void.go
+}
+
 func isDamage(err error) bool { return errors.Is(err, engine.ErrDamaged) }
 
 // survives reports whether err is nil. Damage holds the replica. Any other error ends the process.
-func (g *Group) survives(err error, doing string) bool {
+func (hd *holder) survives(err error, doing string) bool {
 	if isDamage(err) {
-		g.hold(fmt.Errorf("%s: %w", doing, err))
+		hd.hold(fmt.Errorf("%s: %w", doing, err))
 	} else if err != nil {
-		g.host.must(err, fmt.Sprintf("group %d: %s", g.id, doing))
+		hd.host.must(err, fmt.Sprintf("group %d: %s", hd.id, doing))
 	}
 	return err == nil
 }
 
-func (g *Group) hold(cause error) {
-	if g.held != nil || g.erasing {
+func (hd *holder) hold(cause error) {
+	if hd.held != nil || hd.eraser.erasing {
 		return
 	}
-	g.logger().Error("the replica applies nothing until it is repaired", "error", cause)
-	g.held, g.spoiled, g.stopAt = cause, true, 0
-	g.repair.at, g.repair.pause = 0, 0
-	g.publish()
+	hd.logger().Error("the replica applies nothing until it is repaired", "error", cause)
+	hd.held, hd.spoiled, hd.stopAt = cause, true, 0
+	hd.repairer.repair.at, hd.repairer.repair.pause = 0, 0
+	hd.publish()
 }
 
 // serving reports whether damage leaves the replica fit to answer and to lead.
-func (g *Group) serving() bool {
-	return g.held == nil && !g.spoiled && g.applied.Index >= g.shown && g.applied.Marker == nil && g.stopAt == 0
+func (hd *holder) serving() bool {
+	return hd.held == nil && !hd.spoiled && hd.applied.Index >= hd.shown && hd.applied.Marker == nil && hd.stopAt == 0
 }
 
 // wantsSnapshot reports whether the replica would take one even though its log reaches that far.
-func (g *Group) wantsSnapshot() bool { return g.held != nil && g.repair.source != "" }
+func (hd *holder) wantsSnapshot() bool { return hd.held != nil && hd.repairer.repair.source != "" }
 
-func (g *Group) excused() bool {
-	return g.held != nil && findVoid(g.log.committedVoids(), g.failedOn) >= 0
+func (hd *holder) excused() bool {
+	return hd.held != nil && findVoid(hd.log.committedVoids(), hd.failedOn) >= 0
 }
 
 // backlogged reports whether the replica has so much to apply that it should take no more entries. One that is held
 // takes all that its leader can have proposed if that is held too, since a void would come after those.
-func (g *Group) backlogged() bool {
-	if g.held != nil {
-		return g.log.backlogOver(max(g.applied.Index, g.shown, g.failedOn.index), 2*unappliedBytes)
+func (hd *holder) backlogged() bool {
+	if hd.held != nil {
+		return hd.log.backlogOver(max(hd.applied.Index, hd.shown, hd.failedOn.index), 2*unappliedBytes)
 	}
-	return g.log.backlogOver(g.applied.Index, backlogBytes)
+	return hd.log.backlogOver(hd.applied.Index, backlogBytes)
 }
 
 // resume lets a held replica go on if the damage that held it is no longer among that which is left, or if the proposal
 // that needed it is void.
-func (g *Group) resume(left []*engine.Damage) bool {
-	cause, _ := errors.AsType[*engine.Damage](g.held)
-	if cause == nil || g.spoiled || g.stateless || g.boundByPromise() || slices.ContainsFunc(left, sameKey(cause)) && !g.excused() {
+func (hd *holder) resume(left []*engine.Damage) bool {
+	cause, _ := errors.AsType[*engine.Damage](hd.held)
+	if cause == nil || hd.spoiled || hd.stateless || hd.boundByPromise() || slices.ContainsFunc(left, sameKey(cause)) && !hd.excused() {
 		return false
 	}
-	g.logger().Info("the replica goes on from its last checkpoint", "index", g.sealed.applied.Index)
-	g.holding = holding{spoiled: true, shown: g.shown}
-	g.rewind()
+	hd.logger().Info("the replica goes on from its last checkpoint", "index", hd.checkpointer.sealed.applied.Index)
+	hd.holding = holding{spoiled: true, shown: hd.shown}
+	hd.rewind()
 	return true
 }
 
 // unread reports whether the replica is stateless because its applied index could not be read.
-func (g *Group) unread() bool {
-	return g.stateless && !g.abandoned() && !errors.Is(g.held, errDiverged)
+func (hd *holder) unread() bool {
+	return hd.stateless && !hd.eraser.abandoned() && !errors.Is(hd.held, errDiverged)
 }
 
 // reopen starts over from an applied index that could not be read at the start, and now can.
-func (g *Group) reopen(applied *replicapb.Applied) {
-	g.logger().Info("the replica's state can be read again", "index", applied.Index)
-	if !g.log.holds(position{applied.Term, applied.Index}) {
-		g.distrustLog()
+func (hd *holder) reopen(applied *replicapb.Applied) {
+	hd.logger().Info("the replica's state can be read again", "index", applied.Index)
+	if !hd.log.holds(position{applied.Term, applied.Index}) {
+		hd.distrustLog()
 	}
-	g.stopRaft() // it would put back a commit index from before the checkpoint could be read
-	g.applied, g.sealed.applied, g.saved, g.holding = applied, applied, applied.Index, holding{spoiled: true}
-	g.log.alignWith(applied)
-	g.rewind()
+	hd.stopRaft() // it would put back a commit index from before the checkpoint could be read
+	hd.applied, hd.checkpointer.sealed.applied, hd.checkpointer.saved, hd.holding = applied, applied, applied.Index, holding{spoiled: true}
+	hd.log.alignWith(applied)
+	hd.rewind()
 }
 
 // rewind puts the keys, the state machine and Raft back to the last checkpoint, as a restart would.
-func (g *Group) rewind() {
-	g.rewinding = true
-	g.whenIdle(func() {
+func (hd *holder) rewind() {
+	hd.rewinding = true
+	hd.whenIdle(func() {
 		// It reads from the last checkpoint that is durable, so that retire.go can carry all after that forward.
-		older, reader := g.log.from(max(g.saved, g.log.head.BaseIndex)+1), g.host.logs.reader()
-		g.occupy(g.host.m.Go, func() error { reader.fill(older); return nil }, func(error) {
-			g.whenIdle(func() { g.rewindWith(older) })
+		older, reader := hd.log.from(max(hd.checkpointer.saved, hd.log.head.BaseIndex)+1), hd.host.logs.reader()
+		hd.occupy(hd.host.m.Go, func() error { reader.fill(older); return nil }, func(error) {
+			hd.whenIdle(func() { hd.rewindWith(older) })
 		})
 	})
 }
 
-func (g *Group) rewindWith(older *fragment) {
-	if g.erasing || g.installing || !g.rewinding {
+func (hd *holder) rewindWith(older *fragment) {
+	if hd.eraser.erasing || hd.snapshotter.installing || !hd.rewinding {
 		return
 	}
-	g.stopRaft()
-	g.keys.Rewind()
-	g.shown, g.applied = max(g.shown, g.applied.Index), g.sealed.applied
-	if g.loadLog(older); g.compared {
-		g.startRaft()
+	hd.stopRaft()
+	hd.keys.Rewind()
+	hd.shown, hd.applied = max(hd.shown, hd.applied.Index), hd.checkpointer.sealed.applied
+	if hd.loadLog(older); hd.verifier.compared {
+		hd.startRaft()
 	}
-	g.publish()
-	g.occupy(g.host.m.Go, g.state.Load, g.loaded)
+	hd.publish()
+	hd.occupy(hd.host.m.Go, hd.state.Load, hd.loaded)
 }
 
-func (g *Group) loadLog(older *fragment) {
-	if !g.log.load(g.applied, older) {
-		g.logger().Error("the log is damaged; other replicas will supply what cannot be read")
-		g.distrustLog()
+func (hd *holder) loadLog(older *fragment) {
+	if !hd.log.load(hd.applied, older) {
+		hd.logger().Error("the log is damaged; other replicas will supply what cannot be read")
+		hd.distrustLog()
 	}
 }
 
 // loaded follows the state machine's Load. One that failed is made again when the replica resumes.
-func (g *Group) loaded(err error) {
-	if g.survives(err, "loading") {
-		g.state.Loaded()
-		g.keepSkipped()
-	} else if g.node != nil {
-		g.stopRaft()
-		g.startRaft() // as one that is held
+func (hd *holder) loaded(err error) {
+	if hd.survives(err, "loading") {
+		hd.state.Loaded()
+		hd.repairer.keepSkipped()
+	} else if hd.node != nil {
+		hd.stopRaft()
+		hd.startRaft() // as one that is held
 	}
-	g.spoiled, g.rewinding = false, false
-	g.checkpointIfAdvanced()
-	g.publish()
+	hd.spoiled, hd.rewinding = false, false
+	hd.repairer.checkpointIfAdvanced()
+	hd.publish()
 }
 
 // distrustLog has the replica go on as if from an old disk.
-func (g *Group) distrustLog() {
-	g.host.watermark.disarm()
-	g.intact, g.log.head.CaughtUp = false, false
-	g.suspect()
+func (hd *holder) distrustLog() {
+	hd.host.watermark.disarm()
+	hd.verifier.intact, hd.log.head.CaughtUp = false, false
+	hd.verifier.suspect()
 }
 
 // yieldToSource has a held leader hand over to the node whose snapshot it needs, since only a leader sends one.
-func (g *Group) yieldToSource() {
-	if g.wantsSnapshot() && g.host.now%(second/4) == 0 {
-		g.node.TransferLeader(raftID(g.host.name)) // calls off the last try, whose message may have been lost
-		g.node.TransferLeader(raftID(g.repair.source))
-		g.touch()
+func (hd *holder) yieldToSource() {
+	if hd.wantsSnapshot() && hd.host.now%(second/4) == 0 {
+		hd.node.TransferLeader(raftID(hd.host.name)) // calls off the last try, whose message may have been lost
+		hd.node.TransferLeader(raftID(hd.repairer.repair.source))
+		hd.pipeline.touch()
 	}
 }

@@ -161,8 +161,8 @@ func (h *Host) Place(id GroupID, nodes []string) {
 		return
 	}
 	g.placement = slices.Clone(nodes)
-	g.meetPeers()
-	g.nextPoll = 0
+	g.memberKeeper.meetPeers()
+	g.verifier.nextPoll = 0
 	g.wake()
 	h.reviewReadiness()
 }
@@ -188,12 +188,12 @@ type ReplicaReport struct {
 func (h *Host) Replicas() []ReplicaReport {
 	reports := make([]ReplicaReport, 0, len(h.sorted))
 	for _, g := range h.sorted {
-		if !g.erasing {
-			membership, _ := g.committedMembership()
+		if !g.eraser.erasing {
+			membership, _ := g.memberKeeper.committedMembership()
 			voters := slices.Clone(membership.GetVoters())
 			reports = append(reports, ReplicaReport{
-				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.settled(),
-				Damaged: g.repair.damaged, Held: g.held != nil && !g.abandoned(), Lost: g.LostValues(),
+				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.replicator.settled(),
+				Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned(), Lost: g.LostValues(),
 			})
 		}
 	}
@@ -233,15 +233,15 @@ func (h *Host) tick() {
 	h.armWatermark()
 	h.watchSpeed()
 	for _, g := range h.sorted {
-		g.tendRepair()
-		g.tendKept()
+		g.repairer.tendRepair()
+		g.logMender.tendKept()
 	}
 	h.retireSegments()
 	if h.now%second == 0 {
 		h.probeDisk()
 		h.saveStale()
 		for _, g := range h.sorted {
-			g.meetPeers()
+			g.memberKeeper.meetPeers()
 		}
 	}
 	h.tendPeers()

@@ -201,12 +201,12 @@ func ofHistory(restartID uint32, k *replicapb.Kept, found []*fragment) bool {
 }
 
 // tendKept runs once a tick. A replica that is ready has a leader with all that the group has, so no gap is left to fill.
-func (g *Group) tendKept() {
-	l := g.log
-	if len(l.head.Kept) == 0 || !g.status.Ready || !g.rescued(g.status.Leader) || g.repair.damaged > 0 || len(g.keys.Damage()) > 0 {
+func (lm *logMender) tendKept() {
+	l := lm.log
+	if len(l.head.Kept) == 0 || !lm.status.Ready || !lm.rescued(lm.status.Leader) || lm.repairer.repair.damaged > 0 || len(lm.keys.Damage()) > 0 {
 		return
 	}
 	l.setKept(nil)
-	g.host.syncer.request()
-	g.host.turnSoon()
+	lm.host.syncer.request()
+	lm.host.turnSoon()
 }

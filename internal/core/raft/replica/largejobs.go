@@ -9,22 +9,24 @@ package replica
 // costs an ordinary cluster nothing. The larger groups take turns in the other half.
 
 // SetJobBytes declares the most memory that applying one entry may need.
-func (g *Group) SetJobBytes(bytes int) { g.jobBytes = bytes }
+func (g *Group) SetJobBytes(bytes int) { g.applier.jobBytes = bytes }
 
 // reservation returns what the group's next job would take of the memory for large jobs.
-func (g *Group) reservation() int {
-	if h := g.host; h.config.JobBytes == 0 || g.jobBytes*len(h.sorted) <= h.config.JobBytes/2 {
+func (ap *applier) reservation() int {
+	if h := ap.host; h.config.JobBytes == 0 || ap.jobBytes*len(h.sorted) <= h.config.JobBytes/2 {
 		return 0
 	}
-	return g.jobBytes
+	return ap.jobBytes
 }
 
 // awaitsLargeJobs reports whether the group must wait until others have given back that memory. What they have
 // written stays in memory until a checkpoint, so it counts too, as far as awaitsCheckpoints does not allow for it.
-func (g *Group) awaitsLargeJobs() bool {
-	h := g.host
+func (ap *applier) awaitsLargeJobs() bool {
+	h := ap.host
 	written := max(0, h.store.Unsaved()-mostUnsavedShares*unsavedShare(h.config.MemoryBytes))
-	return g.reservation() > 0 && h.reservedBytes+written >= h.config.JobBytes/2
+	return ap.reservation() > 0 && h.reservedBytes+written >= h.config.JobBytes/2
 }
 
-func (g *Group) awaitsMemory() bool { return g.awaitsCheckpoints() || g.awaitsLargeJobs() }
+func (ap *applier) awaitsMemory() bool {
+	return ap.checkpointer.awaitsCheckpoints() || ap.awaitsLargeJobs()
+}

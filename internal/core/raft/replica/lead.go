@@ -57,55 +57,62 @@ type follower struct {
 	askedAt, followedAt machine.Instant
 }
 
-func (g *Group) beginLeadership() {
-	g.logger().Debug("leading", "term", g.term())
-	last := g.log.last().index
-	g.lead = &leadership{began: g.host.m.Now(), followers: map[string]*follower{}, restartID: last, nextRestartID: last, reached: map[string]uint64{}}
-	for _, node := range g.others() {
-		g.lead.reached[node] = g.log.head.Commit // a guess, which is right for a leader that has just stopped
-	}
-	g.lead.branched = g.invitedTo == g.term() // it has its predecessor's whole log
+// replicator looks after a leader's followers. What lasts for only one term is in leadership.
+type replicator struct {
+	*Group
+
+	readBacks []*readBack // for followers, while it leads
 }
 
-func (g *Group) endLeadership() {
-	if g.lead != nil {
-		g.failBarriers()
-		g.endOutgoing()
-		g.lead, g.readBacks = nil, nil
+func (rep *replicator) beginLeadership() {
+	rep.logger().Debug("leading", "term", rep.term())
+	last := rep.log.last().index
+	rep.lead = &leadership{began: rep.host.m.Now(), followers: map[string]*follower{}, restartID: last, nextRestartID: last, reached: map[string]uint64{}}
+	for _, node := range rep.others() {
+		rep.lead.reached[node] = rep.log.head.Commit // a guess, which is right for a leader that has just stopped
+	}
+	rep.lead.branched = rep.elector.invitedTo == rep.term() // it has its predecessor's whole log
+}
+
+func (rep *replicator) endLeadership() {
+	if rep.lead != nil {
+		rep.pipeline.failBarriers()
+		rep.snapshotter.endOutgoing()
+		rep.lead, rep.readBacks = nil, nil
 	}
 }
 
 // stepDown uses Raft's own check of its quorum: the first forgets who was heard from, and the
 // second finds nobody.
-func (g *Group) stepDown(why string) {
-	g.logger().Info("stepping down", "because", why)
+func (rep *replicator) stepDown(why string) {
+	rep.logger().Info("stepping down", "because", why)
 	for range 2 {
-		g.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+		rep.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
 
 // yieldToTerm ends this leadership as an answer from a later term would.
-func (g *Group) yieldToTerm(term uint64) {
-	g.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raftID(g.host.name)), Term: &term})
+func (rep *replicator) yieldToTerm(term uint64) {
+	rep.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(raftID(rep.host.name)), Term: &term})
 }
 
-func (g *Group) follower(node string) *follower {
-	f := g.lead.followers[node]
+func (rep *replicator) follower(node string) *follower {
+	f := rep.lead.followers[node]
 	if f == nil {
 		f = &follower{}
-		g.lead.followers[node] = f
+		rep.lead.followers[node] = f
 	}
 	return f
 }
 
 // others lists the members but for this replica.
-func (g *Group) others() []string {
-	return without(union(g.membership().GetVoters(), g.membership().GetLearners()), g.host.name)
+func (rep *replicator) others() []string {
+	return without(union(rep.membership().GetVoters(), rep.membership().GetLearners()), rep.host.name)
 }
 
-func (g *Group) progress(node string) (found tracker.Progress) {
+func (rep *replicator) progress(node string) (found tracker.Progress) {
 	want := raftID(node)
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+	rep.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		if id == want {
 			found = p
 		}
@@ -115,129 +122,129 @@ func (g *Group) progress(node string) (found tracker.Progress) {
 
 // unseeded reports whether the node is a learner that this leader has yet to send whole. No Raft
 // message passes between the two until then.
-func (g *Group) unseeded(node string) bool {
-	return slices.Contains(g.membership().GetLearners(), node) && !g.follower(node).seeded
+func (rep *replicator) unseeded(node string) bool {
+	return slices.Contains(rep.membership().GetLearners(), node) && !rep.follower(node).seeded
 }
 
 // hearFollower notes what a message says of its sender, and reports whether Raft should see it.
-func (g *Group) hearFollower(from *peer, e envelope) bool {
+func (rep *replicator) hearFollower(from *peer, e envelope) bool {
 	switch m := e.message; m.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if g.unseeded(from.name) {
+		if rep.unseeded(from.name) {
 			return false
 		}
-		if m.GetTerm() != g.term() {
+		if m.GetTerm() != rep.term() {
 			return true
 		}
-		if !g.holdsRestartID(e.restartID) {
-			g.ask(from) // it erases itself on a report that echoes its nonce, which its answer will give
+		if !rep.historian.holdsRestartID(e.restartID) {
+			rep.verifier.ask(from) // it erases itself on a report that echoes its nonce, which its answer will give
 			return false
 		}
-		if m.GetReject() && m.GetRejectHint() < g.progress(from.name).Match {
-			g.resetProgress(from.name)
+		if m.GetReject() && m.GetRejectHint() < rep.progress(from.name).Match {
+			rep.resetProgress(from.name)
 		}
-		f := g.follower(from.name)
+		f := rep.follower(from.name)
 		f.commit, f.sound, f.wantsSnapshot = m.GetCommit(), e.sound, e.wantsSnapshot
-		return m.GetIndex() <= g.log.last().index
+		return m.GetIndex() <= rep.log.last().index
 	case raftpb.MsgPreVote:
-		g.remind(from.name)
+		rep.remind(from.name)
 	}
 	return true
 }
 
-func (g *Group) hearReport(from *peer, r *replicapb.Report) {
-	if f := g.follower(from.name); r.Suspect && (f.commit != 0 || f.seeded) {
-		g.resetFollower(from.name)
+func (rep *replicator) hearReport(from *peer, r *replicapb.Report) {
+	if f := rep.follower(from.name); r.Suspect && (f.commit != 0 || f.seeded) {
+		rep.resetFollower(from.name)
 	}
-	g.remind(from.name)
+	rep.remind(from.name)
 }
 
 // remind sees to it that a replica that knows no leader gets a heartbeat.
-func (g *Group) remind(node string) {
-	g.follower(node).commit = 0
-	g.wake()
+func (rep *replicator) remind(node string) {
+	rep.follower(node).commit = 0
+	rep.wake()
 }
 
-func (g *Group) followerChanged(p *peer) {
+func (rep *replicator) followerChanged(p *peer) {
 	if !p.up() {
-		g.node.ReportUnreachable(p.id)
-		g.abortOutgoing(g.follower(p.name))
+		rep.node.ReportUnreachable(p.id)
+		rep.snapshotter.abortOutgoing(rep.follower(p.name))
 	}
-	g.remind(p.name)
+	rep.remind(p.name)
 }
 
 // resetFollower forgets all that a replica has said, since it may have forgotten it too.
-func (g *Group) resetFollower(node string) {
-	g.abortOutgoing(g.follower(node))
-	delete(g.lead.followers, node)
-	g.resetProgress(node)
+func (rep *replicator) resetFollower(node string) {
+	rep.snapshotter.abortOutgoing(rep.follower(node))
+	delete(rep.lead.followers, node)
+	rep.resetProgress(node)
 }
 
 // resetProgress has Raft find the end of a follower's log anew. Raft never lowers what a follower has
 // matched, but it starts afresh with a member that is removed and added again. A voter that holds
 // nothing stands in meanwhile, so that no quorum is ever smaller. The members are the same after as
 // before, so the change is this replica's alone and needs no entry.
-func (g *Group) resetProgress(node string) {
-	if add, member := changeFor(g.membership(), node); member {
-		if len(g.log.slots) == 0 {
-			_ = g.node.Propose(nil) // Raft probes with the last entry
+func (rep *replicator) resetProgress(node string) {
+	if add, member := changeFor(rep.membership(), node); member {
+		if len(rep.log.slots) == 0 {
+			_ = rep.node.Propose(nil) // Raft probes with the last entry
 		}
-		g.changeMember(nobody, raftpb.ConfChangeAddNode)
-		g.changeMember(raftID(node), raftpb.ConfChangeRemoveNode)
-		g.changeMember(raftID(node), add)
-		g.changeMember(nobody, raftpb.ConfChangeRemoveNode)
-		g.touch()
-		g.wake()
+		rep.memberKeeper.changeMember(nobody, raftpb.ConfChangeAddNode)
+		rep.memberKeeper.changeMember(raftID(node), raftpb.ConfChangeRemoveNode)
+		rep.memberKeeper.changeMember(raftID(node), add)
+		rep.memberKeeper.changeMember(nobody, raftpb.ConfChangeRemoveNode)
+		rep.pipeline.touch()
+		rep.wake()
 	}
 }
 
 // tendLeadership reports whether anything is left to do.
-func (g *Group) tendLeadership() bool {
+func (rep *replicator) tendLeadership() bool {
 	switch {
-	case !g.quorumUp():
-		g.stepDown("the other voters are out of reach")
+	case !rep.elector.quorumUp():
+		rep.stepDown("the other voters are out of reach")
 		return true
-	case g.deserted():
-		g.stepDown("the other voters do not follow it")
+	case rep.deserted():
+		rep.stepDown("the other voters do not follow it")
 		return true
-	case g.staleReplica():
-		g.stepDown("the group has moved away from all these voters")
+	case rep.memberKeeper.staleReplica():
+		rep.stepDown("the group has moved away from all these voters")
 		return true
 	}
-	l := g.lead
-	l.restartID, l.nextRestartID = l.nextRestartID, g.log.head.Commit
+	l := rep.lead
+	l.restartID, l.nextRestartID = l.nextRestartID, rep.log.head.Commit
 	lacking := len(l.barriers) > 0
-	for _, node := range g.others() {
-		if g.host.Up(node) {
-			f, p := g.follower(node), g.progress(node)
-			g.tendOutgoing(node, f, p)
-			lacking = lacking || p.Match < g.log.last().index || f.commit < g.log.head.Commit || !f.sound
+	for _, node := range rep.others() {
+		if rep.host.Up(node) {
+			f, p := rep.follower(node), rep.progress(node)
+			rep.snapshotter.tendOutgoing(node, f, p)
+			lacking = lacking || p.Match < rep.log.last().index || f.commit < rep.log.head.Commit || !f.sound
 		}
 	}
 	// Heartbeats are what repairs lost messages: an answer to one makes Raft send again.
-	if lacking && g.host.now%heartbeatEvery == 0 {
-		g.node.Tick()
-		g.touch()
+	if lacking && rep.host.now%heartbeatEvery == 0 {
+		rep.node.Tick()
+		rep.pipeline.touch()
 	}
 	if !lacking {
-		g.readBacks = nil
+		rep.readBacks = nil
 	}
-	if !g.status.Leading {
-		g.yieldToSource()
+	if !rep.status.Leading {
+		rep.holder.yieldToSource()
 		return true
 	}
-	handing := g.tendHandOver()
-	changing := l.successor == nil && g.reconcile()
+	handing := rep.elector.tendHandOver()
+	changing := l.successor == nil && rep.memberKeeper.reconcile()
 	return lacking || handing || changing
 }
 
-func (g *Group) caughtUp(node string) bool {
-	return node == g.host.name || g.host.Up(node) && g.follower(node).sound && g.progress(node).Match >= g.lead.restartID
+func (rep *replicator) caughtUp(node string) bool {
+	return node == rep.host.name || rep.host.Up(node) && rep.follower(node).sound && rep.progress(node).Match >= rep.lead.restartID
 }
 
-func (g *Group) settled() bool {
-	if g.lead == nil || !g.status.Leading || !g.asPlaced() || g.membershipSync > g.host.syncer.durable {
+func (rep *replicator) settled() bool {
+	if rep.lead == nil || !rep.status.Leading || !rep.memberKeeper.asPlaced() || rep.memberKeeper.membershipSync > rep.host.syncer.durable {
 		return false
 	}
-	return !slices.ContainsFunc(g.placement, func(node string) bool { return !g.caughtUp(node) || !g.knownCurrent(node) })
+	return !slices.ContainsFunc(rep.placement, func(node string) bool { return !rep.caughtUp(node) || !rep.prover.knownCurrent(node) })
 }

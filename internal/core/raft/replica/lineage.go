@@ -27,6 +27,12 @@ type loggedRestart struct {
 	restartID uint32
 }
 
+// historian tells a group's history from a rival one, and begins a new one on an operator's word. It has no state of its own,
+// because all that it judges must survive a restart, and so is in the log and the applied index.
+type historian struct {
+	*Group
+}
+
 func (r *Restart) restartID() uint32 { return uint32(r.Nonce) }
 
 func extendLineage(lineage []uint32, r *Restart) []uint32 {
@@ -37,10 +43,10 @@ func extendLineage(lineage []uint32, r *Restart) []uint32 {
 }
 
 // lineage returns the restart IDs that the replica knows to be committed, and those after them in its log.
-func (g *Group) lineage() (committed, pending []uint32) {
-	committed = slices.Clip(g.applied.Lineage)
-	for _, r := range g.log.restarts {
-		if r.index <= g.log.head.Commit {
+func (hs *historian) lineage() (committed, pending []uint32) {
+	committed = slices.Clip(hs.applied.Lineage)
+	for _, r := range hs.log.restarts {
+		if r.index <= hs.log.head.Commit {
 			committed = append(committed, r.restartID)
 		} else {
 			pending = append(pending, r.restartID)
@@ -51,17 +57,17 @@ func (g *Group) lineage() (committed, pending []uint32) {
 
 // lostAllButLineage reports whether damage has left the replica no entry and no state, but only its log's head. It then reports no
 // lineage. Otherwise replicas that lack its last Restart would be erased for a history that nobody can send them, and none could ever lead.
-func (g *Group) lostAllButLineage() bool {
-	d, damaged := errors.AsType[*engine.Damage](g.held)
-	return g.log.last().index == 0 && damaged && d.Lasting()
+func (hs *historian) lostAllButLineage() bool {
+	d, damaged := errors.AsType[*engine.Damage](hs.holder.held)
+	return hs.log.last().index == 0 && damaged && d.Lasting()
 }
 
 // newestRestartID returns the last restart ID in the log, whether or not it is committed.
-func (g *Group) newestRestartID() uint32 {
-	if n := len(g.log.restarts); n > 0 {
-		return g.log.restarts[n-1].restartID
+func (hs *historian) newestRestartID() uint32 {
+	if n := len(hs.log.restarts); n > 0 {
+		return hs.log.restarts[n-1].restartID
 	}
-	return lastRestartID(g.applied.Lineage)
+	return lastRestartID(hs.applied.Lineage)
 }
 
 func lastRestartID(lineage []uint32) uint32 {
@@ -75,8 +81,8 @@ func holdsRestartID(r *replicapb.Report, restartID uint32) bool {
 	return restartID == 0 || slices.Contains(r.Lineage, restartID) || slices.Contains(r.PendingLineage, restartID)
 }
 
-func (g *Group) holdsRestartID(restartID uint32) bool {
-	committed, pending := g.lineage()
+func (hs *historian) holdsRestartID(restartID uint32) bool {
+	committed, pending := hs.lineage()
 	return restartID == 0 || slices.Contains(committed, restartID) || slices.Contains(pending, restartID)
 }
 
@@ -107,24 +113,24 @@ func mainLine(replicas []*replicapb.Report) (main *replicapb.Report) {
 // own, and the next leader's first entry then makes it the worse log.
 //
 // Raising the term beforehand (unheardTerms) is not enough, since the rival's may have been raised too, and more often.
-func (g *Group) mayBeRival(node string) bool {
-	r := g.answer(node)
+func (hs *historian) mayBeRival(node string) bool {
+	r := hs.verifier.answer(node)
 	if r == nil {
-		return slices.Contains(g.unheard, node)
+		return slices.Contains(hs.verifier.unheard, node)
 	}
-	if !g.log.last().before(lastOf(r)) {
+	if !hs.log.last().before(lastOf(r)) {
 		return false
 	}
-	committed, _ := g.lineage()
+	committed, _ := hs.lineage()
 	return !holdsRestartID(r, lastRestartID(committed))
 }
 
 // outvoted reports whether most voters have reached a term without this replica's last Restart. A rival's word that it
 // leads does not show that, since it may only have been paused.
-func (g *Group) outvoted(term uint64) bool {
-	voters, against := g.membership().GetVoters(), 0
+func (hs *historian) outvoted(term uint64) bool {
+	voters, against := hs.membership().GetVoters(), 0
 	for _, node := range voters {
-		if r := g.answer(node); r != nil && r.Term >= term && !holdsRestartID(r, lastRestartID(g.applied.Lineage)) {
+		if r := hs.verifier.answer(node); r != nil && r.Term >= term && !holdsRestartID(r, lastRestartID(hs.applied.Lineage)) {
 			against++
 		}
 	}
@@ -133,14 +139,14 @@ func (g *Group) outvoted(term uint64) bool {
 
 // contradictsCommitted reports whether an append would replace an entry that this replica holds as
 // committed. No leader of its own lineage sends one.
-func (g *Group) contradictsCommitted(m *raftpb.Message) bool {
+func (hs *historian) contradictsCommitted(m *raftpb.Message) bool {
 	differs := func(index, term uint64) bool {
-		held, err := g.log.Term(index)
+		held, err := hs.log.Term(index)
 		if err != nil { // Terms only rise along a log, so an entry that is trimmed had none above the base's.
-			return index < g.log.head.BaseIndex && term > g.log.head.BaseTerm
+			return index < hs.log.head.BaseIndex && term > hs.log.head.BaseTerm
 		}
-		return index <= g.log.head.Commit && held != term
+		return index <= hs.log.head.Commit && held != term
 	}
-	return m.GetTerm() >= g.term() && (differs(m.GetIndex(), m.GetLogTerm()) ||
+	return m.GetTerm() >= hs.term() && (differs(m.GetIndex(), m.GetLogTerm()) ||
 		slices.ContainsFunc(m.Entries, func(e *raftpb.Entry) bool { return differs(e.GetIndex(), e.GetTerm()) }))
 }

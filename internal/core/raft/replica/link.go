@@ -97,11 +97,11 @@ func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 			h.m.Log().Warn("dropped a malformed batch of Raft messages", "from", from.Name)
 		case g == nil:
 			h.reportNoReplica(p, e)
-		case g.erasing:
+		case g.eraser.erasing:
 		case g.log.hasGap():
-			g.gapSearch.overhear(e.report)
+			g.logMender.gapSearch.overhear(e.report)
 		case e.report != nil:
-			g.receiveReport(p, e.report)
+			g.verifier.receiveReport(p, e.report)
 		default:
 			g.receive(p, e)
 		}

@@ -14,6 +14,14 @@ import (
 // nobody is a Raft ID that no node has. A vote for it is a vote used up.
 const nobody = 1
 
+// memberKeeper brings a group's members into line with its placement, one change at a time.
+type memberKeeper struct {
+	*Group
+
+	membershipSync uint64                // the sync that records that the membership is committed
+	heldMembership *replicapb.Membership // what Raft was started with, if the replica was held then
+}
+
 // raftID is a node's ID in every group. It avoids the values that Raft reserves.
 func raftID(node string) uint64 { return xxh3.HashString(node)>>1 | 2 }
 
@@ -55,9 +63,9 @@ func membershipIn(e *raftpb.Entry) *replicapb.Membership {
 
 // committedMembership returns the last membership that the replica knows to be committed, and those that follow
 // it in the log. After a restart it may be well ahead of the one that is applied.
-func (g *Group) committedMembership() (*replicapb.Membership, []*replicapb.Membership) {
-	membership, pending := g.membership(), g.log.memberships
-	for len(pending) > 0 && pending[0].Index <= g.log.head.Commit {
+func (mk *memberKeeper) committedMembership() (*replicapb.Membership, []*replicapb.Membership) {
+	membership, pending := mk.membership(), mk.log.memberships
+	for len(pending) > 0 && pending[0].Index <= mk.log.head.Commit {
 		membership, pending = pending[0], pending[1:]
 	}
 	return membership, pending
@@ -65,24 +73,24 @@ func (g *Group) committedMembership() (*replicapb.Membership, []*replicapb.Membe
 
 // switchMembership tells Raft of the membership that has just been applied. Additions come first, since Raft
 // will not be left without a voter.
-func (g *Group) switchMembership(before *replicapb.Membership) {
-	now := g.membership()
+func (mk *memberKeeper) switchMembership(before *replicapb.Membership) {
+	now := mk.membership()
 	for _, node := range union(union(now.Voters, now.Learners), union(before.GetVoters(), before.GetLearners())) {
 		was, _ := changeFor(before, node)
 		change, member := changeFor(now, node)
 		if change != was {
-			g.changeMember(raftID(node), change)
+			mk.changeMember(raftID(node), change)
 		}
-		if !member && g.lead != nil {
-			g.resetFollower(node)
+		if !member && mk.lead != nil {
+			mk.replicator.resetFollower(node)
 		}
 	}
 	// With the commit index on disk, a restart will not wait for a voter that has been removed.
-	g.log.saveHead()
-	g.membershipSync = g.host.syncer.request()
-	g.touch()
-	g.meetPeers()
-	g.wake()
+	mk.log.saveHead()
+	mk.membershipSync = mk.host.syncer.request()
+	mk.pipeline.touch()
+	mk.meetPeers()
+	mk.wake()
 }
 
 // changeFor returns the change that gives a node its place in a membership, and whether it has one.
@@ -96,62 +104,62 @@ func changeFor(r *replicapb.Membership, node string) (change raftpb.ConfChangeTy
 	return raftpb.ConfChangeRemoveNode, false
 }
 
-func (g *Group) changeMember(id uint64, change raftpb.ConfChangeType) {
-	g.node.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
+func (mk *memberKeeper) changeMember(id uint64, change raftpb.ConfChangeType) {
+	mk.node.ApplyConfChange(&raftpb.ConfChange{Type: &change, NodeId: &id})
 }
 
-func (g *Group) asPlaced() bool {
-	r := g.membership()
-	return len(r.Learners) == 0 && len(r.Voters) == len(g.placement) && len(without(r.Voters, g.placement...)) == 0
+func (mk *memberKeeper) asPlaced() bool {
+	r := mk.membership()
+	return len(r.Learners) == 0 && len(r.Voters) == len(mk.placement) && len(without(r.Voters, mk.placement...)) == 0
 }
 
 // staleReplica reports whether no voter is in the placement. Placements change a node at a time, so this is
 // a group that old disks have revived. If it led, it would send itself over the real one.
-func (g *Group) staleReplica() bool {
-	voters := g.membership().GetVoters()
-	return g.placement != nil && len(without(voters, g.placement...)) == len(voters)
+func (mk *memberKeeper) staleReplica() bool {
+	voters := mk.membership().GetVoters()
+	return mk.placement != nil && len(without(voters, mk.placement...)) == len(voters)
 }
 
 // reconcile takes the leader's membership one step toward the placement, and reports whether they differ.
-func (g *Group) reconcile() bool {
-	if g.placement == nil || g.asPlaced() {
+func (mk *memberKeeper) reconcile() bool {
+	if mk.placement == nil || mk.asPlaced() {
 		return false
 	}
-	if next := g.nextMembership(); next != nil && len(g.log.memberships) == 0 {
-		g.logger().Info("changing members", "voters", next.Voters, "learners", next.Learners)
-		_ = g.node.ProposeConfChange(membershipChange(next)) // if it is dropped, the next tick tries again
-		g.touch()
+	if next := mk.nextMembership(); next != nil && len(mk.log.memberships) == 0 {
+		mk.logger().Info("changing members", "voters", next.Voters, "learners", next.Learners)
+		_ = mk.node.ProposeConfChange(membershipChange(next)) // if it is dropped, the next tick tries again
+		mk.pipeline.touch()
 	}
 	return true
 }
 
 // nextMembership adds before it removes, so that a move never leaves the group with fewer replicas.
-func (g *Group) nextMembership() *replicapb.Membership {
-	voters, learners := g.membership().Voters, g.membership().Learners
-	if unwanted := without(learners, g.placement...); len(unwanted) > 0 {
+func (mk *memberKeeper) nextMembership() *replicapb.Membership {
+	voters, learners := mk.membership().Voters, mk.membership().Learners
+	if unwanted := without(learners, mk.placement...); len(unwanted) > 0 {
 		return &replicapb.Membership{Voters: voters, Learners: without(learners, unwanted...)}
 	}
-	if len(voters) > len(g.placement) {
-		for _, node := range without(without(voters, g.placement...), g.host.name) {
-			if rest := without(voters, node); g.quorumCaughtUp(rest) {
+	if len(voters) > len(mk.placement) {
+		for _, node := range without(without(voters, mk.placement...), mk.host.name) {
+			if rest := without(voters, node); mk.quorumCaughtUp(rest) {
 				return &replicapb.Membership{Voters: rest, Learners: learners}
 			}
 		}
 		return nil
 	}
-	for _, node := range without(g.placement, voters...) {
+	for _, node := range without(mk.placement, voters...) {
 		if !slices.Contains(learners, node) {
 			return &replicapb.Membership{Voters: voters, Learners: union(learners, []string{node})}
 		}
-		if more := union(voters, []string{node}); g.caughtUp(node) && g.quorumCaughtUp(more) {
+		if more := union(voters, []string{node}); mk.replicator.caughtUp(node) && mk.quorumCaughtUp(more) {
 			return &replicapb.Membership{Voters: more, Learners: without(learners, node)}
 		}
 	}
 	return nil
 }
 
-func (g *Group) quorumCaughtUp(voters []string) bool {
-	behind := slices.DeleteFunc(slices.Clone(voters), g.caughtUp)
+func (mk *memberKeeper) quorumCaughtUp(voters []string) bool {
+	behind := slices.DeleteFunc(slices.Clone(voters), mk.replicator.caughtUp)
 	return 2*len(behind) < len(voters)
 }
 

@@ -18,8 +18,8 @@ import (
 // Suppose that a and b are adding c. a sends c the promotion and one more entry, and loses power before
 // it has synced that entry. Now c has the longest log, so nobody else can be elected, and c does not know
 // that it may stand. With this rule a newcomer's log has only what a quorum of the voters has too.
-func (g *Group) withholdUncommitted(m *raftpb.Message) {
-	if membership, _ := g.committedMembership(); !slices.Contains(membership.GetVoters(), g.host.name) {
+func (mk *memberKeeper) withholdUncommitted(m *raftpb.Message) {
+	if membership, _ := mk.committedMembership(); !slices.Contains(membership.GetVoters(), mk.host.name) {
 		committed := m.GetCommit() - min(m.GetCommit(), m.GetIndex())
 		m.Entries = m.Entries[:min(uint64(len(m.Entries)), committed)]
 	}
@@ -33,43 +33,43 @@ func (g *Group) withholdUncommitted(m *raftpb.Message) {
 //
 // The log itself can show it too, since a leader proposes a membership only once the last is committed. That matters if every
 // replica has lost its note of the commit, and the longest log is that of a newcomer which does not know that it may stand.
-func (g *Group) learnMembership(r *replicapb.Report) {
-	if g.node == nil || g.leader != nil || g.lead != nil {
+func (mk *memberKeeper) learnMembership(r *replicapb.Report) {
+	if mk.node == nil || mk.leader != nil || mk.lead != nil {
 		return
 	}
-	commit := g.log.head.Commit
-	if at := (position{r.Membership.GetTerm(), r.Membership.GetIndex()}); g.sharesHistory(r) && g.log.holds(at) {
+	commit := mk.log.head.Commit
+	if at := (position{r.Membership.GetTerm(), r.Membership.GetIndex()}); mk.sharesHistory(r) && mk.log.holds(at) {
 		commit = max(commit, at.index)
 	}
-	if memberships := g.log.memberships; len(memberships) > 1 {
+	if memberships := mk.log.memberships; len(memberships) > 1 {
 		commit = max(commit, memberships[len(memberships)-2].Index)
 	}
-	if commit > g.log.head.Commit { // Raft takes a commit index only from a leader, or from the disk as it starts.
-		g.stopRaft()
-		g.log.head.Commit = commit
-		g.startRaft()
+	if commit > mk.log.head.Commit { // Raft takes a commit index only from a leader, or from the disk as it starts.
+		mk.stopRaft()
+		mk.log.head.Commit = commit
+		mk.startRaft()
 	}
 }
 
 // sharesHistory reports whether a position means the same entry to another replica as to this one. The other
 // may know of the commit of a Restart that this one only has in its log.
-func (g *Group) sharesHistory(r *replicapb.Report) bool {
-	committed, _ := g.lineage()
+func (mk *memberKeeper) sharesHistory(r *replicapb.Report) bool {
+	committed, _ := mk.historian.lineage()
 	mine := lastRestartID(committed)
-	return !r.Suspect && r.RecoveryGeneration.GetNumber() == g.recoveryGeneration() && g.holdsRestartID(lastRestartID(r.Lineage)) && (mine == 0 || slices.Contains(r.Lineage, mine))
+	return !r.Suspect && r.RecoveryGeneration.GetNumber() == mk.recoveryGeneration() && mk.historian.holdsRestartID(lastRestartID(r.Lineage)) && (mine == 0 || slices.Contains(r.Lineage, mine))
 }
 
 // membershipAnnounced reports whether this replica leads, and most voters know that its membership is committed.
 //
 // Until then a replica that has been removed must stay. In the example above, had c erased itself
 // on a's word, b and d would have had neither its vote nor its news.
-func (g *Group) membershipAnnounced() bool {
-	if g.lead == nil {
+func (mk *memberKeeper) membershipAnnounced() bool {
+	if mk.lead == nil {
 		return false
 	}
-	membership, _ := g.committedMembership()
-	unaware := slices.DeleteFunc(without(membership.GetVoters(), g.host.name), func(node string) bool {
-		return g.follower(node).commit >= membership.GetIndex()
+	membership, _ := mk.committedMembership()
+	unaware := slices.DeleteFunc(without(membership.GetVoters(), mk.host.name), func(node string) bool {
+		return mk.replicator.follower(node).commit >= membership.GetIndex()
 	})
 	return 2*len(unaware) < len(membership.GetVoters())
 }

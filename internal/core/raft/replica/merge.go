@@ -49,35 +49,35 @@ func sameState(a, b *replicapb.Applied) bool {
 
 // mergeOrAdvance reports whether a merge, or the way to another replica's checkpoint, is under way.
 func (round *repairRound) mergeOrAdvance() bool {
-	g, r, own := round.group, &round.group.repair, round.saved
-	if g.merging() {
+	g, r, own := round.group, &round.group.repairer.repair, round.saved
+	if g.repairer.merging() {
 		return true
 	}
-	if !r.indexDamaged || g.stateless || own == nil || own.Marker != nil || g.reassembly != nil || g.boundByPromise() ||
-		g.troubledSince == 0 || g.host.now-g.troubledSince < mergeAfter {
+	if !r.indexDamaged || g.holder.stateless || own == nil || own.Marker != nil || g.repairer.reassembly != nil || g.holder.boundByPromise() ||
+		g.repairer.troubledSince == 0 || g.host.now-g.repairer.troubledSince < mergeAfter {
 		return false
 	}
 	var level []string
 	var ahead []uint64
-	for _, node := range g.fellows() {
+	for _, node := range g.repairer.fellows() {
 		switch reply := round.replies[node]; {
 		case reply.GetSaved() == nil || reply.Abandoned:
 		case sameState(own, reply.Saved):
 			level = append(level, node)
-		case reply.Saved.Index > g.sealed.applied.Index && g.log.holds(position{reply.Saved.Term, reply.Saved.Index}) && (reply.Held || g.held != nil):
+		case reply.Saved.Index > g.checkpointer.sealed.applied.Index && g.log.holds(position{reply.Saved.Term, reply.Saved.Index}) && (reply.Held || g.holder.held != nil):
 			ahead = append(ahead, reply.Saved.Index) // Two that both serve would only chase each other.
 		}
 	}
 	switch {
 	case len(level) > 0 && r.mayTry(g.host.now, fmt.Sprint("merge ", own.Index, level)):
-		g.mergeWith(level, own)
+		g.repairer.mergeWith(level, own)
 	case len(ahead) > 0 && r.mayTry(g.host.now, fmt.Sprint("advance ", slices.Min(ahead))):
-		g.advanceTo(slices.Min(ahead))
+		g.repairer.advanceTo(slices.Min(ahead))
 	}
-	return g.merging()
+	return g.repairer.merging()
 }
 
-func (g *Group) merging() bool { return g.merge != nil || g.stopAt != 0 }
+func (rr *repairer) merging() bool { return rr.merge != nil || rr.holder.stopAt != 0 }
 
 // mayTry reports whether an attempt has not been made lately, and notes it.
 func (r *repair) mayTry(now ticks, attempt string) bool {
@@ -92,34 +92,34 @@ func (r *repair) mayTry(now ticks, attempt string) bool {
 }
 
 // advanceTo applies the log again from the last checkpoint, and stops at an index to make another.
-func (g *Group) advanceTo(index uint64) {
-	g.logger().Info("applying the log up to another replica's checkpoint, to merge the two", "from", g.sealed.applied.Index, "to", index)
-	g.holding = holding{spoiled: true, shown: g.shown, stopAt: index}
-	g.publish()
-	g.rewind()
+func (rr *repairer) advanceTo(index uint64) {
+	rr.logger().Info("applying the log up to another replica's checkpoint, to merge the two", "from", rr.checkpointer.sealed.applied.Index, "to", index)
+	rr.holder.holding = holding{spoiled: true, shown: rr.holder.shown, stopAt: index}
+	rr.publish()
+	rr.holder.rewind()
 }
 
 // checkpointIfAdvanced follows each job, and each rewind, since a checkpoint that was under way may have passed the index.
-func (g *Group) checkpointIfAdvanced() {
-	if index := g.stopAt; index != 0 && g.applied.Index >= index && !g.spoiled {
-		g.seal()
-		g.host.awaitSaved([]*Group{g}, func() {
-			if g.stopAt == index {
-				g.stopAt, g.repair.at = 0, 0
-				g.publish()
-				g.applySoon()
-				g.host.turnSoon()
+func (rr *repairer) checkpointIfAdvanced() {
+	if index := rr.holder.stopAt; index != 0 && rr.applied.Index >= index && !rr.holder.spoiled {
+		rr.checkpointer.seal()
+		rr.host.awaitSaved([]*Group{rr.Group}, func() {
+			if rr.holder.stopAt == index {
+				rr.holder.stopAt, rr.repair.at = 0, 0
+				rr.publish()
+				rr.applier.applySoon()
+				rr.host.turnSoon()
 			}
 		})
 	}
 }
 
-func (g *Group) mergeWith(others []string, at *replicapb.Applied) {
-	g.logger().Warn("no replica can send a snapshot; merging checkpoints", "with", others, "index", at.Index)
-	m := &merge{group: g, applied: at, builder: g.keys.NewBuilder(), donors: append([]string{g.host.name}, others...)}
-	g.merge = m
-	g.host.offLoop(func() error {
-		m.builder.Set(g.id.appliedKey(), codec.Encode(at))
+func (rr *repairer) mergeWith(others []string, at *replicapb.Applied) {
+	rr.logger().Warn("no replica can send a snapshot; merging checkpoints", "with", others, "index", at.Index)
+	m := &merge{group: rr.Group, applied: at, builder: rr.keys.NewBuilder(), donors: append([]string{rr.host.name}, others...)}
+	rr.merge = m
+	rr.host.offLoop(func() error {
+		m.builder.Set(rr.id.appliedKey(), codec.Encode(at))
 		return m.builder.Pause()
 	}, m.next)
 }
@@ -137,7 +137,7 @@ func (m *merge) next(err error) {
 		if m.last != nil {
 			request.Start = after(m.last)
 		}
-		g.askForPiece(m.donors[0], request, func(reply *replicapb.RepairReply) {
+		g.repairer.askForPiece(m.donors[0], request, func(reply *replicapb.RepairReply) {
 			h.offLoop(func() error { return m.take(reply) }, m.next)
 		})
 	}
@@ -146,8 +146,8 @@ func (m *merge) next(err error) {
 // stillWanted reports whether the checkpoint that is being copied is still the replica's own, which its log follows.
 func (m *merge) stillWanted() bool {
 	g := m.group
-	return !g.erasing && !g.installing && !g.stateless && g.repair.indexDamaged && !g.boundByPromise() &&
-		g.saved == m.applied.Index && g.log.holds(position{m.applied.Term, m.applied.Index})
+	return !g.eraser.erasing && !g.snapshotter.installing && !g.holder.stateless && g.repairer.repair.indexDamaged && !g.holder.boundByPromise() &&
+		g.checkpointer.saved == m.applied.Index && g.log.holds(position{m.applied.Term, m.applied.Index})
 }
 
 var errLostEverywhere = errors.New("some keys cannot be read in any checkpoint at that index")
@@ -189,16 +189,16 @@ func (m *merge) install() {
 		return
 	}
 	g.logger().Info("the merged checkpoint is whole", "index", m.applied.Index)
-	g.shown = max(g.shown, g.applied.Index)
-	g.replaceKeys(m.builder, m.applied)
+	g.holder.shown = max(g.holder.shown, g.applied.Index)
+	g.eraser.replaceKeys(m.builder, m.applied)
 }
 
 func (m *merge) abort(cause error) {
 	g := m.group
 	g.logger().Warn("gave up merging checkpoints, for now", "error", cause)
-	g.merge = nil
-	for attempt := range g.repair.tried {
-		g.repair.tried[attempt] = g.host.now // A replica may take longer than the pause, and no reassembly begins during one.
+	g.repairer.merge = nil
+	for attempt := range g.repairer.repair.tried {
+		g.repairer.repair.tried[attempt] = g.host.now // A replica may take longer than the pause, and no reassembly begins during one.
 	}
 	g.host.discard(m.builder)
 }

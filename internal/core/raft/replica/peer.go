@@ -69,11 +69,11 @@ func (h *Host) want(name string) *peer {
 	return p
 }
 
-func (g *Group) meetPeers() {
-	for _, names := range [][]string{g.placement, g.membership().GetVoters(), g.membership().GetLearners(), {g.status.Leader}} {
+func (mk *memberKeeper) meetPeers() {
+	for _, names := range [][]string{mk.placement, mk.membership().GetVoters(), mk.membership().GetLearners(), {mk.status.Leader}} {
 		for _, name := range names {
-			if name != g.host.name && name != "" {
-				g.host.want(name)
+			if name != mk.host.name && name != "" {
+				mk.host.want(name)
 			}
 		}
 	}
@@ -161,9 +161,9 @@ func (p *peer) reborn(bootID uint64) {
 	p.update(false, false)
 	p.bootID, p.link, p.punctuality = bootID, link{}, punctuality{}
 	for _, g := range h.sorted {
-		delete(g.reports, p.name)
+		delete(g.verifier.reports, p.name)
 		if g.lead != nil {
-			g.resetFollower(p.name)
+			g.replicator.resetFollower(p.name)
 		}
 	}
 }
@@ -190,14 +190,14 @@ func (p *peer) change(alter func()) {
 	h.m.Log().Debug("a peer changed", "peer", p.name, "up", p.up())
 	for _, g := range h.sorted {
 		switch {
-		case g.erasing:
+		case g.eraser.erasing:
 		case g.leader == p:
-			g.forgetLeader()
-			g.maybeCampaign()
+			g.elector.forgetLeader()
+			g.elector.maybeCampaign()
 		case g.lead != nil:
-			g.followerChanged(p)
-		case g.leader == nil && p.up() && slices.Contains(g.consulted(), p.name):
-			g.ask(p)
+			g.replicator.followerChanged(p)
+		case g.leader == nil && p.up() && slices.Contains(g.verifier.consulted(), p.name):
+			g.verifier.ask(p)
 		}
 	}
 }

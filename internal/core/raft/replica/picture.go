@@ -18,11 +18,11 @@ type picture struct {
 	voters []string
 }
 
-func (g *Group) picture() picture {
-	replicas := g.reportsAround(union(g.placement, g.newcomers()))
+func (vf *verifier) picture() picture {
+	replicas := vf.reportsAround(union(vf.placement, vf.newcomers()))
 	if !slices.ContainsFunc(replicas, func(r *replicapb.Report) bool { return r.LastIndex != 0 }) {
 		// Nobody that this replica knows of holds anything, but somebody who knows of it may.
-		replicas = g.reportsAround(slices.Sorted(maps.Keys(g.reports)))
+		replicas = vf.reportsAround(slices.Sorted(maps.Keys(vf.reports)))
 	}
 	main := mainLine(replicas)
 	p := picture{restartID: lastRestartID(main.Lineage), main: main, running: !main.Suspect}
@@ -51,14 +51,14 @@ func (g *Group) picture() picture {
 // newcomers returns the nodes that count this replica as a voter, in a later membership of the same lineage.
 // Ordinarily it hears of them from the voters that it knows. But on an operator's word it may go on
 // without those, and would then erase the only replica that has what was committed since.
-func (g *Group) newcomers() (nodes []string) {
-	if !g.vouched && !g.host.Vouched() {
+func (vf *verifier) newcomers() (nodes []string) {
+	if !vf.vouched && !vf.host.Vouched() {
 		return nil
 	}
-	own := g.report()
-	for _, node := range slices.Sorted(maps.Keys(g.reports)) {
-		if r := g.answer(node); r != nil && r.Membership.GetIndex() > own.Membership.GetIndex() &&
-			slices.Contains(r.Membership.Voters, g.host.name) && holdsRestartID(r, lastRestartID(own.Lineage)) {
+	own := vf.report()
+	for _, node := range slices.Sorted(maps.Keys(vf.reports)) {
+		if r := vf.answer(node); r != nil && r.Membership.GetIndex() > own.Membership.GetIndex() &&
+			slices.Contains(r.Membership.Voters, vf.host.name) && holdsRestartID(r, lastRestartID(own.Lineage)) {
 			nodes = append(nodes, node)
 		}
 	}
@@ -67,12 +67,12 @@ func (g *Group) newcomers() (nodes []string) {
 
 // reportsAround returns this replica's own report, the answers of some nodes, and those of every voter that
 // any of them names. Other reports may be from replicas that have left the group.
-func (g *Group) reportsAround(nodes []string) (replicas []*replicapb.Report) {
-	nodes = union([]string{g.host.name}, nodes)
+func (vf *verifier) reportsAround(nodes []string) (replicas []*replicapb.Report) {
+	nodes = union([]string{vf.host.name}, nodes)
 	for i := 0; i < len(nodes); i++ {
-		r := g.answer(nodes[i])
+		r := vf.answer(nodes[i])
 		if i == 0 {
-			r = g.report()
+			r = vf.report()
 		} else if r == nil {
 			continue
 		}
@@ -86,8 +86,8 @@ func (g *Group) reportsAround(nodes []string) (replicas []*replicapb.Report) {
 }
 
 // answer returns a node's report, if it was written in this recovery generation and since this replica became suspect.
-func (g *Group) answer(node string) *replicapb.Report {
-	if r := g.reports[node]; r.GetEcho() == g.nonce && r.RecoveryGeneration.GetNumber() == g.recoveryGeneration() {
+func (vf *verifier) answer(node string) *replicapb.Report {
+	if r := vf.reports[node]; r.GetEcho() == vf.nonce && r.RecoveryGeneration.GetNumber() == vf.recoveryGeneration() {
 		return r
 	}
 	return nil

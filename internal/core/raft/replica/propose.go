@@ -48,13 +48,13 @@ func (g *Group) Propose(parts ...[]byte) error {
 	}
 	// One round's proposals share an entry, and with it all that Raft spends on an entry.
 	if len(l.proposals)+size > applyBytes {
-		g.submitProposals()
+		g.pipeline.submitProposals()
 	}
 	before := len(l.proposals)
 	if before == 0 {
 		l.proposals = append(l.proposals, kindProposals)
 		l.stopwatch.proposed = g.host.m.Now()
-		g.joinRound()
+		g.pipeline.joinRound()
 	}
 	l.proposals = appendNumbers(l.proposals, uint64(size))
 	for _, part := range parts {
@@ -66,15 +66,15 @@ func (g *Group) Propose(parts ...[]byte) error {
 	return nil
 }
 
-func (g *Group) submitProposals() {
-	l := g.lead
+func (pl *pipeline) submitProposals() {
+	l := pl.lead
 	if len(l.proposals) == 0 {
 		return
 	}
-	g.host.m.Observe(machine.StageRound, g.host.m.Now().Sub(l.stopwatch.proposed))
+	pl.host.m.Observe(machine.StageRound, pl.host.m.Now().Sub(l.stopwatch.proposed))
 	// Raft copies the data. It refuses only if it has just lost the lead, which Status will show.
-	_ = g.node.Propose(l.proposals)
-	g.touch()
+	_ = pl.node.Propose(l.proposals)
+	pl.touch()
 	l.proposals = l.proposals[:0]
 	if cap(l.proposals) > applyBytes {
 		l.proposals = nil
@@ -82,26 +82,26 @@ func (g *Group) submitProposals() {
 }
 
 // proposeRestart runs before a new leader can be Leading, so nothing of its own precedes the Restart.
-func (g *Group) proposeRestart() {
-	if g.lead != nil && g.owed.term > g.term() {
+func (pl *pipeline) proposeRestart() {
+	if pl.lead != nil && pl.verifier.owed.term > pl.term() {
 		// No Restart of this term would settle the suspected loss. Its owner would end this term by answering
 		// a heartbeat, but it may have died, and the group would then never be led.
-		g.yieldToTerm(g.owed.term)
+		pl.replicator.yieldToTerm(pl.verifier.owed.term)
 		return
 	}
-	if g.lead == nil || g.owed.term == 0 || g.lead.restarted {
+	if pl.lead == nil || pl.verifier.owed.term == 0 || pl.lead.restarted {
 		return
 	}
-	data := []byte{kindRestart, byte(flagIf(g.owed.whole, flagWhole) | flagIf(g.owed.lossy, flagLossy))}
-	g.lead.restarted = g.node.Propose(binary.BigEndian.AppendUint64(data, g.host.m.Random()|1)) == nil
-	g.lead.branched = g.lead.branched || g.lead.restarted
+	data := []byte{kindRestart, byte(flagIf(pl.verifier.owed.whole, flagWhole) | flagIf(pl.verifier.owed.lossy, flagLossy))}
+	pl.lead.restarted = pl.node.Propose(binary.BigEndian.AppendUint64(data, pl.host.m.Random()|1)) == nil
+	pl.lead.branched = pl.lead.branched || pl.lead.restarted
 }
 
 // proposeBranch runs before a leader proposes anything at an index where another replica may hold
 // something else. Should the disks that decided between the two be lost, the other comes back to life.
-func (g *Group) proposeBranch() {
-	if l := g.lead; l != nil && !l.branched {
-		l.branched = g.id == DirectoryGroup || g.node.Propose(binary.BigEndian.AppendUint64([]byte{kindBranch}, g.host.m.Random()|1)) == nil
+func (pl *pipeline) proposeBranch() {
+	if l := pl.lead; l != nil && !l.branched {
+		l.branched = pl.id == DirectoryGroup || pl.node.Propose(binary.BigEndian.AppendUint64([]byte{kindBranch}, pl.host.m.Random()|1)) == nil
 	}
 }
 

@@ -23,13 +23,13 @@ const (
 // startRaft has the replica take part in Raft, from what its log and state say.
 func (g *Group) startRaft() {
 	g.log.saveHeadWith(g.applied)
-	g.wrote = g.host.syncer.request()
+	g.pipeline.wrote = g.host.syncer.request()
 	// A replica that is held may have the best log, and then only it can be elected. Raft would not let it stand with a change
 	// of members unapplied, so it is told that all are. It is started afresh before anything is applied.
 	applied := g.applied.Index
-	if g.heldMembership = nil; g.held != nil {
+	if g.memberKeeper.heldMembership = nil; g.holder.held != nil {
 		applied = g.log.head.Commit
-		g.heldMembership, _ = g.committedMembership()
+		g.memberKeeper.heldMembership, _ = g.memberKeeper.committedMembership()
 	}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:      raftID(g.host.name),
@@ -53,22 +53,22 @@ func (g *Group) startRaft() {
 		MaxCommittedSizePerReady:  applyBytes,
 	})
 	g.host.must(err, "starting Raft")
-	g.node, g.acked = node, position{}
-	g.awaitElection(1)
-	g.touch()
+	g.node, g.pipeline.acked = node, position{}
+	g.elector.awaitElection(1)
+	g.pipeline.touch()
 }
 
 // stopRaft drops all that Raft has not yet handed over, as a crash would.
 func (g *Group) stopRaft() {
-	g.endLeadership()
-	g.node, g.leader, g.committed = nil, nil, nil
+	g.replicator.endLeadership()
+	g.node, g.leader, g.applier.committed = nil, nil, nil
 }
 
 // step gives Raft a message. Raft refuses only what comes from strangers or at the wrong time, and
 // to lose a message is always allowed.
 func (g *Group) step(m *raftpb.Message) {
 	_ = g.node.Step(m)
-	g.touch()
+	g.pipeline.touch()
 }
 
 // raftStorage is a log together with the membership that Raft starts from.

@@ -25,49 +25,49 @@ func (s raftStorage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo >= g.log.firstRecent() || lo <= g.log.head.BaseIndex {
 		return g.log.Entries(lo, hi, maxSize)
 	}
-	i := slices.IndexFunc(g.readBacks, func(r *readBack) bool { return r.first == lo })
-	if i < 0 || g.readBacks[i].entries == nil {
-		g.readBack(lo)
+	i := slices.IndexFunc(g.replicator.readBacks, func(r *readBack) bool { return r.first == lo })
+	if i < 0 || g.replicator.readBacks[i].entries == nil {
+		g.replicator.readBack(lo)
 		return nil, raft.ErrCompacted // the one error that Raft survives
 	}
-	entries := g.readBacks[i].entries
+	entries := g.replicator.readBacks[i].entries
 	entries = entries[:min(uint64(len(entries)), hi-lo)]
-	g.readBacks = slices.Delete(g.readBacks, i, i+1)
-	g.readBack(lo + uint64(len(entries)))
+	g.replicator.readBacks = slices.Delete(g.replicator.readBacks, i, i+1)
+	g.replicator.readBack(lo + uint64(len(entries)))
 	return slices.Clip(entries), nil
 }
 
 // readBack starts reading one append's worth of entries, unless that is under way or they are in memory.
-func (g *Group) readBack(first uint64) {
-	if first >= g.log.firstRecent() || slices.ContainsFunc(g.readBacks, func(r *readBack) bool { return r.first == first }) {
+func (rep *replicator) readBack(first uint64) {
+	if first >= rep.log.firstRecent() || slices.ContainsFunc(rep.readBacks, func(r *readBack) bool { return r.first == first }) {
 		return
 	}
 	var places []location
-	for i, size := first, 0; i < g.log.firstRecent(); i++ {
-		at := g.log.slot(i).at
+	for i, size := first, 0; i < rep.log.firstRecent(); i++ {
+		at := rep.log.slot(i).at
 		if size += int(at.size); size > appendBytes && i > first {
 			break
 		}
 		places = append(places, at)
 	}
-	r, reader := &readBack{first: first}, g.host.logs.reader()
-	g.readBacks = append(g.readBacks[max(0, len(g.readBacks)+1-mostReadBacks):], r)
+	r, reader := &readBack{first: first}, rep.host.logs.reader()
+	rep.readBacks = append(rep.readBacks[max(0, len(rep.readBacks)+1-mostReadBacks):], r)
 	var entries []*raftpb.Entry
-	g.host.m.Compute(g.host.whileOpen(func() { entries = reader.readAll(places) }), func() {
-		i := slices.Index(g.readBacks, r)
+	rep.host.m.Compute(rep.host.whileOpen(func() { entries = reader.readAll(places) }), func() {
+		i := slices.Index(rep.readBacks, r)
 		switch {
-		case i < 0 || g.host.closed:
+		case i < 0 || rep.host.closed:
 		case len(entries) > 0:
 			r.entries = entries
-			if g.lead != nil {
-				g.node.Tick()
-				g.touch()
+			if rep.lead != nil {
+				rep.node.Tick()
+				rep.pipeline.touch()
 			}
 		default:
-			g.readBacks = slices.Delete(g.readBacks, i, i+1)
-			if first > g.log.head.BaseIndex { // or else its segment was given up meanwhile
-				g.log.unreadable = max(g.log.unreadable, first)
-				g.wake()
+			rep.readBacks = slices.Delete(rep.readBacks, i, i+1)
+			if first > rep.log.head.BaseIndex { // or else its segment was given up meanwhile
+				rep.log.unreadable = max(rep.log.unreadable, first)
+				rep.wake()
 			}
 		}
 	})

@@ -63,7 +63,7 @@ type Holes struct {
 // Holes returns nil unless the keys were reassembled and the marker is still to come. It is for StateMachine.Load, and blocks.
 func (g *Group) Holes() (*Holes, error) {
 	value, err := g.keys.Get(g.id.holesKey())
-	if g.holes = nil; value == nil || err != nil {
+	if g.repairer.holes = nil; value == nil || err != nil {
 		return nil, err
 	}
 	d := decoder{rest: value[1:]}
@@ -71,17 +71,17 @@ func (g *Group) Holes() (*Holes, error) {
 	for len(d.rest) > 0 {
 		holes.Ranges = append(holes.Ranges, engine.Range{Start: d.bytes(), End: d.bytes()})
 	}
-	g.holes = holes
+	g.repairer.holes = holes
 	return holes, nil
 }
 
 // keepSkipped follows Load and Apply, and keeps the entries that are not yet counted as applied if the state machine skips some.
-func (g *Group) keepSkipped() {
-	l, marker := g.log, g.applied.Marker
-	if marker == nil || g.holes == nil || !g.holes.Skipping || !l.holds(position{g.applied.Term, g.applied.Index}) {
+func (rr *repairer) keepSkipped() {
+	l, marker := rr.log, rr.applied.Marker
+	if marker == nil || rr.holes == nil || !rr.holes.Skipping || !l.holds(position{rr.applied.Term, rr.applied.Index}) {
 		return
 	}
-	skipped := l.stretchesOf(overtaken, []*fragment{{slots: l.slots[g.applied.Index-l.head.BaseIndex : min(marker.Index, l.last().index)-l.head.BaseIndex]}})
+	skipped := l.stretchesOf(overtaken, []*fragment{{slots: l.slots[rr.applied.Index-l.head.BaseIndex : min(marker.Index, l.last().index)-l.head.BaseIndex]}})
 	for _, k := range skipped {
 		k.Lineage = []uint32{2} // No Restart has an even restart ID, so the entries count as being from before a loss.
 	}
@@ -112,38 +112,38 @@ type Checklist interface {
 	Entrusted() []byte
 }
 
-func (g *Group) summarize() {
-	if s, can := g.state.(Summarizer); can {
+func (rr *repairer) summarize() {
+	if s, can := rr.state.(Summarizer); can {
 		if summary := s.Summary(); summary != nil {
-			g.applied.Summary = summary
+			rr.applied.Summary = summary
 		}
 	}
 }
 
-func (g *Group) logSummary() {
-	if !bytes.Equal(g.applied.Summary, g.log.state.GetSummary()) {
-		g.log.saveHeadWith(g.applied)
-		g.host.syncer.request()
-		g.host.turnSoon()
+func (rr *repairer) logSummary() {
+	if !bytes.Equal(rr.applied.Summary, rr.log.state.GetSummary()) {
+		rr.log.saveHeadWith(rr.applied)
+		rr.host.syncer.request()
+		rr.host.turnSoon()
 	}
 }
 
 // noteTrouble keeps the time since which the replica has been of no use as the source of a snapshot.
-func (g *Group) noteTrouble() {
-	if g.status.Ready && !g.repair.indexDamaged || g.applied.Marker != nil && g.held == nil {
-		g.troubledSince = 0
-	} else if g.troubledSince == 0 {
-		g.troubledSince = g.host.now
-	} else if g.stuck() {
-		g.checkLeader() // which may have been erased, and then knows nobody to tell
+func (rr *repairer) noteTrouble() {
+	if rr.status.Ready && !rr.repair.indexDamaged || rr.applied.Marker != nil && rr.holder.held == nil {
+		rr.troubledSince = 0
+	} else if rr.troubledSince == 0 {
+		rr.troubledSince = rr.host.now
+	} else if rr.stuck() {
+		rr.verifier.checkLeader() // which may have been erased, and then knows nobody to tell
 	}
 }
 
 // stuck reports whether the replica has long been in trouble, and has no damage that may pass.
-func (g *Group) stuck() bool {
+func (rr *repairer) stuck() bool {
 	mayPass := func(d *engine.Damage) bool { return !d.Lasting() }
-	return g.troubledSince != 0 && g.host.now-g.troubledSince > stuckAfter && g.compared && !g.spoiled && !g.installing && !g.merging() &&
-		!slices.ContainsFunc(g.keys.Damage(), mayPass)
+	return rr.troubledSince != 0 && rr.host.now-rr.troubledSince > stuckAfter && rr.verifier.compared && !rr.holder.spoiled && !rr.snapshotter.installing && !rr.merging() &&
+		!slices.ContainsFunc(rr.keys.Damage(), mayPass)
 }
 
 // reassembly is a leader's replica in the making.
@@ -190,8 +190,8 @@ func (round *repairRound) allStuck() bool {
 		return !r.GetStuck() && !(r.GetAbandoned() && g.id == DirectoryGroup) || !r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
 	}
 	holdsMore := func(d donor) bool { return h.config.CanReseed == nil || !h.config.CanReseed(g.id, d.summary()) }
-	return g.reassembly == nil && h.now >= g.repair.reassembleAt && g.stuck() && (g.held != nil || g.repair.indexDamaged) &&
-		!slices.ContainsFunc(g.fellows(), mayGoOn) && !slices.ContainsFunc(round.donors(), holdsMore)
+	return g.repairer.reassembly == nil && h.now >= g.repairer.repair.reassembleAt && g.repairer.stuck() && (g.holder.held != nil || g.repairer.repair.indexDamaged) &&
+		!slices.ContainsFunc(g.repairer.fellows(), mayGoOn) && !slices.ContainsFunc(round.donors(), holdsMore)
 }
 
 func (round *repairRound) reassemble(left []*engine.Damage) {
@@ -199,32 +199,32 @@ func (round *repairRound) reassemble(left []*engine.Damage) {
 	switch {
 	case g.id == DirectoryGroup:
 		// It has no writes to hand over. Once all its replicas are erased it forms afresh, as after a loss of disks.
-		if !g.abandoned() {
-			g.erase("no replica of the directory can be repaired, and the other region has one")
+		if !g.eraser.abandoned() {
+			g.eraser.erase("no replica of the directory can be repaired, and the other region has one")
 		}
 	case g.lead == nil:
-	case g.held == nil:
-		g.hold(left[0]) // so that it proposes nothing more
+	case g.holder.held == nil:
+		g.holder.hold(left[0]) // so that it proposes nothing more
 	default:
-		g.reassembleFrom(round.donors())
+		g.repairer.reassembleFrom(round.donors())
 	}
 }
 
 func (round *repairRound) donors() []donor {
 	g := round.group
 	donors := []donor{{g.host.name, &replicapb.RepairReply{
-		Saved: round.saved, Summary: g.log.state.GetSummary(), IndexDamaged: g.stateless || g.repair.indexDamaged, Abandoned: g.abandoned(),
+		Saved: round.saved, Summary: g.log.state.GetSummary(), IndexDamaged: g.holder.stateless || g.repairer.repair.indexDamaged, Abandoned: g.eraser.abandoned(),
 	}}}
-	for _, node := range g.fellows() {
-		if reply := round.replies[node]; g.holdsRestartID(lastRestartID(reply.Saved.GetLineage())) { // or else its keys are a rival's
+	for _, node := range g.repairer.fellows() {
+		if reply := round.replies[node]; g.historian.holdsRestartID(lastRestartID(reply.Saved.GetLineage())) { // or else its keys are a rival's
 			donors = append(donors, donor{node, reply})
 		}
 	}
 	return donors
 }
 
-func (g *Group) reassembleFrom(donors []donor) {
-	followed := func(d donor) bool { return d.Saved != nil && g.log.holds(position{d.Saved.Term, d.Saved.Index}) }
+func (rr *repairer) reassembleFrom(donors []donor) {
+	followed := func(d donor) bool { return d.Saved != nil && rr.log.holds(position{d.Saved.Term, d.Saved.Index}) }
 	// A checkpoint that the log follows goes first, and the oldest of those: the log brings all that it lacks, and what fills
 	// its holes is no older than it. Otherwise the newest does. One that cannot be told is not older than its own log's base.
 	flaws := func(d donor) uint64 {
@@ -236,7 +236,7 @@ func (g *Group) reassembleFrom(donors []donor) {
 	}
 	slices.SortStableFunc(donors, func(a, b donor) int { return cmp.Compare(flaws(a), flaws(b)) })
 	base := donors[0]
-	r := &reassembly{group: g, donors: donors, applied: g.applied.CloneVT(), builder: g.keys.NewBuilder(), overruns: map[string][]byte{}}
+	r := &reassembly{group: rr.Group, donors: donors, applied: rr.applied.CloneVT(), builder: rr.keys.NewBuilder(), overruns: map[string][]byte{}}
 	if followed(base) {
 		r.applied = base.Saved.CloneVT()
 	}
@@ -249,14 +249,14 @@ func (g *Group) reassembleFrom(donors []donor) {
 			summaries = append(summaries, d.summary())
 		}
 	}
-	r.unsent = g.host.config.Unsent(g.id, summaries)
+	r.unsent = rr.host.config.Unsent(rr.id, summaries)
 	r.holes.Entrusted = r.unsent.Entrusted()
-	r.applied.Marker = &replicapb.Position{Term: g.term(), Index: g.log.last().index + 1}
-	r.todo = []stretch{{Range: engine.Range{Start: g.id.Prefix(), End: g.id.holesKey()}}}
-	g.reassembly = r
-	g.logger().Error("no replica can be repaired; putting together what they can read, to hand it to the other region", "from", base.node, "index", r.applied.Index)
-	g.host.offLoop(func() error {
-		r.builder.Set(g.id.appliedKey(), codec.Encode(r.applied))
+	r.applied.Marker = &replicapb.Position{Term: rr.term(), Index: rr.log.last().index + 1}
+	r.todo = []stretch{{Range: engine.Range{Start: rr.id.Prefix(), End: rr.id.holesKey()}}}
+	rr.reassembly = r
+	rr.logger().Error("no replica can be repaired; putting together what they can read, to hand it to the other region", "from", base.node, "index", r.applied.Index)
+	rr.host.offLoop(func() error {
+		r.builder.Set(rr.id.appliedKey(), codec.Encode(r.applied))
 		return r.builder.Pause()
 	}, r.next)
 }
@@ -281,29 +281,29 @@ func (r *reassembly) next(err error) {
 	}
 	s := r.todo[len(r.todo)-1]
 	r.todo = r.todo[:len(r.todo)-1]
-	g.askForPiece(r.donors[s.donor].node, &replicapb.PieceRequest{Start: s.Start, End: s.End, Overrun: s.overrun}, func(reply *replicapb.RepairReply) {
+	g.repairer.askForPiece(r.donors[s.donor].node, &replicapb.PieceRequest{Start: s.Start, End: s.End, Overrun: s.overrun}, func(reply *replicapb.RepairReply) {
 		h.offLoop(func() error { return r.take(s, reply) }, r.next)
 	})
 }
 
 // askForPiece asks any replica, this one included. The reply is nil if none came.
-func (g *Group) askForPiece(node string, piece *replicapb.PieceRequest, take func(*replicapb.RepairReply)) {
-	h := g.host
+func (rr *repairer) askForPiece(node string, piece *replicapb.PieceRequest, take func(*replicapb.RepairReply)) {
+	h := rr.host
 	answered := func(reply *replicapb.RepairReply) {
 		if !h.closed {
 			take(reply)
 		}
 	}
 	if node == h.name {
-		g.answerPiece(piece, answered)
+		rr.answerPiece(piece, answered)
 	} else {
-		h.repairs.Ask(h.peer(node).address, &replicapb.RepairRequest{Group: uint32(g.id), Piece: piece}, h.m.Now().Add(repairWait), answered)
+		h.repairs.Ask(h.peer(node).address, &replicapb.RepairRequest{Group: uint32(rr.id), Piece: piece}, h.m.Now().Add(repairWait), answered)
 	}
 }
 
 func (r *reassembly) stillWanted() bool {
 	g := r.group
-	return g.lead != nil && g.term() == r.applied.Marker.Term && g.held != nil && !g.spoiled && !g.erasing && !g.installing
+	return g.lead != nil && g.term() == r.applied.Marker.Term && g.holder.held != nil && !g.holder.spoiled && !g.eraser.erasing && !g.snapshotter.installing
 }
 
 var (
@@ -371,13 +371,13 @@ func (r *reassembly) mark(err error) {
 		return
 	}
 	_ = g.node.Propose(binary.BigEndian.AppendUint64([]byte{kindMarker}, h.m.Random()|1))
-	g.touch()
+	g.pipeline.touch()
 	h.m.After(tick, func() {
 		switch {
 		case h.closed:
 		case r.stillWanted() && g.log.holds(marker) && g.log.holds(position{r.applied.Term, r.applied.Index}):
 			r.builder.KeepUnindexedIn(h.folder.path(fmt.Sprintf("%s/%d-%d", unindexedFolder, g.id, marker.index)))
-			g.replaceKeys(r.builder, r.applied)
+			g.eraser.replaceKeys(r.builder, r.applied)
 		default:
 			r.abort(nil)
 		}
@@ -387,20 +387,20 @@ func (r *reassembly) mark(err error) {
 func (r *reassembly) abort(cause error) {
 	g := r.group
 	g.logger().Warn("gave up putting the replicas together, for now", "error", cause)
-	if g.reassembly = nil; errors.Is(cause, errUnsentOutOfReach) {
-		g.repair.reassembleAt = g.host.now + copyAgainAfter
+	if g.repairer.reassembly = nil; errors.Is(cause, errUnsentOutOfReach) {
+		g.repairer.repair.reassembleAt = g.host.now + copyAgainAfter
 	}
 	g.host.discard(r.builder)
 }
 
 // answerPiece reads the last checkpoint, and not what has been applied since: the log has that.
-func (g *Group) answerPiece(request *replicapb.PieceRequest, answer func(*replicapb.RepairReply)) {
+func (rr *repairer) answerPiece(request *replicapb.PieceRequest, answer func(*replicapb.RepairReply)) {
 	reply := &replicapb.RepairReply{}
-	g.host.offLoop(func() (err error) {
-		view := g.savedKeys().View()
+	rr.host.offLoop(func() (err error) {
+		view := rr.savedKeys().View()
 		defer view.Close()
-		reply.Saved = savedIn(g.id, view)
-		reply.Piece, err = readPiece(view, request, g.id.holesKey())
+		reply.Saved = savedIn(rr.id, view)
+		reply.Piece, err = readPiece(view, request, rr.id.holesKey())
 		return err
 	}, func(err error) {
 		if err != nil {
@@ -410,7 +410,7 @@ func (g *Group) answerPiece(request *replicapb.PieceRequest, answer func(*replic
 	})
 }
 
-func (g *Group) savedKeys() *segments.Space { return g.host.store.Engine().Space(g.id.space()) }
+func (rr *repairer) savedKeys() *segments.Space { return rr.host.store.Engine().Space(rr.id.space()) }
 
 // savedIn returns a checkpoint's applied index, or nil if there is none or it cannot be read. It blocks.
 func savedIn(id GroupID, checkpoint segments.Reader) *replicapb.Applied {

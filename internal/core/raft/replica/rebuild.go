@@ -20,16 +20,16 @@ import (
 
 // rebuilder returns a function that gives the value for each damage that this replica can make whole, and nil for the others.
 // That function blocks, and may be called once.
-func (g *Group) rebuilder() func([]*engine.Damage) [][]byte {
-	rebuild, proposals, files := g.host.config.Rebuild, g.proposals(), g.host.logs.reader()
+func (rr *repairer) rebuilder() func([]*engine.Damage) [][]byte {
+	rebuild, proposals, files := rr.host.config.Rebuild, rr.proposals(), rr.host.logs.reader()
 	return func(damage []*engine.Damage) [][]byte {
-		if rebuild == nil || g.id == DirectoryGroup || len(damage) == 0 {
+		if rebuild == nil || rr.id == DirectoryGroup || len(damage) == 0 {
 			return make([][]byte, len(damage))
 		}
-		values := rebuild(g.id, g.keys, damage, proposals)
-		g.savedKeys().FindUnindexed(damage, values)
+		values := rebuild(rr.id, rr.keys, damage, proposals)
+		rr.savedKeys().FindUnindexed(damage, values)
 		if slices.ContainsFunc(values, func(value []byte) bool { return value == nil }) {
-			for i, value := range rebuild(g.id, g.keys, damage, files.everyProposal(g.id)) {
+			for i, value := range rebuild(rr.id, rr.keys, damage, files.everyProposal(rr.id)) {
 				if values[i] == nil {
 					values[i] = value
 				}
@@ -42,18 +42,18 @@ func (g *Group) rebuilder() func([]*engine.Damage) [][]byte {
 // EveryProposal returns each proposal of the group that is intact anywhere in the log's files, committed or not. Ranging over it blocks.
 func (g *Group) EveryProposal() iter.Seq[[]byte] { return g.host.logs.reader().everyProposal(g.id) }
 
-func (g *Group) answerSearch(request *replicapb.RepairRequest, answer func(*replicapb.RepairReply)) {
+func (rr *repairer) answerSearch(request *replicapb.RepairRequest, answer func(*replicapb.RepairReply)) {
 	var damage []*engine.Damage
 	for _, w := range request.Values {
 		damage = append(damage, damageOf(w))
 	}
-	reply, rebuild := &replicapb.RepairReply{}, g.rebuilder()
-	g.host.offLoop(func() error { reply.Values = rebuild(damage); return nil }, func(error) { answer(reply) })
+	reply, rebuild := &replicapb.RepairReply{}, rr.rebuilder()
+	rr.host.offLoop(func() error { reply.Values = rebuild(damage); return nil }, func(error) { answer(reply) })
 }
 
 // proposals returns all that this node's log has of the group now. Ranging over it blocks, and skips what cannot be read.
-func (g *Group) proposals() iter.Seq[[]byte] {
-	l, reader := g.log, g.host.logs.reader()
+func (rr *repairer) proposals() iter.Seq[[]byte] {
+	l, reader := rr.log, rr.host.logs.reader()
 	onDisk, inMemory := slices.Clone(l.slots[:len(l.slots)-len(l.recent)]), slices.Clone(l.recent)
 	kept := l.keptEntries(replaced, beyondGap, givenUp, overtaken)
 	// Entries that have been trimmed, or cut off by a snapshot, stay on the disk for as long as other groups need their segments.
@@ -79,7 +79,7 @@ func (g *Group) proposals() iter.Seq[[]byte] {
 				return
 			}
 		}
-		found, _ := reader.readKept(g.id, trimmed)
+		found, _ := reader.readKept(rr.id, trimmed)
 		_ = slices.ContainsFunc(entriesOf(found), stops)
 	}
 }
@@ -96,7 +96,7 @@ func yieldProposals(e *raftpb.Entry, yield func([]byte) bool) (more bool) {
 }
 
 // mayNeedItsLog reports whether the replica knows of damage for which the logs have yet to be searched.
-func (g *Group) mayNeedItsLog() bool {
-	r := &g.repair
-	return !g.erasing && !g.abandoned() && (r.damaged > len(r.lost) || r.damaged == 0 && len(g.keys.Damage()) > 0)
+func (rr *repairer) mayNeedItsLog() bool {
+	r := &rr.repair
+	return !rr.eraser.erasing && !rr.eraser.abandoned() && (r.damaged > len(r.lost) || r.damaged == 0 && len(rr.keys.Damage()) > 0)
 }

@@ -15,7 +15,7 @@ const vouchLasts = 30 * second
 func (h *Host) VouchDisks() {
 	h.vouchedUntil = h.now + vouchLasts
 	for _, g := range h.sorted {
-		g.nextPoll = 0
+		g.verifier.nextPoll = 0
 	}
 }
 
@@ -26,44 +26,44 @@ func (h *Host) Vouched() bool { return h.now < h.vouchedUntil }
 // beginRecoveryGeneration goes on without some voters. Should one return after all, its log may hold committed
 // entries that ours contradict, which Raft cannot mend. So replicas of different recovery generations exchange no Raft
 // messages, and one that was left out is erased once the others have replaced it.
-func (g *Group) beginRecoveryGeneration(heirs []string) {
-	recoveryGeneration := &replicapb.RecoveryGeneration{Number: g.recoveryGeneration() + 1, Heirs: heirs}
+func (hs *historian) beginRecoveryGeneration(heirs []string) {
+	recoveryGeneration := &replicapb.RecoveryGeneration{Number: hs.recoveryGeneration() + 1, Heirs: heirs}
 	for _, node := range heirs {
-		nonce := g.nonce
-		if node != g.host.name {
-			nonce = g.reports[node].Nonce
+		nonce := hs.verifier.nonce
+		if node != hs.host.name {
+			nonce = hs.verifier.reports[node].Nonce
 		}
 		recoveryGeneration.HeirNonces = append(recoveryGeneration.HeirNonces, nonce)
 	}
-	g.logger().Warn("going on without some voters, as vouched for", "with", heirs)
-	g.enterRecoveryGeneration(recoveryGeneration)
-	g.vouched = true
+	hs.logger().Warn("going on without some voters, as vouched for", "with", heirs)
+	hs.enterRecoveryGeneration(recoveryGeneration)
+	hs.verifier.vouched = true
 }
 
 // followRecoveryGeneration moves the replica into a later recovery generation, unless it was left out of that and has a log.
-func (g *Group) followRecoveryGeneration(recoveryGeneration *replicapb.RecoveryGeneration) {
-	if recoveryGeneration.GetNumber() <= g.recoveryGeneration() || g.installing {
+func (hs *historian) followRecoveryGeneration(recoveryGeneration *replicapb.RecoveryGeneration) {
+	if recoveryGeneration.GetNumber() <= hs.recoveryGeneration() || hs.snapshotter.installing {
 		return
 	}
-	i := slices.Index(recoveryGeneration.Heirs, g.host.name)
-	if i >= 0 && i < len(recoveryGeneration.HeirNonces) && recoveryGeneration.Number == g.recoveryGeneration()+1 {
-		vouched := recoveryGeneration.HeirNonces[i] == g.nonce
-		if g.compared && g.log.last().before(g.bestLog) { // its floor may be the log of a voter that is now left out
-			g.suspect()
-			g.publish()
+	i := slices.Index(recoveryGeneration.Heirs, hs.host.name)
+	if i >= 0 && i < len(recoveryGeneration.HeirNonces) && recoveryGeneration.Number == hs.recoveryGeneration()+1 {
+		vouched := recoveryGeneration.HeirNonces[i] == hs.verifier.nonce
+		if hs.verifier.compared && hs.log.last().before(hs.verifier.bestLog) { // its floor may be the log of a voter that is now left out
+			hs.verifier.suspect()
+			hs.publish()
 		}
-		g.enterRecoveryGeneration(recoveryGeneration)
-		g.vouched = vouched
+		hs.enterRecoveryGeneration(recoveryGeneration)
+		hs.verifier.vouched = vouched
 		return
 	}
-	if g.compared {
-		g.suspect()
-		g.publish()
+	if hs.verifier.compared {
+		hs.verifier.suspect()
+		hs.publish()
 	}
-	if g.log.last().index == 0 {
-		g.log.head.RecoveryGeneration = recoveryGeneration
-	} else if recoveryGeneration.Number > g.leftOutOf.GetNumber() {
-		g.leftOutOf = recoveryGeneration
+	if hs.log.last().index == 0 {
+		hs.log.head.RecoveryGeneration = recoveryGeneration
+	} else if recoveryGeneration.Number > hs.verifier.leftOutOf.GetNumber() {
+		hs.verifier.leftOutOf = recoveryGeneration
 	}
 }
 
@@ -77,35 +77,35 @@ func (g *Group) followRecoveryGeneration(recoveryGeneration *replicapb.RecoveryG
 // So it stays out of Raft, and keeps what it has, until the heirs have committed the recovery generation's Restart. Two of them then
 // hold all that any of them had. If they cannot get that far, they have written nothing that its log could contradict,
 // and it joins the recovery generation as it is.
-func (g *Group) judgeLeftOut() {
-	lacks := func(lineage []uint32) bool { return !g.holdsRestartID(lastRestartID(lineage)) }
-	for _, node := range slices.Sorted(maps.Keys(g.reports)) {
-		if r := g.reports[node]; r.RecoveryGeneration.GetNumber() > g.recoveryGeneration() && lacks(r.Lineage) {
-			g.noteFork(r)
-			g.erase("the group went on without it")
+func (hs *historian) judgeLeftOut() {
+	lacks := func(lineage []uint32) bool { return !hs.holdsRestartID(lastRestartID(lineage)) }
+	for _, node := range slices.Sorted(maps.Keys(hs.verifier.reports)) {
+		if r := hs.verifier.reports[node]; r.RecoveryGeneration.GetNumber() > hs.recoveryGeneration() && lacks(r.Lineage) {
+			hs.noteFork(r)
+			hs.eraser.erase("the group went on without it")
 			return
 		}
 	}
-	heirs, heardAll := g.remainingHeirs()
-	stalled := len(heirs) < len(g.leftOutOf.Heirs) || slices.ContainsFunc(heirs, (*replicapb.Report).GetSuspect)
+	heirs, heardAll := hs.remainingHeirs()
+	stalled := len(heirs) < len(hs.verifier.leftOutOf.Heirs) || slices.ContainsFunc(heirs, (*replicapb.Report).GetSuspect)
 	working := !stalled && slices.ContainsFunc(heirs, func(r *replicapb.Report) bool { return !r.Sound })
 	switch {
 	case !heardAll || working:
 	case slices.ContainsFunc(heirs, func(r *replicapb.Report) bool { return !lacks(r.PendingLineage) }):
-		g.logger().Warn("rejoining a group that could not go on without this replica")
-		g.enterRecoveryGeneration(g.leftOutOf)
+		hs.logger().Warn("rejoining a group that could not go on without this replica")
+		hs.enterRecoveryGeneration(hs.verifier.leftOutOf)
 	default:
-		g.erase("the group may have gone on without it") // whoever committed that Restart is gone, or has forgotten
+		hs.eraser.erase("the group may have gone on without it") // whoever committed that Restart is gone, or has forgotten
 	}
 }
 
 // remainingHeirs returns the reports of the recovery generation's other heirs, less any that an operator has since said will not be back.
-func (g *Group) remainingHeirs() (heirs []*replicapb.Report, heardAll bool) {
-	for _, node := range without(g.leftOutOf.Heirs, g.host.name) {
-		switch r := g.reports[node]; {
-		case g.host.Up(node) && r.GetEcho() == g.nonce:
+func (hs *historian) remainingHeirs() (heirs []*replicapb.Report, heardAll bool) {
+	for _, node := range without(hs.verifier.leftOutOf.Heirs, hs.host.name) {
+		switch r := hs.verifier.reports[node]; {
+		case hs.host.Up(node) && r.GetEcho() == hs.verifier.nonce:
 			heirs = append(heirs, r)
-		case g.host.Up(node) || !g.host.Vouched():
+		case hs.host.Up(node) || !hs.host.Vouched():
 			return nil, false
 		}
 	}
@@ -113,14 +113,14 @@ func (g *Group) remainingHeirs() (heirs []*replicapb.Report, heardAll bool) {
 }
 
 // enterRecoveryGeneration carries the replica over, and with it what the other heirs have reported.
-func (g *Group) enterRecoveryGeneration(recoveryGeneration *replicapb.RecoveryGeneration) {
+func (hs *historian) enterRecoveryGeneration(recoveryGeneration *replicapb.RecoveryGeneration) {
 	for _, node := range recoveryGeneration.Heirs {
-		if r := g.answer(node); r != nil {
+		if r := hs.verifier.answer(node); r != nil {
 			r.RecoveryGeneration = recoveryGeneration
 		}
 	}
-	g.log.head.RecoveryGeneration, g.leftOutOf = recoveryGeneration, nil
-	g.log.saveHead()
-	g.wrote = g.host.syncer.request()
-	g.host.turnSoon()
+	hs.log.head.RecoveryGeneration, hs.verifier.leftOutOf = recoveryGeneration, nil
+	hs.log.saveHead()
+	hs.pipeline.wrote = hs.host.syncer.request()
+	hs.host.turnSoon()
 }

@@ -97,11 +97,11 @@ func vouchFalsely(t *testing.T) (c *cluster, a, b, third *node) {
 // In the recovery generation, a's log could win an election against entries that the heirs are about to commit.
 func TestALeftOutReplicaStaysOutWhileTheHeirsAreAtWork(t *testing.T) {
 	c, a, b, third := vouchWithOneReplica(t)
-	c.await("both to compare logs", time.Second, func() bool { return b.lists[0].group.compared && third.lists[0].group.compared })
+	c.await("both to compare logs", time.Second, func() bool { return b.lists[0].group.verifier.compared && third.lists[0].group.verifier.compared })
 	b.syncTime = 3 * time.Second
 	c.start(a)
 	c.Run(2 * time.Second)
-	if g := a.lists[0].group; g.leftOutOf == nil {
+	if g := a.lists[0].group; g.verifier.leftOutOf == nil {
 		t.Fatalf("a was to keep its log, outside the recovery generation\n%s", c)
 	}
 	b.syncTime = 0
@@ -121,7 +121,7 @@ func TestALeftOutReplicaGivesWayToTheLastHeirOfANewHistory(t *testing.T) {
 	c.wipe(leader)
 	c.kill(heir)
 	c.start(a, heir)
-	if _, pending := heir.lists[0].group.lineage(); len(pending) == 0 {
+	if _, pending := heir.lists[0].group.historian.lineage(); len(pending) == 0 {
 		t.Fatal("the heir was not to know that the Restart is committed")
 	}
 	c.Run(2 * time.Second)
@@ -143,7 +143,7 @@ func TestAnHeirForgetsTheFloorThatALeftOutReplicaSet(t *testing.T) {
 	c.heal()
 	c.cut(a, third)
 	c.start(c.nodes...)
-	c.await("b to compare logs", time.Second, func() bool { return b.lists[0].group.compared })
+	c.await("b to compare logs", time.Second, func() bool { return b.lists[0].group.verifier.compared })
 	c.vouch(third)
 	c.Run(time.Second)
 	c.heal()

@@ -16,9 +16,9 @@ import (
 // sends what is left of it, and the asker combines the pieces. The checksum says whether that is the value.
 
 // remains returns what is left of a value that is damaged here too, or nil. It blocks.
-func (g *Group) remains(key []byte, sum engine.Checksum) []byte {
-	keys := &storage.Remains{Reader: g.keys}
-	for value := range g.candidatesFor(keys, key, sum) {
+func (rr *repairer) remains(key []byte, sum engine.Checksum) []byte {
+	keys := &storage.Remains{Reader: rr.keys}
+	for value := range rr.candidatesFor(keys, key, sum) {
 		if len(value) == int(sum.Size) && keys.MetDamage {
 			return value
 		}
@@ -114,14 +114,14 @@ var errMayHold = errors.New("it lacks a value that this replica may still be abl
 // then while its disk will not read the place where the value would be: that may be the only sound replica, on a disk that recovers.
 func (in *incoming) fillIn(g *Group, chunk *replicapb.Chunk) ([]byte, error) {
 	key, sum := chunk.Damaged.Key, checksumOf(chunk.Damaged)
-	if value := g.recall(key, sum); value != nil {
+	if value := g.repairer.recall(key, sum); value != nil {
 		return value, nil
 	}
 	if value := in.rebuild([]*engine.Damage{damageOf(chunk.Damaged)})[0]; value != nil {
 		return value, nil
 	}
 	keys := &storage.Remains{Reader: g.keys}
-	if value := g.recallFrom(keys, key, sum); value != nil || !keys.Unreadable && (chunk.WrittenOff || in.replacesNothing) {
+	if value := g.repairer.recallFrom(keys, key, sum); value != nil || !keys.Unreadable && (chunk.WrittenOff || in.replacesNothing) {
 		return value, nil
 	}
 	return nil, errMayHold

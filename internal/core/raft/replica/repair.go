@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
@@ -88,12 +89,24 @@ type repairRound struct {
 	searching bool
 }
 
+// repairer mends a replica's damaged keys from other replicas and from the logs.
+type repairer struct {
+	*Group
+
+	repair        repair
+	lostValues    atomic.Pointer[map[string]lostValue] // repair.lost, for readers
+	troubledSince ticks
+	merge         *merge
+	reassembly    *reassembly
+	holes         *Holes // as of the last Load
+}
+
 // HasLostValues reports whether every replica within reach has been asked in vain for some value.
-func (g *Group) HasLostValues() bool { return len(g.repair.lost) > 0 }
+func (g *Group) HasLostValues() bool { return len(g.repairer.repair.lost) > 0 }
 
 // LostValue returns the damage to a key's value if that is one of them, and whether it is no longer worth waiting for.
 func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
-	if lost, known := g.repair.lost[string(key)]; known && g.keys.Damaged(key) {
+	if lost, known := g.repairer.repair.lost[string(key)]; known && g.keys.Damaged(key) {
 		return lost.Damage, g.host.now >= lost.writtenOffAt
 	}
 	return nil, false
@@ -101,16 +114,16 @@ func (g *Group) LostValue(key []byte) (_ *engine.Damage, writtenOff bool) {
 
 // IsLost reports whether damage is to one of them. Safe from any goroutine.
 func (g *Group) IsLost(d *engine.Damage) bool {
-	lost := g.lostValues.Load()
+	lost := g.repairer.lostValues.Load()
 	return lost != nil && (*lost)[string(d.Key)].Damage != nil
 }
 
 // LostStart returns the first few bytes of such a value, as far as two replicas' remains of it agree. No checksum vouches for them.
-func (g *Group) LostStart(key []byte) []byte { return g.repair.lost[string(key)].start }
+func (g *Group) LostStart(key []byte) []byte { return g.repairer.repair.lost[string(key)].start }
 
 // LostValues lists them in order.
 func (g *Group) LostValues() (lost []*engine.Damage) {
-	for _, key := range slices.Sorted(maps.Keys(g.repair.lost)) {
+	for _, key := range slices.Sorted(maps.Keys(g.repairer.repair.lost)) {
 		if d, _ := g.LostValue([]byte(key)); d != nil {
 			lost = append(lost, d)
 		}
@@ -119,50 +132,50 @@ func (g *Group) LostValues() (lost []*engine.Damage) {
 }
 
 // tendRepair runs once a tick.
-func (g *Group) tendRepair() {
-	h, r := g.host, &g.repair
-	if g.erasing || g.installing {
+func (rr *repairer) tendRepair() {
+	h, r := rr.host, &rr.repair
+	if rr.eraser.erasing || rr.snapshotter.installing {
 		return
 	}
-	if g.noteTrouble(); g.spoiled && !g.rewinding {
-		g.rewind()
+	if rr.noteTrouble(); rr.holder.spoiled && !rr.holder.rewinding {
+		rr.holder.rewind()
 	}
-	if g.excused() {
-		g.resume(nil)
+	if rr.holder.excused() {
+		rr.holder.resume(nil)
 	}
 	// While there is damage, listing it costs too much for every tick.
-	if r.busy || h.now < r.at && (r.damaged > repairValues || g.abandoned() || len(g.keys.Damage()) <= r.damaged) {
+	if r.busy || h.now < r.at && (r.damaged > repairValues || rr.eraser.abandoned() || len(rr.keys.Damage()) <= r.damaged) {
 		return
 	}
 	var known []*engine.Damage
-	if !g.abandoned() {
-		known = g.keys.Damage()
+	if !rr.eraser.abandoned() {
+		known = rr.keys.Damage()
 	}
 	if len(known) > r.damaged {
-		g.logger().Error("the replica is damaged; asking other replicas for what it cannot read", "damaged", len(known), "first", known[0])
+		rr.logger().Error("the replica is damaged; asking other replicas for what it cannot read", "damaged", len(known), "first", known[0])
 		r.pause = 0
 	}
-	if r.damaged = len(known); len(known) == 0 && g.held == nil {
+	if r.damaged = len(known); len(known) == 0 && rr.holder.held == nil {
 		*r = repair{}
-		g.lostValues.Store(nil)
-		if g.status.Ready {
-			g.log.scraps = nil
+		rr.lostValues.Store(nil)
+		if rr.status.Ready {
+			rr.log.scraps = nil
 		}
 		return
 	}
-	round := &repairRound{group: g, damage: r.next(known), replies: map[string]*replicapb.RepairReply{}}
-	if needed := engine.DamagedValue(g.held); needed != nil && !slices.ContainsFunc(round.damage, sameKey(needed)) {
+	round := &repairRound{group: rr.Group, damage: r.next(known), replies: map[string]*replicapb.RepairReply{}}
+	if needed := engine.DamagedValue(rr.holder.held); needed != nil && !slices.ContainsFunc(round.damage, sameKey(needed)) {
 		round.damage = append(round.damage, needed)
 	}
 	round.values = make([][]byte, len(round.damage))
-	round.remains, round.voidAt = make([][][]byte, len(round.damage)), g.nextEntry()
+	round.remains, round.voidAt = make([][][]byte, len(round.damage)), rr.holder.nextEntry()
 	round.localRemains, r.busy = make([]int, len(round.damage)), true
 	round.askAll()
 }
 
 func (round *repairRound) askAll() {
 	g := round.group
-	round.local, round.remote = union(g.fellows(), g.leavers()), nil
+	round.local, round.remote = union(g.repairer.fellows(), g.repairer.leavers()), nil
 	if remote := g.host.config.RemoteReplicas; remote != nil && g.id != DirectoryGroup {
 		round.remote = remote(uint32(g.id))
 	}
@@ -186,16 +199,16 @@ func sameKey(as *engine.Damage) func(*engine.Damage) bool {
 }
 
 // fellows lists the other nodes of this region that may have a replica of the group.
-func (g *Group) fellows() []string {
-	membership, _ := g.committedMembership()
-	nodes := union(union(g.placement, membership.GetVoters()), membership.GetLearners())
-	return without(union(nodes, union(g.membership().GetVoters(), g.membership().GetLearners())), g.host.name)
+func (rr *repairer) fellows() []string {
+	membership, _ := rr.memberKeeper.committedMembership()
+	nodes := union(union(rr.placement, membership.GetVoters()), membership.GetLearners())
+	return without(union(nodes, union(rr.membership().GetVoters(), rr.membership().GetLearners())), rr.host.name)
 }
 
 // leavers lists the other nodes that have reported on the group and are up. One that the group has left keeps its
 // replica for as long as its leader has damage.
-func (g *Group) leavers() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.reports)), func(node string) bool { return !g.host.Up(node) || g.reports[node].Nonce == 0 })
+func (rr *repairer) leavers() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(rr.verifier.reports)), func(node string) bool { return !rr.host.Up(node) || rr.verifier.reports[node].Nonce == 0 })
 }
 
 // next returns what one round should ask for, and takes the damage in turn so that what is lost starves nothing.
@@ -245,7 +258,7 @@ func (round *repairRound) ask() {
 		return
 	}
 	if at := round.voidAt; node != "" && at != (position{}) && !round.searching {
-		request.Voidable, request.VoidTerm, request.VoidIndex = round.group.voidable().encode(), at.term, at.index
+		request.Voidable, request.VoidTerm, request.VoidIndex = round.group.holder.voidable().encode(), at.term, at.index
 	}
 	h.repairs.Ask(to, request, h.m.Now().Add(repairWait), func(reply *replicapb.RepairReply) {
 		if h.closed {
@@ -270,19 +283,19 @@ func (round *repairRound) ask() {
 
 // search combines the remains of the values that no store has. It then has this replica and all others search their logs.
 func (round *repairRound) search() {
-	g, r := round.group, &round.group.repair
+	g, r := round.group, &round.group.repairer.repair
 	_, damage := round.missing()
 	isNew := func(d *engine.Damage) bool { return r.lost[string(d.Key)].Damage == nil }
 	var rebuild func([]*engine.Damage) [][]byte
 	if now := g.host.now; now >= r.searchAt || slices.ContainsFunc(damage, isNew) {
-		rebuild, r.searchAt = g.rebuilder(), now+min((now-cmp.Or(r.stuckSince, now))/2, longestSearchPause)
+		rebuild, r.searchAt = g.repairer.rebuilder(), now+min((now-cmp.Or(r.stuckSince, now))/2, longestSearchPause)
 	}
 	round.searching = true
 	g.host.offLoop(func() error {
 		missing, _ := round.missing()
 		for _, i := range missing {
 			d := round.damage[i]
-			if own := g.remains(d.Key, d.Checksum); own != nil {
+			if own := g.repairer.remains(d.Key, d.Checksum); own != nil {
 				round.remains[i] = append(round.remains[i], own)
 			}
 			round.values[i] = combine(round.remains[i], hasChecksum(d.Checksum))
@@ -305,23 +318,23 @@ func (round *repairRound) search() {
 func (round *repairRound) save() {
 	g := round.group
 	var left []*engine.Damage
-	troubled := g.troubledSince != 0 || g.unread()
+	troubled := g.repairer.troubledSince != 0 || g.holder.unread()
 	g.host.offLoop(func() error {
 		defer func() {
 			if troubled {
-				round.saved = savedIn(g.id, g.savedKeys()) // the disk may have recovered
+				round.saved = savedIn(g.id, g.repairer.savedKeys()) // the disk may have recovered
 			}
 			left = g.keys.Damage()
 		}()
 		return g.keys.Repair(round.damage, round.values)
 	}, func(err error) {
-		switch g.repair.busy = false; {
+		switch g.repairer.repair.busy = false; {
 		case err != nil && !noRoom(err) && !isDamage(err):
 			g.host.must(err, "repairing a replica")
-		case g.erasing || g.installing:
-		case round.saved != nil && g.unread() && !g.spoiled:
-			g.reopen(round.saved)
-		case g.abandoned():
+		case g.eraser.erasing || g.snapshotter.installing:
+		case round.saved != nil && g.holder.unread() && !g.holder.spoiled:
+			g.holder.reopen(round.saved)
+		case g.eraser.abandoned():
 			round.finish(nil)
 		default:
 			round.finish(left)
@@ -332,7 +345,7 @@ func (round *repairRound) save() {
 // finish decides what follows a round, given the damage that is left.
 func (round *repairRound) finish(left []*engine.Damage) {
 	g := round.group
-	h, r := g.host, &g.repair
+	h, r := g.host, &g.repairer.repair
 	lost, repaired := map[string]lostValue{}, len(round.damage)
 	for _, d := range left {
 		i := slices.IndexFunc(round.damage, sameKey(d))
@@ -346,7 +359,7 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		if i >= 0 {
 			was.start = agreedStart(round.remains[i])
 		}
-		if i >= 0 && round.localRemains[i] >= len(g.fellows()) && errors.Is(d, engine.ErrChecksum) {
+		if i >= 0 && round.localRemains[i] >= len(g.repairer.fellows()) && errors.Is(d, engine.ErrChecksum) {
 			was.writtenOffAt = 0
 		}
 		if known || i >= 0 && round.values[i] == nil && len(round.replies) > 0 {
@@ -357,28 +370,28 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		r.pause = 0 // some values have yet to be asked for
 	}
 	r.lost, r.damaged = lost, len(left)
-	g.lostValues.Store(&lost)
+	g.repairer.lostValues.Store(&lost)
 	if r.indexDamaged = len(left) > 0 && left[0].Key == nil; repaired > 0 {
 		g.logger().Info("repaired damage", "repaired", repaired, "left", len(left))
 		h.repaired += uint64(repaired)
-		r.pause, r.stuckSince, g.troubledSince = 0, 0, 0
+		r.pause, r.stuckSince, g.repairer.troubledSince = 0, 0, 0
 	} else if r.stuckSince == 0 {
 		r.stuckSince = h.now
 	}
 	r.at, r.source = h.now+r.pause, ""
-	if g.resume(left) || g.spoiled || len(left) == 0 && g.held == nil {
+	if g.holder.resume(left) || g.holder.spoiled || len(left) == 0 && g.holder.held == nil {
 		return
 	}
 	round.proposeVoid()
-	if r.source = round.chooseSource(g.stateless || r.indexDamaged); r.source != "" && g.held == nil {
-		g.hold(left[0])
-	} else if r.source == "" && g.hasWholeLog() {
-		g.startOver()
+	if r.source = round.chooseSource(g.holder.stateless || r.indexDamaged); r.source != "" && g.holder.held == nil {
+		g.holder.hold(left[0])
+	} else if r.source == "" && g.eraser.hasWholeLog() {
+		g.eraser.startOver()
 	} else if r.source == "" && round.mergeOrAdvance() {
 		return
 	} else if r.source == "" && round.allStuck() {
 		round.reassemble(left)
-	} else if r.pause == longestRepairPause && g.unsealed() > 0 && !h.saving {
+	} else if r.pause == longestRepairPause && g.checkpointer.unsealed() > 0 && !h.saving {
 		h.save(g) // the value may have been overwritten since the last checkpoint
 	}
 }
@@ -389,14 +402,14 @@ func (round *repairRound) finish(left []*engine.Damage) {
 // three that are held on the same value come to rest. One that still serves stops only if all the others can stand in.
 func (round *repairRound) chooseSource(indexDamaged bool) (source string) {
 	g := round.group
-	due := indexDamaged || g.repair.stuckSince != 0 && g.host.now-g.repair.stuckSince > replaceAfter
-	for _, node := range g.fellows() {
+	due := indexDamaged || g.repairer.repair.stuckSince != 0 && g.host.now-g.repairer.repair.stuckSince > replaceAfter
+	for _, node := range g.repairer.fellows() {
 		switch reply := round.replies[node]; {
-		case g.held == nil && (!due || !reply.GetReady()):
+		case g.holder.held == nil && (!due || !reply.GetReady()):
 			return ""
 		case reply == nil || reply.IndexDamaged:
-		case g.held != nil && reply.AppliedIndex >= max(g.applied.Index+1, g.failedOn.index),
-			reply.Ready && g.failedOn.index == 0 && (indexDamaged || !reply.Damaged):
+		case g.holder.held != nil && reply.AppliedIndex >= max(g.applied.Index+1, g.holder.failedOn.index),
+			reply.Ready && g.holder.failedOn.index == 0 && (indexDamaged || !reply.Damaged):
 			if reply.AppliedIndex >= round.replies[source].GetAppliedIndex() {
 				source = node
 			}
@@ -413,32 +426,32 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 		return
 	}
 	if request.Search {
-		g.answerSearch(request, answer)
+		g.repairer.answerSearch(request, answer)
 		return
 	}
 	if request.Piece != nil {
-		g.answerPiece(request.Piece, answer)
+		g.repairer.answerPiece(request.Piece, answer)
 		return
 	}
 	reply := &replicapb.RepairReply{
-		AppliedIndex: g.applied.Index, Ready: g.status.Ready, IndexDamaged: g.stateless, Held: g.held != nil, Stuck: g.stuck(), Abandoned: g.abandoned(),
+		AppliedIndex: g.applied.Index, Ready: g.status.Ready, IndexDamaged: g.holder.stateless, Held: g.holder.held != nil, Stuck: g.repairer.stuck(), Abandoned: g.eraser.abandoned(),
 		Summary: g.log.state.GetSummary(),
 	}
-	if p := g.voidable(); p != (proposalID{}) && p == proposalIDOf(request.Voidable) {
-		g.promise(position{request.VoidTerm, request.VoidIndex})
+	if p := g.holder.voidable(); p != (proposalID{}) && p == proposalIDOf(request.Voidable) {
+		g.holder.promise(position{request.VoidTerm, request.VoidIndex})
 		reply.Voidable, reply.BootId = request.Voidable, h.m.Self().BootID
 	}
-	troubled := g.troubledSince != 0
+	troubled := g.repairer.troubledSince != 0
 	h.offLoop(func() error {
 		for _, w := range request.Values {
-			value := g.recall(w.Key, checksumOf(w))
+			value := g.repairer.recall(w.Key, checksumOf(w))
 			if value == nil {
-				value = g.remains(w.Key, checksumOf(w))
+				value = g.repairer.remains(w.Key, checksumOf(w))
 			}
 			reply.Values = append(reply.Values, value)
 		}
 		if troubled {
-			reply.Saved = savedIn(g.id, g.savedKeys())
+			reply.Saved = savedIn(g.id, g.repairer.savedKeys())
 		}
 		known := g.keys.Damage()
 		reply.Damaged, reply.IndexDamaged = len(known) > 0, reply.IndexDamaged || len(known) > 0 && known[0].Key == nil
@@ -447,17 +460,17 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 }
 
 // recall returns a value with this checksum that some replica keeps under a key, or nil. It blocks.
-func (g *Group) recall(key []byte, sum engine.Checksum) []byte {
-	for value := range g.keys.Versions(key) {
+func (rr *repairer) recall(key []byte, sum engine.Checksum) []byte {
+	for value := range rr.keys.Versions(key) {
 		if engine.ChecksumOf(value) == sum {
 			return value
 		}
 	}
-	return g.recallFrom(g.keys, key, sum)
+	return rr.recallFrom(rr.keys, key, sum)
 }
 
-func (g *Group) recallFrom(keys storage.Reader, key []byte, sum engine.Checksum) []byte {
-	for value := range g.candidatesFor(keys, key, sum) {
+func (rr *repairer) recallFrom(keys storage.Reader, key []byte, sum engine.Checksum) []byte {
+	for value := range rr.candidatesFor(keys, key, sum) {
 		if engine.ChecksumOf(value) == sum {
 			return value
 		}
@@ -466,9 +479,9 @@ func (g *Group) recallFrom(keys storage.Reader, key []byte, sum engine.Checksum)
 }
 
 // candidatesFor yields what another replica may have under a key, with nil for what cannot be read.
-func (g *Group) candidatesFor(keys storage.Reader, key []byte, sum engine.Checksum) iter.Seq[[]byte] {
-	if recall := g.host.config.Recall; recall != nil && g.id != DirectoryGroup {
-		return recall(g.id, keys, key, int(sum.Size))
+func (rr *repairer) candidatesFor(keys storage.Reader, key []byte, sum engine.Checksum) iter.Seq[[]byte] {
+	if recall := rr.host.config.Recall; recall != nil && rr.id != DirectoryGroup {
+		return recall(rr.id, keys, key, int(sum.Size))
 	}
 	value, _ := keys.Get(key)
 	return slices.Values([][]byte{value})

@@ -139,7 +139,7 @@ func TestAReplicaThatCannotApplyHoldsOnlyItsOwnGroup(t *testing.T) {
 		if l := c.leader(1); l != nil {
 			_ = l.propose()
 		}
-		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.lists[1].group.held == nil })
+		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.lists[1].group.holder.held == nil })
 	})
 	both := c.placements
 	c.placements = both[:1]
@@ -366,13 +366,13 @@ func TestAWriteThatWasEverAppliedIsNeverMadeVoid(t *testing.T) {
 	for _, n := range c.nodes {
 		n.lists[0].needs = n.lists[0].key(c.large(0)[0])
 		c.spoilValue(n, storeFolder, 0, c.large(0)[0])
-		n.m.Post(func() { n.lists[0].group.hold(&engine.Damage{Key: []byte("gone")}) }) // which has it apply its log again
+		n.m.Post(func() { n.lists[0].group.holder.hold(&engine.Damage{Key: []byte("gone")}) }) // which has it apply its log again
 	}
 	c.tolerant = true
 	c.Run(30 * time.Second)
 	for _, n := range c.nodes {
-		if g := n.lists[0].group; g.held == nil || g.failedOn.index == 0 || len(g.log.voids) > 0 {
-			t.Fatalf("%s is held for %v, on %v, and has the voids %v", n.name, g.held, g.failedOn, g.log.voids)
+		if g := n.lists[0].group; g.holder.held == nil || g.holder.failedOn.index == 0 || len(g.log.voids) > 0 {
+			t.Fatalf("%s is held for %v, on %v, and has the voids %v", n.name, g.holder.held, g.holder.failedOn, g.log.voids)
 		}
 	}
 }
@@ -384,7 +384,7 @@ func TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced(t *testing.T) {
 	for _, n := range c.nodes[:2] {
 		c.spoilValue(n, storeFolder, 0, c.large(0)[0])
 	}
-	last.m.Post(func() { last.lists[0].group.erase("the test says so") })
+	last.m.Post(func() { last.lists[0].group.eraser.erase("the test says so") })
 	c.Run(time.Second)
 	c.kill(last)
 	c.start(last)
@@ -403,7 +403,7 @@ func TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced(t *testing.T) {
 		c.settle()
 		c.isolate(last)
 		place := len(c.history[0]) - 1
-		last.m.Post(func() { last.lists[0].group.erase("the test says so") })
+		last.m.Post(func() { last.lists[0].group.eraser.erase("the test says so") })
 		c.write(300)
 		c.turnOverLog(last)
 		for _, n := range c.nodes[:2] {
@@ -477,7 +477,7 @@ func TestAnErasedReplicaThatNobodyCanSendASnapshotAppliesTheWholeLog(t *testing.
 	c.checkpoint()
 	last := c.node("c")
 	c.isolate(last)
-	last.m.Post(func() { last.lists[0].group.erase("the test says so") })
+	last.m.Post(func() { last.lists[0].group.eraser.erase("the test says so") })
 	c.Run(time.Second)
 	c.powerCycle(func() {
 		for _, n := range c.nodes[:2] {
@@ -558,7 +558,7 @@ func TestALogWhoseBaseMovedAtAStartStillKnowsItsHistory(t *testing.T) {
 	c.write(20)
 	c.checkpoint()
 	b := c.node("b")
-	want := b.host.groups[0].report()
+	want := b.host.groups[0].verifier.report()
 	c.killProcess(c.nodes...)
 	c.spoilValue(b, logFolder, 0, c.large(0)[0])
 	c.start(b)
@@ -567,10 +567,10 @@ func TestALogWhoseBaseMovedAtAStartStillKnowsItsHistory(t *testing.T) {
 	b.unreadable = func(path string) bool { return strings.Contains(path, ".seg") }
 	c.start(b)
 	g := b.host.groups[0]
-	if !g.unread() || g.log.head.BaseIndex <= foundingIndex {
+	if !g.holder.unread() || g.log.head.BaseIndex <= foundingIndex {
 		t.Fatal("the store was read, or the base did not move")
 	}
-	if got := g.report(); !slices.Equal(got.Lineage, want.Lineage) || !slices.Equal(got.Membership.GetVoters(), want.Membership.Voters) {
+	if got := g.verifier.report(); !slices.Equal(got.Lineage, want.Lineage) || !slices.Equal(got.Membership.GetVoters(), want.Membership.Voters) {
 		t.Fatalf("it reports %v, and before it reported %v", got, want)
 	}
 	b.unreadable = nil
@@ -677,7 +677,7 @@ func (n *node) holds(value string) bool {
 // logs reports whether a node is up, and has a value in its log and has not begun to trim that.
 func (n *node) logs(id GroupID, value string) bool {
 	return n.lists[id] != nil && !n.host.retiring &&
-		slices.ContainsFunc(slices.Collect(n.lists[id].group.proposals()), func(p []byte) bool { return string(p) == value })
+		slices.ContainsFunc(slices.Collect(n.lists[id].group.repairer.proposals()), func(p []byte) bool { return string(p) == value })
 }
 
 // soleInLog reports whether this is the first time that an entry near a value is damaged. An entry may hold several
@@ -731,13 +731,13 @@ func TestKeysFromAnotherReplicasCheckpointRaiseTheCommitIndex(t *testing.T) {
 	c.checkpoint()
 	c.node("a").m.Post(func() {
 		with := g.keys.NewBuilder()
-		err := storage.ScanSaved(g.savedKeys(), g.id.Prefix(), g.id.prefixEnd(), func(key, value []byte) bool { with.Set(key, value); return true })
+		err := storage.ScanSaved(g.repairer.savedKeys(), g.id.Prefix(), g.id.prefixEnd(), func(key, value []byte) bool { with.Set(key, value); return true })
 		if err = errors.Join(err, with.Finish()); err != nil {
 			t.Error(err)
 		}
 		g.stopRaft()
 		g.log.head.Commit--
-		g.replaceKeys(with, g.applied)
+		g.eraser.replaceKeys(with, g.applied)
 	})
 	c.Run(time.Second)
 	c.write(1)

@@ -9,40 +9,40 @@ import (
 // pollEvery is how often a replica that knows no leader, or should be leaving, asks for reports.
 const pollEvery = second / 4
 
-func (g *Group) report() *replicapb.Report {
-	last := g.log.last()
-	membership, pending := g.committedMembership()
-	lineage, pendingLineage := g.lineage()
-	if g.lostAllButLineage() {
+func (vf *verifier) report() *replicapb.Report {
+	last := vf.log.last()
+	membership, pending := vf.memberKeeper.committedMembership()
+	lineage, pendingLineage := vf.historian.lineage()
+	if vf.historian.lostAllButLineage() {
 		lineage = nil
 	}
 	return &replicapb.Report{
-		Nonce: g.nonce, RecoveryGeneration: g.log.head.RecoveryGeneration, Term: g.term(), LastIndex: last.index, LastTerm: last.term,
-		Membership: membership, Pending: pending, Placement: g.placement, Lineage: lineage, PendingLineage: pendingLineage,
-		Suspect: !g.compared, Sound: g.sound, Leading: g.status.Leading, Intact: g.intact && !g.erasing,
-		PresumedIntact: g.host.config.VouchAfter > 0 && g.log.head.CaughtUp,
-		Elected:        g.lead != nil, MembershipAnnounced: g.membershipAnnounced(), Damaged: g.repair.damaged > 0,
+		Nonce: vf.nonce, RecoveryGeneration: vf.log.head.RecoveryGeneration, Term: vf.term(), LastIndex: last.index, LastTerm: last.term,
+		Membership: membership, Pending: pending, Placement: vf.placement, Lineage: lineage, PendingLineage: pendingLineage,
+		Suspect: !vf.compared, Sound: vf.sound, Leading: vf.status.Leading, Intact: vf.intact && !vf.eraser.erasing,
+		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
+		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.repair.damaged > 0,
 	}
 }
 
-func (g *Group) sendReport(to *peer, ask bool) {
-	if g.log.hasGap() {
+func (vf *verifier) sendReport(to *peer, ask bool) {
+	if vf.log.hasGap() {
 		return // it does not know yet how long its log is
 	}
-	r := g.report()
-	r.Ask, r.Echo = ask, g.reports[to.name].GetNonce()
-	g.acked = position{} // the receiver may start counting afresh
-	to.send(envelope{group: g.id, report: r})
-	g.host.turnSoon()
+	r := vf.report()
+	r.Ask, r.Echo = ask, vf.reports[to.name].GetNonce()
+	vf.pipeline.acked = position{} // the receiver may start counting afresh
+	to.send(envelope{group: vf.id, report: r})
+	vf.host.turnSoon()
 }
 
-func (g *Group) ask(p *peer) { g.sendReport(p, true) }
+func (vf *verifier) ask(p *peer) { vf.sendReport(p, true) }
 
 // poll asks one peer, unless the replica has asked lately.
-func (g *Group) poll(p *peer) {
-	if g.host.now >= g.nextPoll {
-		g.nextPoll = g.host.now + pollEvery
-		g.ask(p)
+func (vf *verifier) poll(p *peer) {
+	if vf.host.now >= vf.nextPoll {
+		vf.nextPoll = vf.host.now + pollEvery
+		vf.ask(p)
 	}
 }
 
@@ -53,26 +53,26 @@ func (g *Group) poll(p *peer) {
 // of a successor only from the successor's messages. Suppose that the group drops c, then b takes over
 // from a, and then the group wants c back. b sends c nothing but the offer of a snapshot, which c
 // refuses because it follows a. Without this question it would refuse for ever.
-func (g *Group) checkLeader() {
-	if g.leader != nil {
-		g.poll(g.leader)
+func (vf *verifier) checkLeader() {
+	if vf.leader != nil {
+		vf.poll(vf.leader)
 	}
 }
 
-func (g *Group) pollAll() {
-	if g.host.now < g.nextPoll {
+func (vf *verifier) pollAll() {
+	if vf.host.now < vf.nextPoll {
 		return
 	}
-	g.nextPoll = g.host.now + pollEvery
-	for _, name := range g.consulted() {
-		g.ask(g.host.want(name))
+	vf.nextPoll = vf.host.now + pollEvery
+	for _, name := range vf.consulted() {
+		vf.ask(vf.host.want(name))
 	}
-	g.compare()
+	vf.compare()
 }
 
 // consulted lists the other nodes that may know of the group.
-func (g *Group) consulted() []string {
-	return without(union(union(g.placement, g.picture().voters), g.leftOutOf.GetHeirs()), g.host.name)
+func (vf *verifier) consulted() []string {
+	return without(union(union(vf.placement, vf.picture().voters), vf.leftOutOf.GetHeirs()), vf.host.name)
 }
 
 // reportNoReplica answers for a group that this node has no replica of. It may be a voter that was wiped.
@@ -84,53 +84,53 @@ func (h *Host) reportNoReplica(to *peer, question envelope) {
 	}
 }
 
-func (g *Group) receiveReport(from *peer, r *replicapb.Report) {
-	g.followRecoveryGeneration(r.RecoveryGeneration)
-	known := g.reports[from.name]
-	if r.Echo == g.nonce || known.GetEcho() != g.nonce || known.GetNonce() != r.Nonce {
-		g.reports[from.name] = r
+func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
+	vf.historian.followRecoveryGeneration(r.RecoveryGeneration)
+	known := vf.reports[from.name]
+	if r.Echo == vf.nonce || known.GetEcho() != vf.nonce || known.GetNonce() != r.Nonce {
+		vf.reports[from.name] = r
 	}
 	if r.Ask {
-		g.sendReport(from, !g.compared && r.Echo != g.nonce)
+		vf.sendReport(from, !vf.compared && r.Echo != vf.nonce)
 	}
 	switch {
-	case g.lead != nil:
-		g.hearReport(from, r)
-	case r.Leading && r.Echo == g.nonce && r.RecoveryGeneration.GetNumber() == g.recoveryGeneration():
-		g.hearLeader(from, r)
-	case from == g.leader && (r.Suspect || !r.Elected && r.Term >= g.term()):
-		g.forgetLeader()
+	case vf.lead != nil:
+		vf.replicator.hearReport(from, r)
+	case r.Leading && r.Echo == vf.nonce && r.RecoveryGeneration.GetNumber() == vf.recoveryGeneration():
+		vf.hearLeader(from, r)
+	case from == vf.leader && (r.Suspect || !r.Elected && r.Term >= vf.term()):
+		vf.elector.forgetLeader()
 	}
-	if !g.erasing {
-		g.learnMembership(r)
-		g.compare()
+	if !vf.eraser.erasing {
+		vf.memberKeeper.learnMembership(r)
+		vf.compare()
 	}
 }
 
 // hearLeader learns from a leader's report whether this replica still belongs to the group.
-func (g *Group) hearLeader(from *peer, r *replicapb.Report) {
-	name := g.host.name
+func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
+	name := vf.host.name
 	member := slices.Contains(r.Membership.GetVoters(), name) || slices.Contains(r.Membership.GetLearners(), name)
 	switch {
 	case member:
-		if g.compared && r.Term >= g.term() && !holdsRestartID(r, lastRestartID(g.applied.Lineage)) && (!g.mayBeRival(from.name) || g.outvoted(r.Term)) {
-			g.noteFork(r)
-			g.erase("its leader has another history")
+		if vf.compared && r.Term >= vf.term() && !holdsRestartID(r, lastRestartID(vf.applied.Lineage)) && (!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r.Term)) {
+			vf.historian.noteFork(r)
+			vf.eraser.erase("its leader has another history")
 		}
 	case !r.MembershipAnnounced:
 		// The others may still need this replica, should the leader die now.
-	case g.unplaced() && g.rescued(from.name) && !r.Damaged:
-		g.eraseKeysToo("it has moved away")
-	case g.compared && r.Term >= g.term() && r.Membership.GetIndex() >= g.membership().GetIndex():
+	case vf.unplaced() && vf.logMender.rescued(from.name) && !r.Damaged:
+		vf.eraser.eraseKeysToo("it has moved away")
+	case vf.compared && r.Term >= vf.term() && r.Membership.GetIndex() >= vf.membership().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.
-		g.suspect()
-		g.publish()
+		vf.suspect()
+		vf.publish()
 	}
 }
 
 // MovedAway reports whether the group is placed elsewhere, so that this replica stays only for the others' sake.
-func (g *Group) MovedAway() bool { return g.unplaced() }
+func (g *Group) MovedAway() bool { return g.verifier.unplaced() }
 
-func (g *Group) unplaced() bool {
-	return g.placement != nil && !slices.Contains(g.placement, g.host.name)
+func (vf *verifier) unplaced() bool {
+	return vf.placement != nil && !slices.Contains(vf.placement, vf.host.name)
 }

@@ -66,58 +66,58 @@ func inHistory(a *replicapb.Applied, p *replicapb.Position) bool {
 }
 
 // rescued reports whether the group has all the writes that this replica gave up. If not, it takes the next step.
-func (g *Group) rescued(leader string) bool {
-	r, stretches := &g.rescue, keptFor(g.log.head.Kept, needRescue...)
-	state, can := g.state.(Rescuer)
-	beforeALoss := func(k *replicapb.Kept) bool { return lastRestartID(k.Lineage) != lastRestartID(g.applied.Lineage) }
+func (lm *logMender) rescued(leader string) bool {
+	r, stretches := &lm.rescue, keptFor(lm.log.head.Kept, needRescue...)
+	state, can := lm.state.(Rescuer)
+	beforeALoss := func(k *replicapb.Kept) bool { return lastRestartID(k.Lineage) != lastRestartID(lm.applied.Lineage) }
 	switch {
 	case len(stretches) == 0:
 		return true
-	case r.busy || g.host.now < r.at:
-	case !can || g.status.Ready && !slices.ContainsFunc(stretches, beforeALoss):
-		g.finishRescue()
+	case r.busy || lm.host.now < r.at:
+	case !can || lm.status.Ready && !slices.ContainsFunc(stretches, beforeALoss):
+		lm.finishRescue()
 	case !slices.Equal(r.of, stretches):
-		g.readGivenUp(state, stretches)
+		lm.readGivenUp(state, stretches)
 	case len(r.unsent) > 0:
-		g.sendGivenUp(leader)
+		lm.sendGivenUp(leader)
 	case r.whole:
-		g.finishRescue()
+		lm.finishRescue()
 	default:
-		g.logger().Error("the disk fails to read entries that were given up; see docs/runbooks/damaged-data.md")
-		*r = rescue{at: g.host.now + rereadAfter}
+		lm.logger().Error("the disk fails to read entries that were given up; see docs/runbooks/damaged-data.md")
+		*r = rescue{at: lm.host.now + rereadAfter}
 	}
 	return false
 }
 
 // finishRescue leaves the intact entries for the search of the logs.
-func (g *Group) finishRescue() {
-	kept := keptFor(g.log.head.Kept, replaced, beyondGap)
-	for _, k := range keptFor(g.log.head.Kept, givenUp, overtaken) {
+func (lm *logMender) finishRescue() {
+	kept := keptFor(lm.log.head.Kept, replaced, beyondGap)
+	for _, k := range keptFor(lm.log.head.Kept, givenUp, overtaken) {
 		kept = append(kept, &replicapb.Kept{Reason: replaced, From: k.From, To: k.To, Lineage: k.Lineage})
 	}
-	g.log.setKept(kept)
-	g.rescue = rescue{}
+	lm.log.setKept(kept)
+	lm.rescue = rescue{}
 }
 
-func (g *Group) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
-	reader, read := g.host.logs.reader(), rescue{of: stretches, whole: true}
-	g.rescue.busy = true
-	g.host.offLoop(func() (err error) {
+func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
+	reader, read := lm.host.logs.reader(), rescue{of: stretches, whole: true}
+	lm.rescue.busy = true
+	lm.host.offLoop(func() (err error) {
 		var found []*fragment
 		for _, k := range keptFor(stretches, givenUp, overtaken) {
-			more, whole := reader.readKept(g.id, k)
+			more, whole := reader.readKept(lm.id, k)
 			found, read.whole = append(found, more...), read.whole && whole
 		}
 		intact := slices.Clip(found)
 		for _, k := range stretches {
-			more, whole := reader.salvage(g.id, k, intact)
+			more, whole := reader.salvage(lm.id, k, intact)
 			found, read.whole = append(found, more...), read.whole && whole
 		}
 		read.unsent, err = extractWrites(state, found)
 		return err
 	}, func(err error) {
-		if g.rescue = read; err != nil {
-			g.rescue = rescue{at: g.host.now + second}
+		if lm.rescue = read; err != nil {
+			lm.rescue = rescue{at: lm.host.now + second}
 		}
 	})
 }
@@ -155,8 +155,8 @@ func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.
 	return slices.DeleteFunc(unsent, func(writes []*replicapb.GivenUp) bool { return len(writes) == 0 }), err
 }
 
-func (g *Group) sendGivenUp(leader string) {
-	h, r := g.host, &g.rescue
+func (lm *logMender) sendGivenUp(leader string) {
+	h, r := lm.host, &lm.rescue
 	writes := r.unsent[0]
 	n := len(writes) - 1
 	for size := len(writes[n].Write); n > 0 && size+len(writes[n-1].Write) <= rescueBytes; n-- {
@@ -173,22 +173,22 @@ func (g *Group) sendGivenUp(leader string) {
 		}
 	}
 	if r.busy = leader != ""; leader == h.name {
-		g.answerRescue(writes[n:], answered)
+		lm.answerRescue(writes[n:], answered)
 	} else if r.busy {
-		h.gaps.Ask(h.want(leader).address, &replicapb.GapRequest{Group: uint32(g.id), GivenUp: writes[n:]}, h.m.Now().Add(rescueWait), answered)
+		h.gaps.Ask(h.want(leader).address, &replicapb.GapRequest{Group: uint32(lm.id), GivenUp: writes[n:]}, h.m.Now().Add(rescueWait), answered)
 	}
 }
 
-func (g *Group) answerRescue(given []*replicapb.GivenUp, answer func(*replicapb.GapReply)) {
+func (lm *logMender) answerRescue(given []*replicapb.GivenUp, answer func(*replicapb.GapReply)) {
 	var lost [][]byte
 	for _, w := range given {
-		if !inHistory(g.applied, w.Entry) {
+		if !inHistory(lm.applied, w.Entry) {
 			lost = append(lost, w.Write)
 		}
 	}
-	state, can := g.state.(Rescuer)
-	if !can || !g.status.Leading || len(lost) == 0 {
-		answer(&replicapb.GapReply{Rescued: g.status.Leading, HadFirst: true})
+	state, can := lm.state.(Rescuer)
+	if !can || !lm.status.Leading || len(lost) == 0 {
+		answer(&replicapb.GapReply{Rescued: lm.status.Leading, HadFirst: true})
 		return
 	}
 	state.Rescue(lost, func(ok, hadFirst bool) {

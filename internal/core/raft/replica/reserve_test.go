@@ -110,7 +110,7 @@ func (c *cluster) startWithRoomFor(n *node, writes int64, atCheckpoint bool) (er
 		}
 		m.Post(func() { host.save(host.sorted[0]) })
 		c.Run(time.Second)
-		if held := host.sorted[0].held; held != nil {
+		if held := host.sorted[0].holder.held; held != nil {
 			c.t.Fatalf("with room for %d writes it took its disk for damaged: %v", writes, held)
 		}
 	}

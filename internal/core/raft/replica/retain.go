@@ -51,25 +51,25 @@ func (h *Host) retainedFrom(mustGo uint32) (oldest uint32, found bool) {
 		}
 	}
 	for _, g := range h.sorted {
-		spare(max(h.logs.segments[0].number, mustGo+1), g.mayNeedItsLog())
+		spare(max(h.logs.segments[0].number, mustGo+1), g.repairer.mayNeedItsLog())
 		if g.lead == nil {
 			continue
 		}
-		for _, node := range g.others() {
-			spare(g.neededBy(node))
+		for _, node := range g.replicator.others() {
+			spare(g.checkpointer.neededBy(node))
 		}
 	}
 	return oldest, found
 }
 
 // neededBy returns the segment with the first entry that a follower lacks, or will lack once it has its snapshot.
-func (g *Group) neededBy(node string) (segment uint32, needed bool) {
-	if match := g.progress(node).Match; match != 0 && match >= g.log.head.BaseIndex {
-		g.lead.reached[node] = match
+func (cp *checkpointer) neededBy(node string) (segment uint32, needed bool) {
+	if match := cp.replicator.progress(node).Match; match != 0 && match >= cp.log.head.BaseIndex {
+		cp.lead.reached[node] = match
 	}
-	reached, p := g.lead.reached[node], g.host.peers[raftID(node)]
-	if p == nil || !p.up() && g.host.now-p.changedAt > awaitedFor || reached < g.log.head.BaseIndex || reached >= g.log.last().index {
+	reached, p := cp.lead.reached[node], cp.host.peers[raftID(node)]
+	if p == nil || !p.up() && cp.host.now-p.changedAt > awaitedFor || reached < cp.log.head.BaseIndex || reached >= cp.log.last().index {
 		return 0, false
 	}
-	return g.log.slot(reached + 1).at.segment, true
+	return cp.log.slot(reached + 1).at.segment, true
 }

@@ -35,11 +35,11 @@ func (h *Host) retireSegments() {
 	}
 	h.retiring = true
 	for _, g := range h.sorted {
-		if !g.erasing {
+		if !g.eraser.erasing {
 			g.log.carryForward(through, g.applied.Index)
 		}
-		if g.log.lastIn(through) > g.sealed.applied.Index {
-			g.seal()
+		if g.log.lastIn(through) > g.checkpointer.sealed.applied.Index {
+			g.checkpointer.seal()
 		}
 	}
 	if through == surplus { // or else the rest goes as soon as the followers allow
@@ -48,15 +48,15 @@ func (h *Host) retireSegments() {
 
 	h.awaitSaved(h.sorted, func() {
 		h.retiring = false
-		if slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.needsOldEntries(through) }) {
+		if slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.checkpointer.needsOldEntries(through) }) {
 			return
 		}
 		fresh := h.logs.fresh
 		for _, g := range h.sorted {
-			if !g.erasing && !g.installing {
-				g.log.carryForward(through, g.saved) // there is nothing to carry unless damage has stopped the checkpoint
+			if !g.eraser.erasing && !g.snapshotter.installing {
+				g.log.carryForward(through, g.checkpointer.saved) // there is nothing to carry unless damage has stopped the checkpoint
 			}
-			if !g.erasing {
+			if !g.eraser.erasing {
 				g.log.truncateThrough(through)
 				g.log.saveHeadWith(g.applied) // in any case, since the latest head may lie there too
 			}
@@ -104,11 +104,11 @@ func (s *logStore) retire(through uint32) {
 
 // needsOldEntries reports whether damage has stopped a checkpoint, and the replica has yet to read back the entries that
 // it was to save. Once it has, they can be carried forward.
-func (g *Group) needsOldEntries(through uint32) bool {
-	if g.reassembly != nil {
+func (cp *checkpointer) needsOldEntries(through uint32) bool {
+	if cp.repairer.reassembly != nil {
 		return true // it may go on from another replica's checkpoint, which is older
 	}
-	return !g.erasing && !g.installing && g.log.lastIn(through) > g.saved && g.log.firstRecent() > g.saved+1 && (g.held == nil || g.spoiled)
+	return !cp.eraser.erasing && !cp.snapshotter.installing && cp.log.lastIn(through) > cp.saved && cp.log.firstRecent() > cp.saved+1 && (cp.holder.held == nil || cp.holder.spoiled)
 }
 
 // carryForward writes the entries after an index again, if any lies in a segment that is to go.

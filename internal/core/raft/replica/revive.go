@@ -14,13 +14,13 @@ import (
 // so only one history is committed. The other is erased when it meets that, and the loss is reported.
 
 // lastReplica reports whether this replica has a log and no vote, while the voters and the placement have nothing.
-func (g *Group) lastReplica() bool {
-	membership, _ := g.committedMembership()
-	if membership == nil || g.placement == nil || g.log.hasGap() || slices.Contains(membership.Voters, g.host.name) {
+func (hs *historian) lastReplica() bool {
+	membership, _ := hs.memberKeeper.committedMembership()
+	if membership == nil || hs.placement == nil || hs.log.hasGap() || slices.Contains(membership.Voters, hs.host.name) {
 		return false
 	}
-	for _, nodes := range [][]string{g.picture().voters, g.placement} {
-		if present, enough := g.quorumOf(nodes); !enough || slices.ContainsFunc(present, g.hasLog) {
+	for _, nodes := range [][]string{hs.verifier.picture().voters, hs.placement} {
+		if present, enough := hs.verifier.quorumOf(nodes); !enough || slices.ContainsFunc(present, hs.hasLog) {
 			return false
 		}
 	}
@@ -28,17 +28,17 @@ func (g *Group) lastReplica() bool {
 }
 
 // hasLog reports whether another node has answered that its log is not empty.
-func (g *Group) hasLog(node string) bool { return g.answer(node).GetLastIndex() != 0 }
+func (hs *historian) hasLog(node string) bool { return hs.verifier.answer(node).GetLastIndex() != 0 }
 
 // revive appends a membership of the placement and this replica, which like the founding one is committed as it is written.
 // The voters then compare logs as after any loss of disks, and report one.
-func (g *Group) revive() {
-	g.logger().Warn("every voter has lost its replica; reviving the group from this one")
-	g.suspect()
-	at := position{g.term() + 1, g.log.last().index + 1}
-	g.log.adoptTerm(at.term)
-	g.log.append([]*raftpb.Entry{membershipEntry(at, union(g.placement, []string{g.host.name}))})
-	g.log.head.Commit = at.index
-	g.log.saveHead()
-	g.publish()
+func (hs *historian) revive() {
+	hs.logger().Warn("every voter has lost its replica; reviving the group from this one")
+	hs.verifier.suspect()
+	at := position{hs.term() + 1, hs.log.last().index + 1}
+	hs.log.adoptTerm(at.term)
+	hs.log.append([]*raftpb.Entry{membershipEntry(at, union(hs.placement, []string{hs.host.name}))})
+	hs.log.head.Commit = at.index
+	hs.log.saveHead()
+	hs.publish()
 }

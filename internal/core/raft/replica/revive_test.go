@@ -19,7 +19,7 @@ func TestAReplicaThatDoesNotVoteRevivesAGroupWhoseVotersAreEmpty(t *testing.T) {
 				if l == nil || l.length < len(want) {
 					return false
 				}
-				membership, _ := l.group.committedMembership()
+				membership, _ := l.group.memberKeeper.committedMembership()
 				return !slices.Contains(membership.Voters, last)
 			})
 			others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == survivor })
@@ -123,7 +123,7 @@ func TestEmptyVotersWaitForTheReplicaThatRevivesTheGroup(t *testing.T) {
 	c.start(voters[2])
 	c.Run(time.Second)
 	for _, n := range voters {
-		if g := n.lists[0].group; g.compared && g.suspectedLoss.term <= lastRestart {
+		if g := n.lists[0].group; g.verifier.compared && g.verifier.suspectedLoss.term <= lastRestart {
 			t.Fatalf("%s has a suspected loss that an old Restart would settle\n%s", n.name, c)
 		}
 	}

@@ -14,26 +14,26 @@ import (
 //
 // A Restart that is not known to be committed does not count. No write is proposed before it is applied, and the
 // commit index is saved with every append, so the replica holds no write that came after it.
-func (g *Group) noteFork(winner *replicapb.Report) {
-	if committed, _ := g.lineage(); !g.erasing && (winner == nil || !holdsRestartID(winner, lastRestartID(committed))) {
-		g.log.head.Forked = true
-		g.log.saveHead()
+func (hs *historian) noteFork(winner *replicapb.Report) {
+	if committed, _ := hs.lineage(); !hs.eraser.erasing && (winner == nil || !holdsRestartID(winner, lastRestartID(committed))) {
+		hs.log.head.Forked = true
+		hs.log.saveHead()
 	}
 }
 
 // reportFork keeps a voter that is Forked in doubt until a Lossy Restart follows. The suspected loss that it raised on comparing
 // logs is not always enough: the others may commit a Restart of their own in that term, before they hear of it.
 // And a replica that came back as a learner has compared no logs.
-func (g *Group) reportFork() {
-	if !g.log.head.Forked || g.suspectedLoss.term > g.applied.RestartTerm || !slices.Contains(g.membership().GetVoters(), g.host.name) {
+func (hs *historian) reportFork() {
+	if !hs.log.head.Forked || hs.verifier.suspectedLoss.term > hs.applied.RestartTerm || !slices.Contains(hs.membership().GetVoters(), hs.host.name) {
 		return
 	}
-	restartID := lastRestartID(g.applied.Lineage)
-	if g.suspectedLoss.lossy && restartID != g.suspectedRestartID {
-		g.log.head.Forked = false
-		g.log.saveHead()
+	restartID := lastRestartID(hs.applied.Lineage)
+	if hs.verifier.suspectedLoss.lossy && restartID != hs.verifier.suspectedRestartID {
+		hs.log.head.Forked = false
+		hs.log.saveHead()
 		return
 	}
-	g.suspectedLoss, g.suspectedRestartID = suspectedLoss{term: g.term() + 1, lossy: true}, restartID
-	g.owe(g.suspectedLoss)
+	hs.verifier.suspectedLoss, hs.verifier.suspectedRestartID = suspectedLoss{term: hs.term() + 1, lossy: true}, restartID
+	hs.verifier.owe(hs.verifier.suspectedLoss)
 }

@@ -72,14 +72,14 @@ func (h *Host) answerRoll(from machine.Sender, _ *replicapb.RollCall, answer fun
 func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 	for i := range min(len(a.Groups), len(a.Terms)) {
 		if g := p.host.groups[GroupID(a.Groups[i])]; g != nil && g.lead != nil && g.term() == a.Terms[i] {
-			f := g.follower(p.name)
+			f := g.replicator.follower(p.name)
 			f.followedAt = max(f.followedAt, asked)
 		}
 	}
 	for _, g := range p.host.sorted {
 		if g.lead != nil && slices.Contains(g.membership().GetVoters(), p.name) {
-			f := g.follower(p.name)
-			if f.askedAt = max(f.askedAt, asked); g.strays(f) {
+			f := g.replicator.follower(p.name)
+			if f.askedAt = max(f.askedAt, asked); g.replicator.strays(f) {
 				g.wake()
 			}
 		}
@@ -88,15 +88,15 @@ func (p *peer) answeredRoll(a *replicapb.RollAnswer, asked machine.Instant) {
 
 // strays reports whether a voter has long answered roll calls without following this leader. One that is
 // being sent a snapshot is out of Raft until it has installed that, and must not cost its sender the lead.
-func (g *Group) strays(f *follower) bool {
-	return f.askedAt.Sub(max(f.followedAt, g.lead.began)) > time.Duration(cloggedAfter)*tick && f.outgoing == nil && !f.sentWhole
+func (rep *replicator) strays(f *follower) bool {
+	return f.askedAt.Sub(max(f.followedAt, rep.lead.began)) > time.Duration(cloggedAfter)*tick && f.outgoing == nil && !f.sentWhole
 }
 
 // deserted reports whether so many voters stray that the rest are no majority.
-func (g *Group) deserted() bool {
-	voters, straying := g.membership().GetVoters(), 0
+func (rep *replicator) deserted() bool {
+	voters, straying := rep.membership().GetVoters(), 0
 	for _, node := range voters {
-		if f := g.lead.followers[node]; f != nil && g.strays(f) {
+		if f := rep.lead.followers[node]; f != nil && rep.strays(f) {
 			straying++
 		}
 	}
@@ -114,7 +114,7 @@ func (g *Group) LedAt() machine.Instant {
 		if node == g.host.name {
 			instants = append(instants, g.host.m.Now())
 		} else {
-			instants = append(instants, g.follower(node).followedAt)
+			instants = append(instants, g.replicator.follower(node).followedAt)
 		}
 	}
 	return reachedByMost(instants)

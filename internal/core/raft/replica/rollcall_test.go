@@ -19,7 +19,7 @@ func TestALeaderThatIsRemovedWhileItSleepsStepsDown(t *testing.T) {
 	c.killProcess(b, third)
 	c.start(b, third)
 	c.place(0, "b", "c", "d")
-	c.await("the move", 30*time.Second, func() bool { return b.lists[0].group.settled() })
+	c.await("the move", 30*time.Second, func() bool { return b.lists[0].group.replicator.settled() })
 	c.heal()
 	a.m.Resume()
 	c.settle()

@@ -27,9 +27,9 @@ func (h *Host) roundTime() time.Duration {
 }
 
 // joinRound sees that the group's proposals are submitted.
-func (g *Group) joinRound() {
-	h := g.host
-	h.proposing = append(h.proposing, g)
+func (pl *pipeline) joinRound() {
+	h := pl.host
+	h.proposing = append(h.proposing, pl.Group)
 	h.rounds.Gap = h.roundTime()
 	h.rounds.Kick()
 }
@@ -37,7 +37,7 @@ func (g *Group) joinRound() {
 func (h *Host) round() {
 	for _, g := range h.proposing {
 		if !h.closed && g.lead != nil {
-			g.submitProposals()
+			g.pipeline.submitProposals()
 		}
 	}
 	h.proposing = h.proposing[:0]

@@ -114,7 +114,7 @@ func TestWritesOutliveDamageThatIsFoundWhileRunning(t *testing.T) {
 	e.damage(t, e.hitMiddle)
 	for _, n := range c.nodes {
 		g := n.lists[0].group
-		n.m.Post(func() { g.spoiled = true; g.rewind() }) // as after a repair
+		n.m.Post(func() { g.holder.spoiled = true; g.holder.rewind() }) // as after a repair
 	}
 	c.Run(5 * time.Second)
 	c.wantRescued(append(e.others(), later))

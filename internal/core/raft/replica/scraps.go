@@ -54,15 +54,15 @@ func (r *replay) keepScrap(record []byte, salt uint64) {
 }
 
 // combineScraps tries to make the entry before a fragment from this log's scraps and those that other replicas have sent.
-func (g *Group) combineScraps(from string, f *fragment) {
-	s, own, want := &g.gapSearch, g.log.scraps, position{f.termBefore, f.first - 1}
+func (lm *logMender) combineScraps(from string, f *fragment) {
+	s, own, want := &lm.gapSearch, lm.log.scraps, position{f.termBefore, f.first - 1}
 	var found *fragment
 	others := s.scraps
 	s.busy = true
-	g.host.offLoop(func() error { found = entryAmong(own, others, g.id, want); return nil }, func(error) {
-		if s.busy = false; found != nil && !g.erasing && slices.Contains(g.log.fragments, f) {
-			g.logger().Info("put a damaged entry together from its copies", "index", want.index)
-			g.extendFragment(from, f, found)
+	lm.host.offLoop(func() error { found = entryAmong(own, others, lm.id, want); return nil }, func(error) {
+		if s.busy = false; found != nil && !lm.eraser.erasing && slices.Contains(lm.log.fragments, f) {
+			lm.logger().Info("put a damaged entry together from its copies", "index", want.index)
+			lm.extendFragment(from, f, found)
 		}
 	})
 }

@@ -92,9 +92,9 @@ func (h *Host) resting() bool { return h.respite.left > 0 }
 func (h *Host) slow() bool { return h.resting() || h.respite.slowFor >= slowTimeout }
 
 // noteHandOver notes that a peer has handed this node the group.
-func (g *Group) noteHandOver(from *peer) {
-	if g.candidateOn(from).slow {
-		g.host.respite.burdenedUntil = g.host.now + probation
+func (el *elector) noteHandOver(from *peer) {
+	if el.candidateOn(from).slow {
+		el.host.respite.burdenedUntil = el.host.now + probation
 	}
 }
 
@@ -120,21 +120,21 @@ func (h *Host) watchSpeed() {
 		r.burdenedUntil = h.now + probation
 	default:
 		r.slowFor += speedPeriod
-		if h.resting() || h.slow() && slices.ContainsFunc(h.sorted, (*Group).leadsShard) {
+		if h.resting() || h.slow() && slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.elector.leadsShard() }) {
 			r.extend()
 		}
 	}
 }
 
-func (g *Group) leadsShard() bool { return g.lead != nil && g.id != DirectoryGroup }
+func (el *elector) leadsShard() bool { return el.lead != nil && el.id != DirectoryGroup }
 
 // outpaced reports whether, in this period, a voter of one of the node's shards has been much faster. The directory's
 // voters do not count, since they may be in other cells.
 func (h *Host) outpaced() bool {
 	ours := h.turnaround.quickest
 	return h.turnaround.syncs >= fewestSyncs && ours > slowSyncTime && slices.ContainsFunc(h.sorted, func(g *Group) bool {
-		return g.id != DirectoryGroup && slices.ContainsFunc(g.placedVoters(), func(p *peer) bool {
-			c := g.candidateOn(p)
+		return g.id != DirectoryGroup && slices.ContainsFunc(g.elector.placedVoters(), func(p *peer) bool {
+			c := g.elector.candidateOn(p)
 			return !c.unable && !c.slow && p.turnaround > 0 && float64(ours) > slowFactor*float64(p.turnaround)
 		})
 	})

@@ -36,180 +36,180 @@ func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
 		return
 	}
 	switch g := h.groups[GroupID(t.Group)]; {
-	case g == nil || g.erasing:
+	case g == nil || g.eraser.erasing:
 		if t.GetReply() == nil {
 			p.transfer(&replicapb.Transfer{Group: t.Group, Id: t.Id, Step: &replicapb.Transfer_Reply{Reply: &replicapb.Reply{}}})
 		}
 	case t.GetOffer().GetApplied().GetMembership() != nil:
-		g.receiveOffer(p, t.Id, t.GetOffer())
+		g.snapshotter.receiveOffer(p, t.Id, t.GetOffer())
 	case t.GetChunk() != nil:
-		g.receiveChunk(p, t.Id, t.GetChunk())
+		g.snapshotter.receiveChunk(p, t.Id, t.GetChunk())
 	case t.GetReply() != nil:
-		g.receiveReply(p, t.Id, t.GetReply())
+		g.snapshotter.receiveReply(p, t.Id, t.GetReply())
 	}
 }
 
-func (g *Group) sendReply(to *peer, id uint64, verdict replicapb.Reply_Verdict) {
-	reply := &replicapb.Reply{Verdict: verdict, Term: g.term()}
-	to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: id, Step: &replicapb.Transfer_Reply{Reply: reply}})
+func (sn *snapshotter) sendReply(to *peer, id uint64, verdict replicapb.Reply_Verdict) {
+	reply := &replicapb.Reply{Verdict: verdict, Term: sn.term()}
+	to.transfer(&replicapb.Transfer{Group: uint32(sn.id), Id: id, Step: &replicapb.Transfer_Reply{Reply: reply}})
 }
 
 // judge decides on an offer, when it arrives and again just before it is installed.
-func (g *Group) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
+func (sn *snapshotter) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
 	switch {
-	case g.installing || o.Term < g.term() || o.RecoveryGeneration.GetNumber() != g.recoveryGeneration():
+	case sn.installing || o.Term < sn.term() || o.RecoveryGeneration.GetNumber() != sn.recoveryGeneration():
 		return replicapb.Reply_REFUSED
-	case o.Seed && g.votesUnderAnother(from):
+	case o.Seed && sn.votesUnderAnother(from):
 		// Either the group has moved here, and the sender and its quorum are back from disks older
 		// than that; or this replica is the one that is out of date.
-		g.checkLeader()
+		sn.verifier.checkLeader()
 		return replicapb.Reply_REFUSED
-	case o.Seed && g.seededIn != o.Term:
+	case o.Seed && sn.seededIn != o.Term:
 		return replicapb.Reply_MORE
-	case !g.compared:
+	case !sn.verifier.compared:
 		return replicapb.Reply_REFUSED
-	case g.wantsSnapshot() && o.Applied.Index >= g.applied.Index:
+	case sn.holder.wantsSnapshot() && o.Applied.Index >= sn.applied.Index:
 		return replicapb.Reply_MORE
-	case o.Applied.Index <= g.log.head.Commit || g.log.holds(position{o.Applied.Term, o.Applied.Index}):
+	case o.Applied.Index <= sn.log.head.Commit || sn.log.holds(position{o.Applied.Term, o.Applied.Index}):
 		// To install it would drop the entries after it, which this replica may have acknowledged.
 		return replicapb.Reply_DONE
 	}
 	return replicapb.Reply_MORE
 }
 
-func (g *Group) votesUnderAnother(than *peer) bool {
-	return slices.Contains(g.membership().GetVoters(), g.host.name) && (g.lead != nil || g.leader != nil && g.leader != than)
+func (sn *snapshotter) votesUnderAnother(than *peer) bool {
+	return slices.Contains(sn.membership().GetVoters(), sn.host.name) && (sn.lead != nil || sn.leader != nil && sn.leader != than)
 }
 
-func (g *Group) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
-	h := g.host
-	g.followRecoveryGeneration(offer.RecoveryGeneration)
-	verdict := g.judge(from, offer)
+func (sn *snapshotter) receiveOffer(from *peer, id uint64, offer *replicapb.Offer) {
+	h := sn.host
+	sn.historian.followRecoveryGeneration(offer.RecoveryGeneration)
+	verdict := sn.judge(from, offer)
 	if verdict == replicapb.Reply_MORE {
-		g.abortIncoming()
-		if take, rehearse := g.findRoom(offer); !take || h.receiving >= transfersAtOnce {
+		sn.abortIncoming()
+		if take, rehearse := sn.findRoom(offer); !take || h.receiving >= transfersAtOnce {
 			verdict = replicapb.Reply_REFUSED
 		} else {
 			h.receiving++
-			g.incoming = &incoming{id: id, from: from, offer: offer, replacesNothing: g.log.last().index == 0 && !g.stateless, deadline: h.now + transferTimeout}
+			sn.incoming = &incoming{id: id, from: from, offer: offer, replacesNothing: sn.log.last().index == 0 && !sn.holder.stateless, deadline: h.now + transferTimeout}
 			if !rehearse {
-				g.incoming.builder = g.keys.NewBuilder()
+				sn.incoming.builder = sn.keys.NewBuilder()
 			}
-			g.wake()
+			sn.wake()
 		}
 	}
-	g.acked = position{} // the leader will probe afresh
-	g.sendReply(from, id, verdict)
+	sn.pipeline.acked = position{} // the leader will probe afresh
+	sn.sendReply(from, id, verdict)
 }
 
-func (g *Group) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
-	h, in := g.host, g.incoming
+func (sn *snapshotter) receiveChunk(from *peer, id uint64, chunk *replicapb.Chunk) {
+	h, in := sn.host, sn.incoming
 	if in == nil || in.id != id || in.writing || chunk.Sequence != in.chunks+1 {
-		g.sendReply(from, id, replicapb.Reply_REFUSED)
+		sn.sendReply(from, id, replicapb.Reply_REFUSED)
 		return
 	}
 	in.chunks++
 	in.bytes += int64(len(chunk.Pairs))
 	in.deadline = h.now + transferTimeout
 	if in.builder != nil {
-		g.writeChunk(in, chunk)
+		sn.writeChunk(in, chunk)
 	} else {
-		g.rehearse(in, chunk)
+		sn.rehearse(in, chunk)
 	}
 }
 
-func (g *Group) writeChunk(in *incoming, chunk *replicapb.Chunk) {
-	h, from, id := g.host, in.from, in.id
+func (sn *snapshotter) writeChunk(in *incoming, chunk *replicapb.Chunk) {
+	h, from, id := sn.host, in.from, in.id
 	if in.writing = true; chunk.Damaged != nil {
-		in.rebuild = g.rebuilder()
+		in.rebuild = sn.repairer.rebuilder()
 	}
-	h.offLoop(func() error { return in.write(g, chunk) }, func(err error) {
+	h.offLoop(func() error { return in.write(sn.Group, chunk) }, func(err error) {
 		in.writing = false
 		switch {
-		case g.incoming != in:
+		case sn.incoming != in:
 			h.discard(in.builder)
 		case err != nil:
-			g.logger().Warn("could not take a snapshot in", "from", from.name, "error", err)
-			g.abortIncoming()
-			g.sendReply(from, id, replicapb.Reply_REFUSED)
+			sn.logger().Warn("could not take a snapshot in", "from", from.name, "error", err)
+			sn.abortIncoming()
+			sn.sendReply(from, id, replicapb.Reply_REFUSED)
 		case chunk.Last:
-			g.install(in)
+			sn.install(in)
 		case h.Pressure().Strained:
-			h.m.After(strainedRest, func() { g.sendReply(from, id, replicapb.Reply_MORE) })
+			h.m.After(strainedRest, func() { sn.sendReply(from, id, replicapb.Reply_MORE) })
 		default:
-			g.sendReply(from, id, replicapb.Reply_MORE)
+			sn.sendReply(from, id, replicapb.Reply_MORE)
 		}
 	})
 }
 
 // install replaces the replica's state, and then its log. After a crash between the two, alignWith
 // does the second.
-func (g *Group) install(in *incoming) {
-	h := g.host
-	if verdict := g.judge(in.from, in.offer); verdict != replicapb.Reply_MORE {
-		g.abortIncoming()
-		g.sendReply(in.from, in.id, verdict)
+func (sn *snapshotter) install(in *incoming) {
+	h := sn.host
+	if verdict := sn.judge(in.from, in.offer); verdict != replicapb.Reply_MORE {
+		sn.abortIncoming()
+		sn.sendReply(in.from, in.id, verdict)
 		return
 	}
-	g.stopRaft()
-	g.seal() // the log may be cut back meanwhile, and a crash may yet leave the old state
-	g.installing, g.incoming = true, nil
-	g.publish()
+	sn.stopRaft()
+	sn.checkpointer.seal() // the log may be cut back meanwhile, and a crash may yet leave the old state
+	sn.installing, sn.incoming = true, nil
+	sn.publish()
 	var loadErr error
 	replace := func() (err error) {
-		if err = g.keys.Replace(in.builder); err == nil {
-			loadErr = g.state.Load()
+		if err = sn.keys.Replace(in.builder); err == nil {
+			loadErr = sn.state.Load()
 		}
 		return err
 	}
-	g.whenIdle(func() {
-		g.occupy(h.m.Go, replace, func(err error) {
+	sn.whenIdle(func() {
+		sn.occupy(h.m.Go, replace, func(err error) {
 			h.receiving--
 			h.must(err, "installing a snapshot")
-			g.installed(in, loadErr)
+			sn.installed(in, loadErr)
 		})
 	})
 }
 
-func (g *Group) installed(in *incoming, loadErr error) {
-	g.installing, g.holding, g.repair.source = false, holding{shown: max(g.shown, g.applied.Index), spoiled: true}, ""
-	g.applied, g.sealed, g.saved = in.offer.Applied, checkpoint{in.offer.Applied, g.host.now}, in.offer.Applied.Index
-	at := position{g.applied.Term, g.applied.Index}
-	g.log.head.Abandoned = false
-	g.log.adoptTerm(in.offer.Term)
-	if g.log.holds(at) && at.index+1 >= g.log.firstRecent() && !in.offer.Seed {
-		g.log.head.Commit = max(g.log.head.Commit, at.index) // it was held, and keeps the entries that it has acknowledged
-		g.log.release(at.index, at.index)
+func (sn *snapshotter) installed(in *incoming, loadErr error) {
+	sn.installing, sn.holder.holding, sn.repairer.repair.source = false, holding{shown: max(sn.holder.shown, sn.applied.Index), spoiled: true}, ""
+	sn.applied, sn.checkpointer.sealed, sn.checkpointer.saved = in.offer.Applied, checkpoint{in.offer.Applied, sn.host.now}, in.offer.Applied.Index
+	at := position{sn.applied.Term, sn.applied.Index}
+	sn.log.head.Abandoned = false
+	sn.log.adoptTerm(in.offer.Term)
+	if sn.log.holds(at) && at.index+1 >= sn.log.firstRecent() && !in.offer.Seed {
+		sn.log.head.Commit = max(sn.log.head.Commit, at.index) // it was held, and keeps the entries that it has acknowledged
+		sn.log.release(at.index, at.index)
 	} else {
-		g.log.restartAt(g.applied)
+		sn.log.restartAt(sn.applied)
 	}
 	if in.offer.Seed {
-		g.suspect()
-		g.compared, g.bestLog, g.seededIn = true, at, in.offer.Term
+		sn.verifier.suspect()
+		sn.verifier.compared, sn.verifier.bestLog, sn.seededIn = true, at, in.offer.Term
 	}
-	g.loaded(loadErr)
-	g.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
-	if g.meetPeers(); g.compared {
-		g.startRaft()
+	sn.holder.loaded(loadErr)
+	sn.logger().Info("installed a snapshot", "from", in.from.name, "index", at.index)
+	if sn.memberKeeper.meetPeers(); sn.verifier.compared {
+		sn.startRaft()
 	}
-	g.sendReply(in.from, in.id, replicapb.Reply_DONE)
+	sn.sendReply(in.from, in.id, replicapb.Reply_DONE)
 }
 
-func (g *Group) tendIncoming() {
-	if in := g.incoming; in != nil && (g.host.now > in.deadline || !in.from.up()) {
-		g.abortIncoming()
+func (sn *snapshotter) tendIncoming() {
+	if in := sn.incoming; in != nil && (sn.host.now > in.deadline || !in.from.up()) {
+		sn.abortIncoming()
 	}
 }
 
-func (g *Group) abortIncoming() {
-	in := g.incoming
+func (sn *snapshotter) abortIncoming() {
+	in := sn.incoming
 	if in == nil {
 		return
 	}
-	g.incoming = nil
-	g.host.receiving--
+	sn.incoming = nil
+	sn.host.receiving--
 	if !in.writing && in.builder != nil {
-		g.host.discard(in.builder)
+		sn.host.discard(in.builder)
 	}
 }
 

@@ -18,7 +18,7 @@ func (h *Host) roomForSnapshots() (room int64, known bool) {
 	p := h.pressure.Load()
 	room = int64(p.DiskFree) - int64(leastFreeBytes(p.DiskTotal)/2)
 	for _, g := range h.sorted {
-		if in := g.incoming; in != nil && in.builder != nil {
+		if in := g.snapshotter.incoming; in != nil && in.builder != nil {
 			room -= max(int64(in.offer.Bytes)-in.bytes, 0)
 		}
 	}
@@ -26,65 +26,65 @@ func (h *Host) roomForSnapshots() (room int64, known bool) {
 }
 
 // findRoom decides whether an offer can be taken, and whether only as a rehearsal.
-func (g *Group) findRoom(offer *replicapb.Offer) (take, rehearse bool) {
-	h := g.host
+func (sn *snapshotter) findRoom(offer *replicapb.Offer) (take, rehearse bool) {
+	h := sn.host
 	room, known := h.roomForSnapshots()
 	switch lacking := int64(offer.Bytes) - room; {
 	case !known || lacking <= 0:
 		return true, false
 	case h.receiving > 0:
 		return false, false // that one will free the replica that it replaces
-	case (g.applied.Index != 0 || g.stateless) && lacking <= int64(h.StoredBytes(g.id)) && g.redundant():
+	case (sn.applied.Index != 0 || sn.holder.stateless) && lacking <= int64(h.StoredBytes(sn.id)) && sn.redundant():
 		return true, true
 	}
 	if h.now >= h.warnOfRoomAt {
 		h.warnOfRoomAt = h.now + 60*second
-		g.logger().Warn("this replica stays behind, since the disk has no room for its snapshot; see docs/runbooks/disk-filling.md",
+		sn.logger().Warn("this replica stays behind, since the disk has no room for its snapshot; see docs/runbooks/disk-filling.md",
 			"bytes", offer.Bytes, "room", room)
 	}
 	return false, false
 }
 
 // redundant reports whether the group has two other voters or more, and all of them are current.
-func (g *Group) redundant() bool {
-	others := without(g.membership().GetVoters(), g.host.name)
-	if g.abandoned() {
-		others = g.fellows()
+func (sn *snapshotter) redundant() bool {
+	others := without(sn.membership().GetVoters(), sn.host.name)
+	if sn.eraser.abandoned() {
+		others = sn.repairer.fellows()
 	}
-	return len(others) >= 2 && !slices.ContainsFunc(others, func(node string) bool { return !g.knownCurrent(node) })
+	return len(others) >= 2 && !slices.ContainsFunc(others, func(node string) bool { return !sn.prover.knownCurrent(node) })
 }
 
 // rehearse takes a chunk and keeps nothing of it. It refuses one that lacks a value which this replica has. The sender
 // will have fetched that before it tries again.
-func (g *Group) rehearse(in *incoming, chunk *replicapb.Chunk) {
+func (sn *snapshotter) rehearse(in *incoming, chunk *replicapb.Chunk) {
 	var needed bool
-	g.host.offLoop(func() error {
+	sn.host.offLoop(func() error {
 		if chunk.Damaged != nil {
-			value, err := in.fillIn(g, chunk)
+			value, err := in.fillIn(sn.Group, chunk)
 			needed = value != nil || err != nil
 		}
 		return nil
 	}, func(error) {
 		switch {
-		case g.incoming != in:
+		case sn.incoming != in:
 		case needed:
-			g.abortIncoming()
-			g.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
+			sn.abortIncoming()
+			sn.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
 		case chunk.Last:
-			g.endRehearsal(in)
+			sn.endRehearsal(in)
 		default:
-			g.sendReply(in.from, in.id, replicapb.Reply_MORE)
+			sn.sendReply(in.from, in.id, replicapb.Reply_MORE)
 		}
 	})
 }
 
 // endRehearsal makes room for a snapshot that has arrived whole.
-func (g *Group) endRehearsal(in *incoming) {
-	verdict := g.judge(in.from, in.offer)
-	g.abortIncoming()
-	g.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
-	if verdict == replicapb.Reply_MORE && g.redundant() {
-		g.host.warnOfRoomAt = g.host.now + transferTimeout // by when the disk has been measured again
-		g.eraseKeysToo("the disk cannot hold both it and the snapshot that replaces it")
+func (sn *snapshotter) endRehearsal(in *incoming) {
+	verdict := sn.judge(in.from, in.offer)
+	sn.abortIncoming()
+	sn.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
+	if verdict == replicapb.Reply_MORE && sn.redundant() {
+		sn.host.warnOfRoomAt = sn.host.now + transferTimeout // by when the disk has been measured again
+		sn.eraser.eraseKeysToo("the disk cannot hold both it and the snapshot that replaces it")
 	}
 }

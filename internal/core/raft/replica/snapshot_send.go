@@ -39,57 +39,66 @@ type outgoing struct {
 	sentBytes int64
 }
 
+// snapshotter sends a replica whole to a follower, and installs one that its leader sends.
+type snapshotter struct {
+	*Group
+
+	incoming   *incoming
+	seededIn   uint64 // the term whose leader sent this replica whole
+	installing bool
+}
+
 // tendOutgoing starts a snapshot if the follower needs one, and gives up on one that is stuck.
-func (g *Group) tendOutgoing(node string, f *follower, progress tracker.Progress) {
-	h := g.host
+func (sn *snapshotter) tendOutgoing(node string, f *follower, progress tracker.Progress) {
+	h := sn.host
 	if f.outgoing != nil {
 		if h.now > f.outgoing.deadline {
-			g.abortOutgoing(f)
+			sn.abortOutgoing(f)
 		}
 		return
 	}
 	if f.sentWhole {
 		// The reply may be late or lost, and the snapshot installed all the same. Raft's probe will tell.
 		f.sentWhole = false
-		g.resetProgress(node)
+		sn.replicator.resetProgress(node)
 		return
 	}
-	seed := g.unseeded(node)
-	needed := seed && g.status.Leading || !seed && (progress.Next <= max(g.log.head.BaseIndex, g.log.unreadable) || f.wantsSnapshot)
-	if !needed || g.spoiled || g.stateless || g.wantsSnapshot() || h.now < f.offerAt || len(h.sending) >= transfersAtOnce {
+	seed := sn.replicator.unseeded(node)
+	needed := seed && sn.status.Leading || !seed && (progress.Next <= max(sn.log.head.BaseIndex, sn.log.unreadable) || f.wantsSnapshot)
+	if !needed || sn.holder.spoiled || sn.holder.stateless || sn.holder.wantsSnapshot() || h.now < f.offerAt || len(h.sending) >= transfersAtOnce {
 		return
 	}
-	o := &outgoing{id: h.m.Random(), to: h.peer(node), seed: seed, next: g.id.Prefix(), deadline: h.now + transferTimeout}
+	o := &outgoing{id: h.m.Random(), to: h.peer(node), seed: seed, next: sn.id.Prefix(), deadline: h.now + transferTimeout}
 	f.outgoing = o
 	h.sending = append(h.sending, o)
 	if !seed {
-		g.offer(o)
+		sn.offer(o)
 		return
 	}
 	// A seed replaces whatever the learner has, and lets it skip comparing logs. That is safe only if
 	// it was no voter at some moment of its present boot, which a deposed leader cannot know.
-	g.Barrier(func(err error) {
+	sn.Barrier(func(err error) {
 		if f.outgoing != o {
 			return
 		}
-		if err == nil && g.unseeded(node) {
-			g.offer(o)
+		if err == nil && sn.replicator.unseeded(node) {
+			sn.offer(o)
 		} else {
-			g.abortOutgoing(f)
+			sn.abortOutgoing(f)
 		}
 	})
 }
 
-func (g *Group) offer(o *outgoing) {
-	g.settle(func() {
-		if !slices.Contains(g.host.sending, o) {
+func (sn *snapshotter) offer(o *outgoing) {
+	sn.checkpointer.settle(func() {
+		if !slices.Contains(sn.host.sending, o) {
 			return
 		}
-		o.view = g.keys.Snapshot()
-		offer := &replicapb.Offer{RecoveryGeneration: g.log.head.RecoveryGeneration, Term: g.term(), Applied: g.applied, Seed: o.seed, Bytes: g.host.StoredBytes(g.id)}
-		o.index, o.logAt = g.applied.Index, g.host.logs.appended
-		o.sentAt = g.host.m.Now()
-		o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
+		o.view = sn.keys.Snapshot()
+		offer := &replicapb.Offer{RecoveryGeneration: sn.log.head.RecoveryGeneration, Term: sn.term(), Applied: sn.applied, Seed: o.seed, Bytes: sn.host.StoredBytes(sn.id)}
+		o.index, o.logAt = sn.applied.Index, sn.host.logs.appended
+		o.sentAt = sn.host.m.Now()
+		o.to.transfer(&replicapb.Transfer{Group: uint32(sn.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
 	})
 }
 
@@ -98,36 +107,36 @@ func (p *peer) transfer(t *replicapb.Transfer) {
 	p.host.m.Send(p.address, machine.TopicSnapshot, codec.Encode(t))
 }
 
-func (g *Group) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
-	if g.lead == nil {
+func (sn *snapshotter) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
+	if sn.lead == nil {
 		return
 	}
-	f := g.follower(from.name)
+	f := sn.replicator.follower(from.name)
 	o := f.outgoing
 	if o == nil || o.id != id || o.view == nil || o.reading {
 		return
 	}
 	switch {
 	case r.Verdict == replicapb.Reply_MORE && o.next != nil:
-		o.deadline, g.lead.reached[from.name] = g.host.now+transferTimeout, o.index
-		g.host.m.After(g.rest(o), func() { g.sendChunk(f, o) })
+		o.deadline, sn.lead.reached[from.name] = sn.host.now+transferTimeout, o.index
+		sn.host.m.After(sn.rest(o), func() { sn.sendChunk(f, o) })
 	case r.Verdict == replicapb.Reply_DONE:
-		g.abortOutgoing(f)
+		sn.abortOutgoing(f)
 		f.seeded, f.sentWhole, f.wantsSnapshot = f.seeded || o.seed, false, false
-		g.resetProgress(from.name)
+		sn.replicator.resetProgress(from.name)
 	default:
-		g.abortOutgoing(f)
-		if r.Term > g.term() {
-			g.yieldToTerm(r.Term)
+		sn.abortOutgoing(f)
+		if r.Term > sn.term() {
+			sn.replicator.yieldToTerm(r.Term)
 		}
 	}
 }
 
 // overdue returns how many more bytes of a snapshot should have been sent by now, to outrun the log. For each byte
 // that the log grows by, that is two of the snapshot, or as many as it takes to end within half the log's budget.
-func (g *Group) overdue(o *outgoing) int64 {
-	h := g.host
-	pace := max(2, 2*float64(h.StoredBytes(g.id))/float64(h.retentionBudget()+1))
+func (sn *snapshotter) overdue(o *outgoing) int64 {
+	h := sn.host
+	pace := max(2, 2*float64(h.StoredBytes(sn.id))/float64(h.retentionBudget()+1))
 	return int64(min(pace*float64(h.logs.appended-o.logAt), math.MaxInt64/2)) - o.sentBytes
 }
 
@@ -139,40 +148,40 @@ func (h *Host) chunkBytes() (least, most int64) {
 
 // rest paces a transfer by what its last chunk took at the remote end, so that it slows down by itself
 // when that machine or the network is busy with clients. It does not rest if no chunk could make up for it.
-func (g *Group) rest(o *outgoing) time.Duration {
-	if _, most := g.host.chunkBytes(); g.overdue(o) > most {
+func (sn *snapshotter) rest(o *outgoing) time.Duration {
+	if _, most := sn.host.chunkBytes(); sn.overdue(o) > most {
 		return 0
 	}
-	return min(g.host.m.Now().Sub(o.sentAt)/2, 100*time.Millisecond)
+	return min(sn.host.m.Now().Sub(o.sentAt)/2, 100*time.Millisecond)
 }
 
-func (g *Group) sendChunk(f *follower, o *outgoing) {
+func (sn *snapshotter) sendChunk(f *follower, o *outgoing) {
 	if f.outgoing != o || o.reading || o.next == nil {
 		return
 	}
 	o.reading = true
 	o.chunks++
 	chunk := &replicapb.Chunk{Sequence: o.chunks}
-	least, most := g.host.chunkBytes()
-	size := min(max(g.overdue(o), least), most)
+	least, most := sn.host.chunkBytes()
+	size := min(max(sn.overdue(o), least), most)
 	o.sentBytes += size
 	var next []byte
-	g.host.offLoop(func() (err error) {
-		next, err = readChunk(chunk, o.view, o.next, g.id.prefixEnd(), int(size))
+	sn.host.offLoop(func() (err error) {
+		next, err = readChunk(chunk, o.view, o.next, sn.id.prefixEnd(), int(size))
 		return err
 	}, func(err error) {
 		o.reading = false
 		if f.outgoing != o {
-			g.host.endTransfer(o)
-		} else if !g.survives(err, "reading a snapshot") {
-			g.abortOutgoing(f)
+			sn.host.endTransfer(o)
+		} else if !sn.holder.survives(err, "reading a snapshot") {
+			sn.abortOutgoing(f)
 		} else {
-			o.next, o.sentAt, chunk.Last = next, g.host.m.Now(), next == nil
+			o.next, o.sentAt, chunk.Last = next, sn.host.m.Now(), next == nil
 			f.sentWhole = chunk.Last
 			if chunk.Damaged != nil {
-				_, chunk.WrittenOff = g.LostValue(chunk.Damaged.Key)
+				_, chunk.WrittenOff = sn.LostValue(chunk.Damaged.Key)
 			}
-			o.to.transfer(&replicapb.Transfer{Group: uint32(g.id), Id: o.id, Step: &replicapb.Transfer_Chunk{Chunk: chunk}})
+			o.to.transfer(&replicapb.Transfer{Group: uint32(sn.id), Id: o.id, Step: &replicapb.Transfer_Chunk{Chunk: chunk}})
 		}
 	})
 }
@@ -197,20 +206,20 @@ func readChunk(chunk *replicapb.Chunk, view *storage.Snapshot, from, end []byte,
 	return next, err
 }
 
-func (g *Group) abortOutgoing(f *follower) {
+func (sn *snapshotter) abortOutgoing(f *follower) {
 	o := f.outgoing
 	if o == nil {
 		return
 	}
-	f.outgoing, f.offerAt = nil, g.host.now+offerEvery
+	f.outgoing, f.offerAt = nil, sn.host.now+offerEvery
 	if !o.reading {
-		g.host.endTransfer(o)
+		sn.host.endTransfer(o)
 	}
 }
 
-func (g *Group) endOutgoing() {
-	for _, f := range g.lead.followers { // in any order: this only frees things
-		g.abortOutgoing(f)
+func (sn *snapshotter) endOutgoing() {
+	for _, f := range sn.lead.followers { // in any order: this only frees things
+		sn.abortOutgoing(f)
 	}
 }
 

@@ -27,7 +27,7 @@ func TestAReplicaThatBelievesInAnOldLeaderCanBeAddedAgain(t *testing.T) {
 	for _, name := range []string{"a", "b", "d"} {
 		c.node(name).host.Place(0, []string{"b", "a", "d"})
 	}
-	c.await("the move", 10*time.Second, func() bool { l := c.leader(0); return l != nil && l.node.name == "b" && l.group.settled() })
+	c.await("the move", 10*time.Second, func() bool { l := c.leader(0); return l != nil && l.node.name == "b" && l.group.replicator.settled() })
 	if stale.status.Leader != "a" {
 		t.Fatalf("c was to go on believing in a, but has %+v", stale.status)
 	}
@@ -58,7 +58,7 @@ func TestAReplicaFromALostMoveDoesNotStopTheGroup(t *testing.T) {
 	}
 	c.withheld, c.mayForget = true, true
 	c.start(c.node("a"), c.node("b"), d)
-	c.await("d to compare", time.Second, func() bool { return d.lists[0].group.compared })
+	c.await("d to compare", time.Second, func() bool { return d.lists[0].group.verifier.compared })
 	c.isolate(d)
 	c.start(c.node("c"))
 	c.await("a leader", 5*time.Second, func() bool { return c.leader(0) != nil })
@@ -73,8 +73,8 @@ func TestALeaderThatOwesALaterTermMovesOnToIt(t *testing.T) {
 	c := running(t, 3, 1)
 	leader := c.leader(0).group
 	c.kill(c.node("c"))
-	leader.owe(suspectedLoss{term: leader.term() + 3})
-	leader.touch()
+	leader.verifier.owe(suspectedLoss{term: leader.term() + 3})
+	leader.pipeline.touch()
 	c.Run(time.Millisecond)
 	c.write(1)
 	c.wantRestarts(true, false)

@@ -16,7 +16,7 @@ func TestACheckpointPutsItsSummaryInTheLog(t *testing.T) {
 	a.m.Post(func() {
 		g := a.lists[0].group
 		g.applied.Summary = []byte("trimmed")
-		g.seal()
+		g.checkpointer.seal()
 	})
 	c.Run(time.Second)
 	_, logs, err := openLogStore(a.copyOfDisk(), "/data/"+logFolder, a.host.logs.segmentBytes, rand.Uint64, slog.New(slog.DiscardHandler))

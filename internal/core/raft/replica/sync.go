@@ -59,12 +59,12 @@ func (s *syncer) full() bool { return s.bytes > unsyncedBytes }
 
 // hold delivers a message once all that its group has written is durable.
 func (s *syncer) hold(g *Group, m *raftpb.Message) {
-	held := heldMessage{sync: g.wrote, group: g, node: g.node, message: m}
+	held := heldMessage{sync: g.pipeline.wrote, group: g, node: g.node, message: m}
 	to := s.host.peers[m.GetTo()]
 	if to != nil {
 		held.bootID = to.bootID
 	}
-	if g.wrote <= s.durable {
+	if g.pipeline.wrote <= s.durable {
 		held.deliver()
 	} else if to == nil || len(s.held) < heldMessages {
 		s.held = append(s.held, held)
@@ -79,7 +79,7 @@ func (m heldMessage) deliver() {
 	if m.message.GetTo() == m.message.GetFrom() {
 		g.step(m.message)
 	} else if to := g.host.peers[m.message.GetTo()]; to != nil && to.bootID == m.bootID {
-		g.send(m.message)
+		g.pipeline.send(m.message)
 	}
 }
 

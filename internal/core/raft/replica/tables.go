@@ -44,7 +44,7 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 		case value != nil:
 			in.builder.Set(w.Key, value)
 		default:
-			in.builder.SetDamaged(w.Key, checksumOf(w), g.remains(w.Key, checksumOf(w)))
+			in.builder.SetDamaged(w.Key, checksumOf(w), g.repairer.remains(w.Key, checksumOf(w)))
 		}
 	}
 	if chunk.Last {

@@ -5,17 +5,26 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// pipeline takes a replica's proposals, barriers and messages through a turn: into the log, and out to its peers.
+type pipeline struct {
+	*Group
+
+	wrote   uint64   // the sync that covers its last write
+	acked   position // the last acknowledgement given: the leader's term, and an index
+	touched bool
+}
+
 // touch has the group take part in the next turn. The directory goes first, since the region's lease hangs on it.
-func (g *Group) touch() {
-	switch h := g.host; {
-	case g.touched:
-	case g.id == DirectoryGroup:
-		h.touched = append([]*Group{g}, h.touched...)
+func (pl *pipeline) touch() {
+	switch h := pl.host; {
+	case pl.touched:
+	case pl.id == DirectoryGroup:
+		h.touched = append([]*Group{pl.Group}, h.touched...)
 	default:
-		h.touched = append(h.touched, g)
+		h.touched = append(h.touched, pl.Group)
 	}
-	g.touched = true
-	g.host.turnSoon()
+	pl.touched = true
+	pl.host.turnSoon()
 }
 
 func (h *Host) turnSoon() {
@@ -34,12 +43,12 @@ func (h *Host) turn() {
 		return
 	}
 	for i := 0; i < len(h.touched); i++ { //nolint:intrange // collecting one group may touch another
-		h.touched[i].collect()
+		h.touched[i].pipeline.collect()
 	}
 	groups := h.touched
 	h.touched = nil
 	for _, g := range groups {
-		g.touched = false
+		g.pipeline.touched = false
 	}
 
 	// The disk and the network start on their part before the state machines do theirs.
@@ -50,110 +59,110 @@ func (h *Host) turn() {
 	h.startApplying()
 
 	for _, g := range groups {
-		g.finishTurn()
+		g.pipeline.finishTurn()
 	}
 }
 
 // collect takes Raft's output: it writes and sends, and queues what is to be applied.
-func (g *Group) collect() {
-	if g.node == nil {
+func (pl *pipeline) collect() {
+	if pl.node == nil {
 		return
 	}
-	if g.lead != nil {
-		g.submitBarriers()
+	if pl.lead != nil {
+		pl.submitBarriers()
 	}
-	if !g.node.HasReady() {
+	if !pl.node.HasReady() {
 		return
 	}
-	ready := g.node.Ready()
-	term := g.term()
-	g.persist(ready)
-	if ready.SoftState != nil || g.term() != term {
-		g.changeRole(g.term() != term)
+	ready := pl.node.Ready()
+	term := pl.term()
+	pl.persist(ready)
+	if ready.SoftState != nil || pl.term() != term {
+		pl.elector.changeRole(pl.term() != term)
 	}
-	g.confirmBarriers(ready.ReadStates)
-	if g.lead != nil {
-		g.lead.stopwatch.follow(g.host.m, ready.Entries, g.log.head.Commit)
+	pl.confirmBarriers(ready.ReadStates)
+	if pl.lead != nil {
+		pl.lead.stopwatch.follow(pl.host.m, ready.Entries, pl.log.head.Commit)
 	}
 
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case raftpb.MsgStorageAppend:
-			g.respondAfterSync(m.Responses)
+			pl.respondAfterSync(m.Responses)
 		case raftpb.MsgStorageApply:
-			g.committed = append(g.committed, m)
-			g.applySoon()
+			pl.applier.committed = append(pl.applier.committed, m)
+			pl.applier.applySoon()
 		default:
-			g.send(m)
+			pl.send(m)
 		}
 	}
 }
 
-func (g *Group) persist(ready raft.Ready) {
+func (pl *pipeline) persist(ready raft.Ready) {
 	if hard := ready.HardState; hard != nil {
-		g.log.head.Term, g.log.head.Vote, g.log.head.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
+		pl.log.head.Term, pl.log.head.Vote, pl.log.head.Commit = hard.GetTerm(), hard.GetVote(), hard.GetCommit()
 	}
 	if !ready.MustSync {
 		return // a commit index can be learned again
 	}
 	if len(ready.Entries) > 0 {
-		g.log.append(ready.Entries)
-		g.host.syncer.count(ready.Entries)
+		pl.log.append(ready.Entries)
+		pl.host.syncer.count(ready.Entries)
 	}
-	g.log.saveHead()
-	g.wrote = g.host.syncer.request()
+	pl.log.saveHead()
+	pl.wrote = pl.host.syncer.request()
 }
 
-func (g *Group) respondAfterSync(responses []*raftpb.Message) {
+func (pl *pipeline) respondAfterSync(responses []*raftpb.Message) {
 	for _, m := range responses {
 		switch {
 		case m.GetType() == raftpb.MsgStorageAppendResp:
 			// This only tells Raft that it can read the entries back. What counts toward a commit is
 			// the acknowledgement that waits below. So a leader whose followers sync first need not
 			// wait for its own disk.
-			_ = g.node.Step(m)
-		case !g.repeatsAck(m):
-			g.host.syncer.hold(g, m)
+			_ = pl.node.Step(m)
+		case !pl.repeatsAck(m):
+			pl.host.syncer.hold(pl.Group, m)
 		}
 	}
 }
 
 // repeatsAck spots the answer to an append that only carried a commit index. It would tell the
 // leader nothing.
-func (g *Group) repeatsAck(m *raftpb.Message) bool {
-	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetIndex() == 0 || g.lead != nil {
+func (pl *pipeline) repeatsAck(m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgAppResp || m.GetReject() || m.GetIndex() == 0 || pl.lead != nil {
 		return false
 	}
 	ack := position{m.GetTerm(), m.GetIndex()}
-	repeated := ack == g.acked
-	g.acked = ack
+	repeated := ack == pl.acked
+	pl.acked = ack
 	return repeated
 }
 
-func (g *Group) send(m *raftpb.Message) {
-	to := g.host.peers[m.GetTo()]
-	if to == nil || !travels(m.GetType()) || g.lead != nil && g.unseeded(to.name) {
+func (pl *pipeline) send(m *raftpb.Message) {
+	to := pl.host.peers[m.GetTo()]
+	if to == nil || !travels(m.GetType()) || pl.lead != nil && pl.replicator.unseeded(to.name) {
 		return
 	}
-	e := envelope{group: g.id, recoveryGeneration: g.recoveryGeneration(), suspectedLoss: g.suspectedLoss, message: m}
+	e := envelope{group: pl.id, recoveryGeneration: pl.recoveryGeneration(), suspectedLoss: pl.verifier.suspectedLoss, message: m}
 	if m.GetType() == raftpb.MsgAppResp || m.GetType() == raftpb.MsgHeartbeatResp {
-		e.sound, e.wantsSnapshot, e.restartID = g.sound && g.serving(), g.wantsSnapshot(), lastRestartID(g.applied.Lineage)
-		m.Commit = new(g.log.head.Commit) // tells the leader when it may fall silent
+		e.sound, e.wantsSnapshot, e.restartID = pl.verifier.sound && pl.holder.serving(), pl.holder.wantsSnapshot(), lastRestartID(pl.applied.Lineage)
+		m.Commit = new(pl.log.head.Commit) // tells the leader when it may fall silent
 	}
 	to.send(e)
 }
 
-func (g *Group) finishTurn() {
-	if g.node == nil {
+func (pl *pipeline) finishTurn() {
+	if pl.node == nil {
 		return
 	}
-	g.checkSound()
-	g.proposeRestart()
-	g.proposeBranch()
-	g.publish()
-	g.finishBarriers()
-	g.handOver()
-	if g.node != nil && g.node.HasReady() {
-		g.touch()
+	pl.verifier.checkSound()
+	pl.proposeRestart()
+	pl.proposeBranch()
+	pl.publish()
+	pl.finishBarriers()
+	pl.elector.handOver()
+	if pl.node != nil && pl.node.HasReady() {
+		pl.touch()
 	}
 }

@@ -78,56 +78,56 @@ func (j *applyJob) pass(v *void) bool {
 }
 
 // noteFailure records what a job failed on, before the replica is held for it.
-func (g *Group) noteFailure(j *applyJob) {
+func (hd *holder) noteFailure(j *applyJob) {
 	switch {
 	case j.diverged:
-		g.stateless, j.err = true, fmt.Errorf("%w: %w", engine.ErrDamaged, errDiverged)
-	case isDamage(j.err) && g.held == nil:
-		g.failedOn, g.firstTime = j.failedOn, g.sound && j.failedOn.index > max(g.shown, g.bestLog.index)
+		hd.stateless, j.err = true, fmt.Errorf("%w: %w", engine.ErrDamaged, errDiverged)
+	case isDamage(j.err) && hd.held == nil:
+		hd.failedOn, hd.firstTime = j.failedOn, hd.verifier.sound && j.failedOn.index > max(hd.shown, hd.verifier.bestLog.index)
 	}
 }
 
 // voidable returns the proposal that the replica is held on, if it has never applied that.
-func (g *Group) voidable() proposalID {
-	if g.held == nil || !g.firstTime || !g.sound {
+func (hd *holder) voidable() proposalID {
+	if hd.held == nil || !hd.firstTime || !hd.verifier.sound {
 		return proposalID{}
 	}
-	return g.failedOn
+	return hd.failedOn
 }
 
 // promise has the replica stay held until it knows whether a leader's next entry was a void.
-func (g *Group) promise(next position) {
-	if g.promised.before(next) {
-		g.promised = next
+func (hd *holder) promise(next position) {
+	if hd.promised.before(next) {
+		hd.promised = next
 	}
 }
 
-func (g *Group) boundByPromise() bool {
-	term, _ := g.log.Term(g.log.head.Commit)
-	return position{term, g.log.head.Commit}.before(g.promised)
+func (hd *holder) boundByPromise() bool {
+	term, _ := hd.log.Term(hd.log.head.Commit)
+	return position{term, hd.log.head.Commit}.before(hd.promised)
 }
 
 // nextEntry returns where a leader's void would go, or zero if it has none to propose.
-func (g *Group) nextEntry() position {
-	if g.lead == nil || g.voidable() == (proposalID{}) || findVoid(g.log.voids, g.failedOn) >= 0 || g.node.HasReady() {
+func (hd *holder) nextEntry() position {
+	if hd.lead == nil || hd.voidable() == (proposalID{}) || findVoid(hd.log.voids, hd.failedOn) >= 0 || hd.node.HasReady() {
 		return position{}
 	}
-	return position{g.term(), g.log.last().index + 1}
+	return position{hd.term(), hd.log.last().index + 1}
 }
 
 // proposeVoid does so if every other member has promised, in its present boot, and nothing has changed here since they were asked.
 func (round *repairRound) proposeVoid() {
 	g := round.group
-	if round.voidAt == (position{}) || round.voidAt != g.nextEntry() {
+	if round.voidAt == (position{}) || round.voidAt != g.holder.nextEntry() {
 		return
 	}
-	for _, node := range g.fellows() {
-		if reply := round.replies[node]; proposalIDOf(reply.GetVoidable()) != g.failedOn || reply.BootId != g.host.peer(node).bootID {
+	for _, node := range g.repairer.fellows() {
+		if reply := round.replies[node]; proposalIDOf(reply.GetVoidable()) != g.holder.failedOn || reply.BootId != g.host.peer(node).bootID {
 			return
 		}
 	}
-	g.logger().Error("no replica can apply a write, which was never acknowledged; dropping it", "index", g.failedOn.index, "error", g.held)
-	g.promise(round.voidAt)
-	_ = g.node.Propose(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kindVoid}, g.failedOn.index), g.failedOn.place))
-	g.touch()
+	g.logger().Error("no replica can apply a write, which was never acknowledged; dropping it", "index", g.holder.failedOn.index, "error", g.holder.held)
+	g.holder.promise(round.voidAt)
+	_ = g.node.Propose(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{kindVoid}, g.holder.failedOn.index), g.holder.failedOn.place))
+	g.pipeline.touch()
 }

@@ -86,7 +86,7 @@ func (w *watermark) disarm() {
 // armWatermark runs once a tick. It waits until every replica has caught up, and then until that is durable.
 func (h *Host) armWatermark() {
 	switch w := &h.watermark; {
-	case w.armed() || slices.ContainsFunc(h.sorted, (*Group).behind):
+	case w.armed() || slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.verifier.behind() }):
 	case w.armsAfter == 0:
 		w.armsAfter = h.syncer.request()
 		h.turnSoon()
@@ -95,4 +95,4 @@ func (h *Host) armWatermark() {
 	}
 }
 
-func (g *Group) behind() bool { return !g.status.Ready }
+func (vf *verifier) behind() bool { return !vf.status.Ready }
