@@ -40,6 +40,13 @@ func (c *Client) ChangeNode(ctx context.Context, request *pb.ChangeNodeRequest) 
 	return err
 }
 
+// FinishUpgrade raises the cluster's feature level to that of its nodes' binaries, after which they cannot go back to
+// an earlier release. The new features can be used a moment later, when the status shows the new level.
+func (c *Client) FinishUpgrade(ctx context.Context) error {
+	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_FinishUpgrade{FinishUpgrade: &pb.FinishUpgradeRequest{}}})
+	return err
+}
+
 // CreateCredential is [Client.PutCredential] with a new random secret. The secret is returned even with an
 // error, since the credential may exist all the same.
 func (c *Client) CreateCredential(ctx context.Context, name, role, tenant string) (secret string, err error) {

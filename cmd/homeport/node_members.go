@@ -29,7 +29,7 @@ yet added). A copy is behind while it is being built or is catching up, or its n
 	}
 	return remote(command, func(s *session, _ []string) error {
 		answers := askEach(s, (*client.Client).Nodes)
-		table := s.table("REGION", "NODE", "STATE", "ZONE", "COPIES", "BEHIND", "LEADS", "DIRECTORY", "DISK FREE", "PEER")
+		table := s.table("REGION", "NODE", "STATE", "ZONE", "COPIES", "BEHIND", "LEADS", "DIRECTORY", "DISK FREE", "PEER", "VERSION")
 		for _, a := range answers {
 			for _, n := range a.value {
 				directory, disk := "", ""
@@ -39,7 +39,7 @@ yet added). A copy is behind while it is being built or is catching up, or its n
 				if n.DiskTotalBytes > 0 {
 					disk = fmt.Sprintf("%.1f GiB (%d%%)", float64(n.DiskFreeBytes)/(1<<30), 100*n.DiskFreeBytes/n.DiskTotalBytes)
 				}
-				table.row(ofRegion(a.region, n), a.region, n.Name, n.State, n.Zone, n.Copies, n.CopiesBehind, n.Leaders, directory, disk, n.Peer)
+				table.row(ofRegion(a.region, n), a.region, n.Name, n.State, n.Zone, n.Copies, n.CopiesBehind, n.Leaders, directory, disk, n.Peer, n.Version)
 			}
 		}
 		return table.end("", failures(answers))

@@ -70,6 +70,9 @@ func (regions statuses) print(s *session, shards bool) error {
 	if err := regions.printRegions(s, shards); err != nil {
 		return err
 	}
+	if versions := regions.versions(); versions != "" {
+		s.say("\n%s", versions)
+	}
 	if concerns := regions.concerns(); len(concerns) > 0 {
 		s.say("\nNeeds attention:\n  %s", strings.Join(concerns, "\n  "))
 	}

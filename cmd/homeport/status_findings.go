@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"tidewell.dev/homeport/internal/release"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -33,6 +34,8 @@ var findings = []finding{
 	{"needs-a-human", "%s has taken over from %s, but is fenced. If that lasts, vouch for the region.",
 		func(r, other *status) bool { return survives(r, other) && r.State == "fenced" && r.ShardsSilent == 0 }},
 	{"region-died", "%s has taken over from %s, which has not come back.", survives},
+	{"release-mismatch", "%[1]s has met a process whose release it cannot work with. Do not fail over.",
+		func(r, _ *status) bool { return hasAlarm(r, release.MismatchAlarm) }},
 	{"disk-lost", "%s does not answer here, but %s still hears it. Do not fail over; check the addresses in the cluster's file.",
 		func(r, other *status) bool { return r == nil && other.GetLink().GetUp() }},
 	{"region-died", "%[1]s does not answer.",

@@ -19,6 +19,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -58,7 +59,12 @@ type Config struct {
 	UndoStepEntries    uint32
 	SnapshotPieceBytes int
 
-	Traffic func() *pb.NodeTraffic
+	Version     string
+	NewestLevel release.Level
+	AtLevel     func(release.Level)
+
+	Traffic    func() *pb.NodeTraffic
+	Mismatches func() []string
 }
 
 // Core is a running node, less its listeners.
@@ -73,7 +79,7 @@ type Core struct {
 func Start(m machine.Machine, c Config) (*Core, error) {
 	d := directory.New(m, directory.Config{
 		Shards: c.Shards, Founders: c.Founders, Remote: c.Remote, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
-		ReplaceAfter: c.ReplaceAfter, FS: c.FS, Dir: c.Dir,
+		ReplaceAfter: c.ReplaceAfter, Version: c.Version, NewestLevel: c.NewestLevel, FS: c.FS, Dir: c.Dir,
 	})
 	l := lease.New(m, d, lease.Config{Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover})
 	var host *replica.Host
@@ -85,12 +91,13 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes,
 	})
 	r := router.New(m, c.Shards, router.Parts{
-		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, PassedBytes: c.PassedBytes,
+		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, Mismatches: c.Mismatches, PassedBytes: c.PassedBytes,
 		TenantCacheBytes: c.TenantCacheBytes, HandoverBytes: c.HandoverBytes, DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
 	})
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, JobBytes: c.HandoverBytes,
 		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
+		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel,
 		RemoteReplicas: link.RemoteReplicas, Recall: shard.Recall, Rebuild: shard.Rebuild, Splice: shard.Splice, Unsent: link.Unsent,
 		CanReseed: func(id replica.GroupID, summary []byte) bool {
 			if id == replica.DirectoryGroup {

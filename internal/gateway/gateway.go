@@ -65,7 +65,7 @@ func Run(ctx context.Context, c Config) error {
 		return fmt.Errorf("memory: %v is less than %v", c.Memory, memory.LeastBudget)
 	}
 	registry, log := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(os.Stderr, nil))
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), api.BuildInfo())
 	var security *tls.Config
 	if c.Certs != "" {
 		if security, err = certs.LoadServer(c.Certs); err != nil {

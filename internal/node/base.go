@@ -34,7 +34,7 @@ func newBase(c Common, site machine.Site) (*base, error) {
 	slog.SetDefault(b.log)
 	// How long goroutines wait for a thread is a part of every stage of a write.
 	scheduler := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/sched/latencies:")})
-	b.registry.MustRegister(collectors.NewGoCollector(scheduler), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	b.registry.MustRegister(collectors.NewGoCollector(scheduler), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), api.BuildInfo())
 	if c.Certs == "" {
 		return b, nil
 	}

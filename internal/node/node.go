@@ -23,6 +23,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/system/direct"
 	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/osfs"
@@ -124,7 +125,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 		Zone: c.Zone, GRPC: c.GRPC, HTTP: url,
 		ReplaceAfter: c.ReplaceAfter, VouchAfter: c.VouchAfter, ManualFailover: c.ManualFailover, Lease: lease.Length(c.Lease),
 		LogRetention: c.LogRetention, LogBudgetBytes: uint64(c.LogBudget), DefaultMaxBytes: uint64(c.DefaultQuota),
-		Traffic: n.traffic.read,
+		Version: release.Version(), AtLevel: p.RequireLevel, Mismatches: p.Mismatches, Traffic: n.traffic.read,
 	})
 }
 
@@ -158,7 +159,7 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 	failed := make(chan error, 2)
 	go func() { failed <- server.ServeHTTPOn(quiet.Listener{Listener: httpListener, Yield: yield}) }()
 	go func() { failed <- server.ServeGRPCOn(quiet.Listener{Listener: grpcListener, Yield: yield}) }()
-	n.log.Info("started", "cluster", n.Cluster, "region", n.config.Region, "peer", n.Peer, "http", n.HTTP, "grpc", n.config.GRPC,
+	n.log.Info("started", "version", release.Version(), "cluster", n.Cluster, "region", n.config.Region, "peer", n.Peer, "http", n.HTTP, "grpc", n.config.GRPC,
 		"data", n.config.Data, "memory", n.config.Memory.String(), "peer_tls", n.keys != nil, "client_tls", n.clientTLS())
 	select {
 	case err = <-failed:

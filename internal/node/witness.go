@@ -14,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/system/quiet"
 )
 
@@ -50,7 +51,7 @@ func RunWitness(ctx context.Context, c Common) error {
 		ErrorLog:       slog.NewLogLogger(b.log.Handler(), slog.LevelWarn),
 	}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	b.log.Info("started", "cluster", c.Cluster, "peer", c.Peer, "http", c.HTTP)
+	b.log.Info("started", "version", release.Version(), "cluster", c.Cluster, "peer", c.Peer, "http", c.HTTP)
 	if err := api.ServeStrangers(server, listener, b.forClients()); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}

@@ -1419,7 +1419,8 @@ type StatusResponse struct {
 	// Replicas that are not current, on the nodes that reported. Stop no node while there are any.
 	CopiesBehind uint32 `protobuf:"varint,60,opt,name=copies_behind,json=copiesBehind,proto3" json:"copies_behind,omitempty"`
 	// Shards that have a leader, but whose writes wait for a second replica.
-	ShardsStalled uint32 `protobuf:"varint,61,opt,name=shards_stalled,json=shardsStalled,proto3" json:"shards_stalled,omitempty"`
+	ShardsStalled uint32    `protobuf:"varint,61,opt,name=shards_stalled,json=shardsStalled,proto3" json:"shards_stalled,omitempty"`
+	Versions      *Versions `protobuf:"bytes,70,opt,name=versions,proto3" json:"versions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1622,6 +1623,132 @@ func (x *StatusResponse) GetShardsStalled() uint32 {
 	return 0
 }
 
+func (x *StatusResponse) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+// Versions says what the nodes of both regions run, and how far an upgrade has got.
+type Versions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each version that some member last ran.
+	Running []string `protobuf:"bytes,1,rep,name=running,proto3" json:"running,omitempty"`
+	// The features up to this level can be used.
+	FeatureLevel uint32 `protobuf:"varint,2,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// A binary that does not know this level can neither start nor join. It is above feature_level while an upgrade is being finished.
+	RequiredLevel uint32 `protobuf:"varint,3,opt,name=required_level,json=requiredLevel,proto3" json:"required_level,omitempty"`
+	// The members that have yet to record required_level, while it is above feature_level.
+	Awaited []string `protobuf:"bytes,4,rep,name=awaited,proto3" json:"awaited,omitempty"`
+	// The level that every member knows. If it is above required_level, the upgrade can be finished.
+	AvailableLevel uint32 `protobuf:"varint,5,opt,name=available_level,json=availableLevel,proto3" json:"available_level,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Versions) GetRunning() []string {
+	if x != nil {
+		return x.Running
+	}
+	return nil
+}
+
+func (x *Versions) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *Versions) GetRequiredLevel() uint32 {
+	if x != nil {
+		return x.RequiredLevel
+	}
+	return 0
+}
+
+func (x *Versions) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
+	}
+	return nil
+}
+
+func (x *Versions) GetAvailableLevel() uint32 {
+	if x != nil {
+		return x.AvailableLevel
+	}
+	return 0
+}
+
+// FinishUpgradeRequest raises the cluster's feature level to that of its binaries. There is no going back after it.
+type FinishUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishUpgradeRequest) Reset() {
+	*x = FinishUpgradeRequest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishUpgradeRequest) ProtoMessage() {}
+
+func (x *FinishUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinishUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{19}
+}
+
 type Link struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Up    bool                   `protobuf:"varint,1,opt,name=up,proto3" json:"up,omitempty"`
@@ -1638,7 +1765,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1777,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[18]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1790,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{18}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Link) GetUp() bool {
@@ -1748,7 +1875,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1887,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[19]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1900,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{19}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -1976,7 +2103,7 @@ type NodeTraffic struct {
 
 func (x *NodeTraffic) Reset() {
 	*x = NodeTraffic{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2115,7 @@ func (x *NodeTraffic) String() string {
 func (*NodeTraffic) ProtoMessage() {}
 
 func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[20]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2128,7 @@ func (x *NodeTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeTraffic.ProtoReflect.Descriptor instead.
 func (*NodeTraffic) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{20}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeTraffic) GetNode() string {
@@ -2070,7 +2197,7 @@ type DigestRequest struct {
 
 func (x *DigestRequest) Reset() {
 	*x = DigestRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2209,7 @@ func (x *DigestRequest) String() string {
 func (*DigestRequest) ProtoMessage() {}
 
 func (x *DigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[21]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2222,7 @@ func (x *DigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestRequest.ProtoReflect.Descriptor instead.
 func (*DigestRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{21}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DigestRequest) GetShard() uint32 {
@@ -2117,7 +2244,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2256,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[22]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2269,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{22}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DigestResponse) GetDigest() string {
@@ -2185,7 +2312,7 @@ type TenantDigest struct {
 
 func (x *TenantDigest) Reset() {
 	*x = TenantDigest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2324,7 @@ func (x *TenantDigest) String() string {
 func (*TenantDigest) ProtoMessage() {}
 
 func (x *TenantDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[23]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2337,7 @@ func (x *TenantDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantDigest.ProtoReflect.Descriptor instead.
 func (*TenantDigest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{23}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TenantDigest) GetTenant() *Tenant {
@@ -2251,7 +2378,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2390,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[24]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2403,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{24}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MoveRequest) GetTo() Region {
@@ -2307,7 +2434,7 @@ type FailoverRequest struct {
 
 func (x *FailoverRequest) Reset() {
 	*x = FailoverRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2446,7 @@ func (x *FailoverRequest) String() string {
 func (*FailoverRequest) ProtoMessage() {}
 
 func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[25]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2459,7 @@ func (x *FailoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverRequest.ProtoReflect.Descriptor instead.
 func (*FailoverRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{25}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FailoverRequest) GetFrom() Region {
@@ -2388,7 +2515,7 @@ type FailoverPlan struct {
 
 func (x *FailoverPlan) Reset() {
 	*x = FailoverPlan{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2527,7 @@ func (x *FailoverPlan) String() string {
 func (*FailoverPlan) ProtoMessage() {}
 
 func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[26]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2540,7 @@ func (x *FailoverPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailoverPlan.ProtoReflect.Descriptor instead.
 func (*FailoverPlan) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{26}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FailoverPlan) GetFrom() Region {
@@ -2502,7 +2629,7 @@ type FailbackRequest struct {
 
 func (x *FailbackRequest) Reset() {
 	*x = FailbackRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2641,7 @@ func (x *FailbackRequest) String() string {
 func (*FailbackRequest) ProtoMessage() {}
 
 func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[27]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2654,7 @@ func (x *FailbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailbackRequest.ProtoReflect.Descriptor instead.
 func (*FailbackRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{27}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FailbackRequest) GetTo() Region {
@@ -2548,7 +2675,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2560,7 +2687,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[28]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2573,7 +2700,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{28}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VouchRequest) GetFor() string {
@@ -2599,7 +2726,7 @@ type GetOperationRequest struct {
 
 func (x *GetOperationRequest) Reset() {
 	*x = GetOperationRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2611,7 +2738,7 @@ func (x *GetOperationRequest) String() string {
 func (*GetOperationRequest) ProtoMessage() {}
 
 func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[29]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2624,7 +2751,7 @@ func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationRequest.ProtoReflect.Descriptor instead.
 func (*GetOperationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{29}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetOperationRequest) GetId() string {
@@ -2642,7 +2769,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2654,7 +2781,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2667,7 +2794,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type ListOperationsResponse struct {
@@ -2679,7 +2806,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2691,7 +2818,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2704,7 +2831,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListOperationsResponse) GetItems() []*Operation {
@@ -2732,7 +2859,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2871,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2884,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Operation) GetId() string {
@@ -2817,7 +2944,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2829,7 +2956,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2842,7 +2969,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type ListNodesResponse struct {
@@ -2854,7 +2981,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2993,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +3006,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListNodesResponse) GetItems() []*Node {
@@ -2905,13 +3032,17 @@ type Node struct {
 	Directory      bool   `protobuf:"varint,10,opt,name=directory,proto3" json:"directory,omitempty"`
 	DiskFreeBytes  uint64 `protobuf:"varint,11,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64 `protobuf:"varint,12,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The release and commit that it last ran, as in "0.1.0+2ce888c".
+	Version string `protobuf:"bytes,13,opt,name=version,proto3" json:"version,omitempty"`
+	// The highest feature level that that binary knows.
+	NewestLevel   uint32 `protobuf:"varint,14,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2923,7 +3054,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2936,7 +3067,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Node) GetName() string {
@@ -3023,6 +3154,20 @@ func (x *Node) GetDiskTotalBytes() uint64 {
 	return 0
 }
 
+func (x *Node) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Node) GetNewestLevel() uint32 {
+	if x != nil {
+		return x.NewestLevel
+	}
+	return 0
+}
+
 type ChangeNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3036,7 +3181,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3193,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3206,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ChangeNodeRequest) GetName() string {
@@ -3102,7 +3247,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3114,7 +3259,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3127,7 +3272,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Credential) GetName() string {
@@ -3181,7 +3326,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3193,7 +3338,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3206,7 +3351,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type PutCredentialRequest struct {
@@ -3218,7 +3363,7 @@ type PutCredentialRequest struct {
 
 func (x *PutCredentialRequest) Reset() {
 	*x = PutCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3375,7 @@ func (x *PutCredentialRequest) String() string {
 func (*PutCredentialRequest) ProtoMessage() {}
 
 func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3388,7 @@ func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCredentialRequest.ProtoReflect.Descriptor instead.
 func (*PutCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PutCredentialRequest) GetCredential() *Credential {
@@ -3262,7 +3407,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3419,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3432,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RevokeCredentialRequest) GetName() string {
@@ -3305,7 +3450,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3462,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3475,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type ListCredentialsResponse struct {
@@ -3342,7 +3487,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3354,7 +3499,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3367,7 +3512,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListCredentialsResponse) GetItems() []*Credential {
@@ -3387,7 +3532,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3399,7 +3544,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3412,7 +3557,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListAuditRequest) GetCursor() string {
@@ -3439,7 +3584,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3596,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3609,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListAuditResponse) GetItems() []*AuditRecord {
@@ -3494,7 +3639,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3651,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3664,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AuditRecord) GetUnixMs() int64 {
@@ -3654,7 +3799,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\x8e\a\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xc1\a\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -3683,7 +3828,15 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\x12+\n" +
 	"\x11stranded_complete\x18! \x01(\bR\x10strandedComplete\x12#\n" +
 	"\rcopies_behind\x18< \x01(\rR\fcopiesBehind\x12%\n" +
-	"\x0eshards_stalled\x18= \x01(\rR\rshardsStalled\"\xa9\x01\n" +
+	"\x0eshards_stalled\x18= \x01(\rR\rshardsStalled\x121\n" +
+	"\bversions\x18F \x01(\v2\x15.homeport.v1.VersionsR\bversions\"\xb3\x01\n" +
+	"\bVersions\x12\x18\n" +
+	"\arunning\x18\x01 \x03(\tR\arunning\x12#\n" +
+	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12%\n" +
+	"\x0erequired_level\x18\x03 \x01(\rR\rrequiredLevel\x12\x18\n" +
+	"\aawaited\x18\x04 \x03(\tR\aawaited\x12'\n" +
+	"\x0favailable_level\x18\x05 \x01(\rR\x0eavailableLevel\"\x16\n" +
+	"\x14FinishUpgradeRequest\"\xa9\x01\n" +
 	"\x04Link\x12\x0e\n" +
 	"\x02up\x18\x01 \x01(\bR\x02up\x12\x1f\n" +
 	"\vlag_seconds\x18\x02 \x01(\x01R\n" +
@@ -3790,7 +3943,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0fstarted_unix_ms\x18\a \x01(\x03R\rstartedUnixMs\"\x12\n" +
 	"\x10ListNodesRequest\"<\n" +
 	"\x11ListNodesResponse\x12'\n" +
-	"\x05items\x18\x01 \x03(\v2\x11.homeport.v1.NodeR\x05items\"\xc7\x02\n" +
+	"\x05items\x18\x01 \x03(\v2\x11.homeport.v1.NodeR\x05items\"\x84\x03\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -3804,7 +3957,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\tdirectory\x18\n" +
 	" \x01(\bR\tdirectory\x12&\n" +
 	"\x0fdisk_free_bytes\x18\v \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\f \x01(\x04R\x0ediskTotalBytes\"S\n" +
+	"\x10disk_total_bytes\x18\f \x01(\x04R\x0ediskTotalBytes\x12\x18\n" +
+	"\aversion\x18\r \x01(\tR\aversion\x12!\n" +
+	"\fnewest_level\x18\x0e \x01(\rR\vnewestLevel\"S\n" +
 	"\x11ChangeNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\tR\x06change\x12\x12\n" +
@@ -3866,7 +4021,7 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),              // 0: homeport.v1.StrandedState
 	(StrandedConflict)(0),           // 1: homeport.v1.StrandedConflict
@@ -3888,74 +4043,77 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*ClearLossesRequest)(nil),      // 17: homeport.v1.ClearLossesRequest
 	(*StatusRequest)(nil),           // 18: homeport.v1.StatusRequest
 	(*StatusResponse)(nil),          // 19: homeport.v1.StatusResponse
-	(*Link)(nil),                    // 20: homeport.v1.Link
-	(*ShardStatus)(nil),             // 21: homeport.v1.ShardStatus
-	(*NodeTraffic)(nil),             // 22: homeport.v1.NodeTraffic
-	(*DigestRequest)(nil),           // 23: homeport.v1.DigestRequest
-	(*DigestResponse)(nil),          // 24: homeport.v1.DigestResponse
-	(*TenantDigest)(nil),            // 25: homeport.v1.TenantDigest
-	(*MoveRequest)(nil),             // 26: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 27: homeport.v1.FailoverRequest
-	(*FailoverPlan)(nil),            // 28: homeport.v1.FailoverPlan
-	(*FailbackRequest)(nil),         // 29: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 30: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 31: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 32: homeport.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),  // 33: homeport.v1.ListOperationsResponse
-	(*Operation)(nil),               // 34: homeport.v1.Operation
-	(*ListNodesRequest)(nil),        // 35: homeport.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 36: homeport.v1.ListNodesResponse
-	(*Node)(nil),                    // 37: homeport.v1.Node
-	(*ChangeNodeRequest)(nil),       // 38: homeport.v1.ChangeNodeRequest
-	(*Credential)(nil),              // 39: homeport.v1.Credential
-	(*WhoAmIRequest)(nil),           // 40: homeport.v1.WhoAmIRequest
-	(*PutCredentialRequest)(nil),    // 41: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 42: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 43: homeport.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil), // 44: homeport.v1.ListCredentialsResponse
-	(*ListAuditRequest)(nil),        // 45: homeport.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),       // 46: homeport.v1.ListAuditResponse
-	(*AuditRecord)(nil),             // 47: homeport.v1.AuditRecord
-	(Region)(0),                     // 48: homeport.v1.Region
-	(*Tenant)(nil),                  // 49: homeport.v1.Tenant
+	(*Versions)(nil),                // 20: homeport.v1.Versions
+	(*FinishUpgradeRequest)(nil),    // 21: homeport.v1.FinishUpgradeRequest
+	(*Link)(nil),                    // 22: homeport.v1.Link
+	(*ShardStatus)(nil),             // 23: homeport.v1.ShardStatus
+	(*NodeTraffic)(nil),             // 24: homeport.v1.NodeTraffic
+	(*DigestRequest)(nil),           // 25: homeport.v1.DigestRequest
+	(*DigestResponse)(nil),          // 26: homeport.v1.DigestResponse
+	(*TenantDigest)(nil),            // 27: homeport.v1.TenantDigest
+	(*MoveRequest)(nil),             // 28: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),         // 29: homeport.v1.FailoverRequest
+	(*FailoverPlan)(nil),            // 30: homeport.v1.FailoverPlan
+	(*FailbackRequest)(nil),         // 31: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),            // 32: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),     // 33: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 34: homeport.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),  // 35: homeport.v1.ListOperationsResponse
+	(*Operation)(nil),               // 36: homeport.v1.Operation
+	(*ListNodesRequest)(nil),        // 37: homeport.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 38: homeport.v1.ListNodesResponse
+	(*Node)(nil),                    // 39: homeport.v1.Node
+	(*ChangeNodeRequest)(nil),       // 40: homeport.v1.ChangeNodeRequest
+	(*Credential)(nil),              // 41: homeport.v1.Credential
+	(*WhoAmIRequest)(nil),           // 42: homeport.v1.WhoAmIRequest
+	(*PutCredentialRequest)(nil),    // 43: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 44: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 45: homeport.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil), // 46: homeport.v1.ListCredentialsResponse
+	(*ListAuditRequest)(nil),        // 47: homeport.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),       // 48: homeport.v1.ListAuditResponse
+	(*AuditRecord)(nil),             // 49: homeport.v1.AuditRecord
+	(Region)(0),                     // 50: homeport.v1.Region
+	(*Tenant)(nil),                  // 51: homeport.v1.Tenant
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	48, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	49, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	50, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	51, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
-	48, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	50, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
 	0,  // 6: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
 	5,  // 7: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
 	12, // 8: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	48, // 9: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	50, // 9: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
 	13, // 10: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	48, // 11: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	50, // 11: homeport.v1.Loss.region:type_name -> homeport.v1.Region
 	13, // 12: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
 	14, // 13: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	48, // 14: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
-	20, // 15: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	48, // 16: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
-	21, // 17: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
-	22, // 18: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	48, // 19: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	25, // 20: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	49, // 21: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	48, // 22: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	48, // 23: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	48, // 24: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	48, // 25: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	34, // 26: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	37, // 27: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	39, // 28: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	39, // 29: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	47, // 30: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	50, // 14: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	22, // 15: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
+	50, // 16: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	23, // 17: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
+	24, // 18: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
+	20, // 19: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
+	50, // 20: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	27, // 21: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	51, // 22: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	50, // 23: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	50, // 24: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	50, // 25: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	50, // 26: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	36, // 27: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	39, // 28: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	41, // 29: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	41, // 30: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	49, // 31: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }
@@ -3964,14 +4122,14 @@ func file_proto_homeportv1_admin_proto_init() {
 		return
 	}
 	file_proto_homeportv1_data_proto_init()
-	file_proto_homeportv1_admin_proto_msgTypes[21].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

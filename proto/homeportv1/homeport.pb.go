@@ -162,6 +162,7 @@ type Request struct {
 	//	*Request_ListCredentials
 	//	*Request_ListAudit
 	//	*Request_WhoAmI
+	//	*Request_FinishUpgrade
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -493,6 +494,15 @@ func (x *Request) GetWhoAmI() *WhoAmIRequest {
 	return nil
 }
 
+func (x *Request) GetFinishUpgrade() *FinishUpgradeRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_FinishUpgrade); ok {
+			return x.FinishUpgrade
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -617,6 +627,10 @@ type Request_WhoAmI struct {
 	WhoAmI *WhoAmIRequest `protobuf:"bytes,54,opt,name=who_am_i,json=whoAmI,proto3,oneof"`
 }
 
+type Request_FinishUpgrade struct {
+	FinishUpgrade *FinishUpgradeRequest `protobuf:"bytes,55,opt,name=finish_upgrade,json=finishUpgrade,proto3,oneof"`
+}
+
 func (*Request_Commit) isRequest_Body() {}
 
 func (*Request_Get) isRequest_Body() {}
@@ -674,6 +688,8 @@ func (*Request_ListCredentials) isRequest_Body() {}
 func (*Request_ListAudit) isRequest_Body() {}
 
 func (*Request_WhoAmI) isRequest_Body() {}
+
+func (*Request_FinishUpgrade) isRequest_Body() {}
 
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1052,7 +1068,7 @@ type Response_FailoverPlan struct {
 }
 
 type Response_Done struct {
-	// Answers vouch, clear_losses, change_node, put_credential and revoke_credential.
+	// Answers vouch, clear_losses, change_node, put_credential, revoke_credential and finish_upgrade.
 	Done *Done `protobuf:"bytes,35,opt,name=done,proto3,oneof"`
 }
 
@@ -1132,7 +1148,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"d\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
-	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\"\x9d\x0f\n" +
+	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\"\xe9\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1172,7 +1188,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\x10list_credentials\x184 \x01(\v2#.homeport.v1.ListCredentialsRequestH\x00R\x0flistCredentials\x12>\n" +
 	"\n" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
-	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmIB\x06\n" +
+	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
+	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
 	"\x04body\"\xec\v\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
@@ -1263,30 +1280,31 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*ListCredentialsRequest)(nil),  // 30: homeport.v1.ListCredentialsRequest
 	(*ListAuditRequest)(nil),        // 31: homeport.v1.ListAuditRequest
 	(*WhoAmIRequest)(nil),           // 32: homeport.v1.WhoAmIRequest
-	(Region)(0),                     // 33: homeport.v1.Region
-	(*Error)(nil),                   // 34: homeport.v1.Error
-	(*CommitResponse)(nil),          // 35: homeport.v1.CommitResponse
-	(*GetResponse)(nil),             // 36: homeport.v1.GetResponse
-	(*ListResponse)(nil),            // 37: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),    // 38: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 39: homeport.v1.Tenant
-	(*StrandedWrite)(nil),           // 40: homeport.v1.StrandedWrite
-	(*RoutesResponse)(nil),          // 41: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),         // 42: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),     // 43: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),    // 44: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),   // 45: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),          // 46: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),          // 47: homeport.v1.DigestResponse
-	(*ListLossesResponse)(nil),      // 48: homeport.v1.ListLossesResponse
-	(*Operation)(nil),               // 49: homeport.v1.Operation
-	(*FailoverPlan)(nil),            // 50: homeport.v1.FailoverPlan
-	(*Done)(nil),                    // 51: homeport.v1.Done
-	(*ListOperationsResponse)(nil),  // 52: homeport.v1.ListOperationsResponse
-	(*ListNodesResponse)(nil),       // 53: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil), // 54: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),       // 55: homeport.v1.ListAuditResponse
-	(*Credential)(nil),              // 56: homeport.v1.Credential
+	(*FinishUpgradeRequest)(nil),    // 33: homeport.v1.FinishUpgradeRequest
+	(Region)(0),                     // 34: homeport.v1.Region
+	(*Error)(nil),                   // 35: homeport.v1.Error
+	(*CommitResponse)(nil),          // 36: homeport.v1.CommitResponse
+	(*GetResponse)(nil),             // 37: homeport.v1.GetResponse
+	(*ListResponse)(nil),            // 38: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),    // 39: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 40: homeport.v1.Tenant
+	(*StrandedWrite)(nil),           // 41: homeport.v1.StrandedWrite
+	(*RoutesResponse)(nil),          // 42: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),         // 43: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),     // 44: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),    // 45: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),   // 46: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),          // 47: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),          // 48: homeport.v1.DigestResponse
+	(*ListLossesResponse)(nil),      // 49: homeport.v1.ListLossesResponse
+	(*Operation)(nil),               // 50: homeport.v1.Operation
+	(*FailoverPlan)(nil),            // 51: homeport.v1.FailoverPlan
+	(*Done)(nil),                    // 52: homeport.v1.Done
+	(*ListOperationsResponse)(nil),  // 53: homeport.v1.ListOperationsResponse
+	(*ListNodesResponse)(nil),       // 54: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil), // 55: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),       // 56: homeport.v1.ListAuditResponse
+	(*Credential)(nil),              // 57: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1320,51 +1338,52 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	30, // 28: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
 	31, // 29: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
 	32, // 30: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	33, // 31: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	34, // 32: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	35, // 33: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	36, // 34: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	37, // 35: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	38, // 36: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	39, // 37: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	40, // 38: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	41, // 39: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	42, // 40: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	43, // 41: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	44, // 42: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	45, // 43: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	46, // 44: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	47, // 45: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	48, // 46: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	49, // 47: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	50, // 48: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	51, // 49: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	52, // 50: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	53, // 51: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	54, // 52: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	55, // 53: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	56, // 54: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	7,  // 55: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	8,  // 56: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	4,  // 57: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	5,  // 58: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	6,  // 59: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	12, // 60: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	11, // 61: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 62: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	38, // 63: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	39, // 64: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	35, // 65: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	36, // 66: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	37, // 67: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	42, // 68: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	41, // 69: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 70: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	63, // [63:71] is the sub-list for method output_type
-	55, // [55:63] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	33, // 31: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	34, // 32: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	35, // 33: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	36, // 34: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	37, // 35: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	38, // 36: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	39, // 37: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	40, // 38: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	41, // 39: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	42, // 40: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	43, // 41: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	44, // 42: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	45, // 43: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	46, // 44: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	47, // 45: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	48, // 46: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	49, // 47: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	50, // 48: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	51, // 49: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	52, // 50: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	53, // 51: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	54, // 52: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	55, // 53: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	56, // 54: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	57, // 55: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	7,  // 56: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	8,  // 57: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	4,  // 58: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	5,  // 59: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	6,  // 60: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	12, // 61: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	11, // 62: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 63: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	39, // 64: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	40, // 65: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	36, // 66: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	37, // 67: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	38, // 68: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	43, // 69: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	42, // 70: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 71: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	64, // [64:72] is the sub-list for method output_type
+	56, // [56:64] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1404,6 +1423,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_ListCredentials)(nil),
 		(*Request_ListAudit)(nil),
 		(*Request_WhoAmI)(nil),
+		(*Request_FinishUpgrade)(nil),
 	}
 	file_proto_homeportv1_homeport_proto_msgTypes[3].OneofWrappers = []any{
 		(*Response_Error)(nil),

@@ -27,6 +27,8 @@ type connection struct {
 	peer  machine.Sender
 	lane  machine.Lane
 	route *route
+	// newestFormat is the highest wire format that the peer reads.
+	newestFormat int
 }
 
 func (t *transport) newConnection(conn net.Conn) *connection {
@@ -90,6 +92,9 @@ func (c *connection) receive() {
 		f, err := readFrame(r)
 		if err == nil && (f.topic.Lane() != c.lane || !f.topic.Allowed(c.peer.Site, t.self.Site)) {
 			err = refusef("%s may not send %s messages to %s on lane %d", c.peer.Site, topicName(f.topic), t.self.Site, c.lane)
+		}
+		if err == nil && c.newestFormat < t.neededFormat(c.peer.Site) {
+			return // The level has risen. The next handshake tells the peer so.
 		}
 		if err != nil {
 			t.failed(c.peer.Address, err)

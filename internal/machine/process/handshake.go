@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // HandshakeWait bounds TLS and the two hellos together.
@@ -15,9 +17,11 @@ const HandshakeWait = 3 * time.Second
 
 var errCrossed = errors.New("the peer is dialling too")
 
-func (t *transport) hello() hello {
+// hello introduces this process to one at a site.
+func (t *transport) hello(to machine.Site) hello {
 	return hello{
-		Version: protocolVersion, Cluster: t.config.Cluster, Shards: t.config.Shards,
+		Version: t.neededFormat(to), Newest: release.Newest.WireFormat(), Release: release.Version(),
+		Cluster: t.config.Cluster, Shards: t.config.Shards,
 		Site: t.self.Site, Address: t.self.Address, Name: t.self.Name, BootID: t.self.BootID,
 	}
 }
@@ -27,7 +31,7 @@ func (t *transport) greet(c *connection, key routeKey) error {
 	if err := t.secure(c, tls.Client); err != nil {
 		return err
 	}
-	own := t.hello()
+	own := t.hello(key.peer.Site)
 	own.ToSite, own.ToAddress, own.Lane = key.peer.Site, key.peer.Address, key.lane
 	if err := writeHello(c.stream, own); err != nil {
 		return err
@@ -47,7 +51,7 @@ func (t *transport) greet(c *connection, key routeKey) error {
 	if answer.Site != key.peer.Site {
 		return refusef("%s was expected at %s, but %.64s of %s is there", key.peer.Site, key.peer.Address, answer.Name, answer.Site)
 	}
-	c.peer, c.lane = answer.sender(), key.lane
+	c.peer, c.lane, c.newestFormat = answer.sender(), key.lane, answer.newest()
 	return c.ready()
 }
 
@@ -62,7 +66,7 @@ func (t *transport) admit(c *connection) error {
 		return err
 	}
 	c.socket.release() // before the peer is told that it is in
-	c.peer, c.lane = h.sender(), h.Lane
+	c.peer, c.lane, c.newestFormat = h.sender(), h.Lane, h.newest()
 
 	// A peer that knows this process by two addresses has two connections to it, and they must not
 	// displace each other. So only the one to the advertised address is used to answer.
@@ -70,7 +74,7 @@ func (t *transport) admit(c *connection) error {
 	if h.ToAddress == t.self.Address {
 		r = t.route(routeKey{c.peer.Peer, c.lane})
 	}
-	answer := t.hello()
+	answer := t.hello(h.Site)
 	answer.Crossed = r != nil && r.crossed()
 	if err := errors.Join(writeHello(c.stream, answer), c.ready()); err != nil {
 		return err
@@ -131,7 +135,7 @@ func explainTLS(err error) error {
 
 // check compares what the other end says of itself with this process, and with its certificate.
 func (t *transport) check(c *connection, h hello) error {
-	if err := h.agree(t.hello()); err != nil {
+	if err := h.agree(t.hello(h.Site)); err != nil {
 		return err
 	}
 	stream, ok := c.stream.(*tls.Conn)

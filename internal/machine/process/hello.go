@@ -7,18 +7,22 @@ import (
 	"io"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 )
 
 // A connection opens with a hello from each end, the dialler's first: the magic, two bytes of length
 // and JSON. That much never changes, so that any two versions can tell each other why they disagree.
 const (
-	magic           = "homeport"
-	protocolVersion = 3
-	helloBytes      = 4 << 10
+	magic      = "homeport"
+	helloBytes = 4 << 10
 )
 
 type hello struct {
-	Version int          `json:"version"`
+	// Version and Newest bound the wire formats that the sender accepts. The first rises with the cluster's feature level.
+	Version int    `json:"version"`
+	Newest  int    `json:"newest,omitempty"`
+	Release string `json:"release,omitempty"`
+
 	Cluster string       `json:"cluster"`
 	Shards  int          `json:"shards"`
 	Site    machine.Site `json:"site"`
@@ -50,8 +54,10 @@ func (h hello) sender() machine.Sender {
 // agree says why the process that sent h is not of one cluster with the one that sent own.
 func (h hello) agree(own hello) error {
 	switch {
-	case h.Version != own.Version:
-		return refusef("%.64s speaks protocol version %d, and %s version %d", h.Name, h.Version, own.Name, own.Version)
+	case h.newest() < own.Version:
+		return mismatch(h, own)
+	case own.newest() < h.Version:
+		return mismatch(own, h)
 	case h.Cluster != own.Cluster:
 		return refusef("%.64s is of cluster %.64q, and %s of cluster %q", h.Name, h.Cluster, own.Name, own.Cluster)
 	case h.Site < machine.East || h.Site > machine.Witness || h.Lane > machine.LaneBulk || h.Name == "" || h.Address == "":
@@ -60,6 +66,14 @@ func (h hello) agree(own hello) error {
 		return refusef("%.64s has %d shards, and %s has %d", h.Name, h.Shards, own.Name, own.Shards)
 	}
 	return nil
+}
+
+func (h hello) newest() int { return max(h.Version, h.Newest) }
+
+// mismatch is the refusal of two processes that share no wire format. Both use the same words, so that the status lists it once.
+func mismatch(older, newer hello) error {
+	return refusef("%s%.64s runs %.64s, which reads no protocol version above %d, and %.64s runs %.64s and needs protocol version %d. Upgrade %[2]s",
+		release.MismatchAlarm, fmt.Sprintf("%.64s", older.Name), release.Describe(older.Release), older.newest(), newer.Name, release.Describe(newer.Release), newer.Version)
 }
 
 func writeHello(w io.Writer, h hello) error {

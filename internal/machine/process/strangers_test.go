@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 )
 
 func TestStrangersAreRefusedWithTheReason(t *testing.T) {
@@ -97,7 +98,7 @@ func TestAPeerThatBreaksTheRulesIsHungUpOn(t *testing.T) {
 			socket, err := net.Dial("tcp", a.self.Address)
 			must(t, err)
 			defer socket.Close()
-			h := a.hello()
+			h := a.hello(machine.East)
 			h.Version, h.Name, h.Site, h.ToSite, h.Lane = c.version, "rogue", c.site, machine.East, machine.LaneData
 			must(t, writeHello(socket, h))
 			_, _ = socket.Write(c.then)
@@ -109,6 +110,8 @@ func TestAPeerThatBreaksTheRulesIsHungUpOn(t *testing.T) {
 		})
 	}
 }
+
+var protocolVersion = release.Newest.WireFormat()
 
 func FuzzFrame(f *testing.F) {
 	f.Add([]byte{1, 0, 0, 0, 2, 'h', 'i', 7, 0, 0, 0, 0})

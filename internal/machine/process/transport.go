@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -23,6 +24,8 @@ const (
 	lingerWait = time.Second
 	// complaintGap spaces out the log's lines about peers who were refused, since they keep trying.
 	complaintGap = 10 * time.Second
+	// mostComplaints bounds those lines in one such gap.
+	mostComplaints = 16
 )
 
 // transport holds the routes to this process's peers, and admits the peers who dial it.
@@ -41,6 +44,9 @@ type transport struct {
 	routes     map[routeKey]*route
 	complaints map[string]bool
 	complained time.Time
+	mismatches map[string]time.Time // when each was last met
+
+	level atomic.Uint32 // see RequireLevel
 }
 
 type routeKey struct {
@@ -56,6 +62,7 @@ func newTransport(c Config, l *loop, metrics *metrics) *transport {
 		metrics:    metrics,
 		routes:     map[routeKey]*route{},
 		complaints: map[string]bool{},
+		mismatches: map[string]time.Time{},
 	}
 	if c.Keys != nil {
 		t.tls = c.Keys.ForPeers()
@@ -125,12 +132,12 @@ func (t *transport) accept() {
 func (t *transport) failed(peer string, err error) {
 	if _, ok := errors.AsType[refusal](err); ok {
 		t.metrics.refusals.Inc()
+		t.noteMismatch(err.Error())
 		t.complain("connection refused", peer, err)
 	}
 }
 
 func (t *transport) complain(message, peer string, err error) {
-	const mostComplaints = 16
 	t.mutex.Lock()
 	if time.Since(t.complained) > complaintGap {
 		t.complained = time.Now()

@@ -50,6 +50,8 @@ type Parts struct {
 	Usage *quota.Usage
 	// Traffic, if set, reports the node's traffic for the region's status.
 	Traffic func() *pb.NodeTraffic
+	// Mismatches, if set, describes the peers whose release this node cannot work with.
+	Mismatches func() []string
 }
 
 // Orders carries out what an operator asks about the right to write, at the directory's leader.
@@ -154,7 +156,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 
 	r.gatherer = gatherer{lease: r.Lease, local: &r.local, fence: &r.fence, jobs: &r.jobs, surveys: &r.surveys}
 	r.surveys = surveys{
-		m: m, region: r.region, directory: r.Directory, mirror: r.Mirror, traffic: r.Traffic,
+		m: m, region: r.region, directory: r.Directory, mirror: r.Mirror, traffic: r.Traffic, mismatches: r.Mismatches,
 		local: &r.local, peers: &r.peers,
 	}
 	r.reporter = statusReporter{

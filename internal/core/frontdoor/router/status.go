@@ -32,6 +32,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 			Link: &pb.Link{Up: standing.LinkUp}, ShardCount: uint32(len(r.local.shards)), Traffic: s.traffic, NodesSilent: r.silentNodes(s),
 		}
 		status.StrandedComplete, status.CopiesBehind = r.fence.ledgerSettled(), s.replicasBehind
+		status.Versions = r.directory.Versions()
 		states := map[string]int{}
 		for _, report := range s.shards {
 			states[report.GetState()]++

@@ -24,12 +24,13 @@ const (
 // surveys collects what the nodes of the region say of themselves, and speaks for this one. Callers share a survey, but
 // only one that began after they asked: someone who has just written and then sees no backlog can rely on it.
 type surveys struct {
-	m         machine.Machine
-	region    pb.Region
-	host      *replica.Host
-	directory *directory.Service
-	mirror    *mirror.Mirror
-	traffic   func() *pb.NodeTraffic
+	m          machine.Machine
+	region     pb.Region
+	host       *replica.Host
+	directory  *directory.Service
+	mirror     *mirror.Mirror
+	traffic    func() *pb.NodeTraffic
+	mismatches func() []string
 
 	local *localReplicas
 	peers *peers
@@ -89,6 +90,9 @@ func (v *surveys) report() *routerpb.Answer {
 	}
 	if v.traffic != nil {
 		a.Traffic = []*pb.NodeTraffic{v.traffic()}
+	}
+	if v.mismatches != nil {
+		a.Alarms = append(a.Alarms, v.mismatches()...)
 	}
 	for _, node := range v.host.Awaited() {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. Start it, on an empty disk "+

@@ -31,9 +31,10 @@ func (h *Host) emptyReplica(id GroupID) storedReplica {
 // openDisk opens the data folder, and returns the replicas in order of ID.
 func (h *Host) openDisk() (replicas []storedReplica, err error) {
 	c := h.config
-	if h.folder, err = openFolder(c.FS, c.Dir, identityOf(h.m.Self(), c)); err != nil {
+	if h.folder, err = openFolder(c.FS, c.Dir, identityOf(h.m.Self(), c), c.NewestLevel); err != nil {
 		return nil, err
 	}
+	h.announceLevel()
 	if h.reserve, err = releaseReserve(h.folder, c.MemoryBytes); err == nil {
 		replicas, err = h.openReplicas()
 	}

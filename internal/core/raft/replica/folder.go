@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,11 +11,9 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica/durable"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs"
 )
-
-// diskFormat is the version of everything in the data folder.
-const diskFormat = 10
 
 // What the data folder holds.
 const (
@@ -28,7 +27,8 @@ const (
 
 // identity says whose a data folder is.
 type identity struct {
-	Format  int    `json:"format"`
+	Format  int    `json:"format"`            // that of the highest feature level which the node has recorded
+	Release string `json:"release,omitempty"` // that wrote this, and so reads that format
 	Cluster string `json:"cluster"`
 	Region  string `json:"region"`
 	Node    string `json:"node"`
@@ -36,7 +36,7 @@ type identity struct {
 }
 
 func identityOf(self machine.Sender, c Config) identity {
-	return identity{Format: diskFormat, Cluster: c.Cluster, Region: self.Site.String(), Node: self.Name, Shards: c.Shards}
+	return identity{Format: release.Oldest.DiskFormat(), Release: release.Name, Cluster: c.Cluster, Region: self.Site.String(), Node: self.Name, Shards: c.Shards}
 }
 
 func (id identity) String() string {
@@ -45,13 +45,14 @@ func (id identity) String() string {
 
 // folder is a data folder that this process has locked and found to be its own.
 type folder struct {
-	fs   vfs.FS
-	dir  string
-	lock io.Closer
+	fs    vfs.FS
+	dir   string
+	lock  io.Closer
+	owner identity
 }
 
-func openFolder(fs vfs.FS, dir string, self identity) (*folder, error) {
-	f := &folder{fs: fs, dir: dir}
+func openFolder(fs vfs.FS, dir string, self identity, newest release.Level) (*folder, error) {
+	f := &folder{fs: fs, dir: dir, owner: self}
 	if err := durable.MakeFolder(fs, dir); err != nil {
 		return nil, fmt.Errorf("creating the data folder: %w", err)
 	}
@@ -59,13 +60,13 @@ func openFolder(fs vfs.FS, dir string, self identity) (*folder, error) {
 	if f.lock, err = fs.Lock(f.path(lockFile)); err != nil {
 		return nil, fmt.Errorf("cannot lock the data folder %s; is another process using it? %w", dir, err)
 	}
-	if err := f.claim(self); err != nil {
+	if err := f.claim(self, cmp.Or(newest, release.Newest)); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
 }
 
-func (f *folder) claim(self identity) error {
+func (f *folder) claim(self identity, newest release.Level) error {
 	text, err := durable.ReadFile(f.fs, f.path(identityFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return f.writeIdentity(self)
@@ -74,19 +75,49 @@ func (f *folder) claim(self identity) error {
 		return err
 	}
 	var owner identity
+	readable := release.Range(self.Format, newest.DiskFormat())
 	switch err := json.Unmarshal(text, &owner); {
 	case err != nil:
 		// Whose data this is cannot be told, so it is neither used nor thrown away.
 		return fmt.Errorf("%s is damaged; if you are sure that the folder belongs to this node, delete that one file: %w", f.path(identityFile), err)
-	case owner.Format != self.Format:
-		return fmt.Errorf("the data folder %s has format %d, and this version reads format %d", f.dir, owner.Format, self.Format)
+	case owner.Format > newest.DiskFormat():
+		return fmt.Errorf("the data folder %s has format %d, which is too new for release %s (it reads %s). The cluster has finished an upgrade, "+
+			"and cannot go back: run release %s or the one after it", f.dir, owner.Format, release.Name, readable, owner.Release)
+	case owner.Format < self.Format:
+		return fmt.Errorf("the data folder %s has format %d, which is too old for release %s (it reads %s). Run %s on it again, and upgrade one release at a time, "+
+			"finishing each upgrade; or, if no release reads it, run `homeport backup` there and `homeport restore` into a new cluster",
+			f.dir, owner.Format, release.Name, readable, cmp.Or(owner.Release, "the binary that wrote it"))
 	case owner.String() != self.String():
 		return fmt.Errorf("the data folder %s belongs to %s, but this is %s", f.dir, owner, self)
 	case owner.Shards != 0 && owner.Shards != self.Shards:
 		return fmt.Errorf("shards: the data folder %s was made for %d, not %d; set that, or empty the folder if it never joined its cluster",
 			f.dir, owner.Shards, self.Shards)
 	}
+	f.owner.Format = owner.Format
 	return nil
+}
+
+// Level returns the feature level that the data folder is at.
+func (h *Host) Level() release.Level { return release.OfDiskFormat(h.folder.owner.Format) }
+
+// RecordLevel raises the data folder's feature level, so that no binary below it opens the folder again. Calls must not overlap.
+func (h *Host) RecordLevel(level release.Level, done func(error)) {
+	raised := h.folder.owner
+	raised.Format = level.DiskFormat()
+	var err error
+	h.m.Go(func() { err = h.folder.writeIdentity(raised) }, func() {
+		if err == nil {
+			h.folder.owner = raised
+			h.announceLevel()
+		}
+		done(err)
+	})
+}
+
+func (h *Host) announceLevel() {
+	if h.config.AtLevel != nil {
+		h.config.AtLevel(h.Level())
+	}
 }
 
 func (f *folder) writeIdentity(self identity) error {

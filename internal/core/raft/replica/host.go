@@ -15,6 +15,7 @@ import (
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -25,6 +26,10 @@ type Config struct {
 	Cluster string
 	// Shards is only kept with the folder, so that a node cannot come back with another count.
 	Shards int
+	// NewestLevel, unless zero, is the highest feature level that the host knows, in place of the binary's.
+	NewestLevel release.Level
+	// AtLevel, if set, is told the data folder's feature level when the folder is opened, and whenever it rises.
+	AtLevel func(release.Level)
 	// NewJob, if set, paces checkpoints and compactions. See engine.Config.
 	NewJob func() (rest func())
 	// MemoryBytes is for the engine and for unsaved changes. The log's length is in proportion to it.

@@ -33,6 +33,7 @@ type agent struct {
 
 	obeyed    uint64 // the edition last placed
 	reminding cooldown
+	recording bool // a feature level is being written to the disk
 }
 
 // informed reports whether a controller has spoken to this process.
@@ -43,6 +44,7 @@ func (a *agent) connected() bool {
 }
 
 func (a *agent) tick() {
+	a.recordLevel()
 	now := a.m.Now()
 	if !a.connected() {
 		a.seek(now)
@@ -156,12 +158,15 @@ func (a *agent) takeStock() bool {
 			}
 		}
 	}
-	old := a.holdings
-	if old != nil && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, sameReplica) {
+	old, recorded := a.holdings, uint32(a.host.Level())
+	if old != nil && recorded == old.RecordedLevel && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, sameReplica) {
 		return false
 	}
 	self := a.config
-	a.holdings = &directorypb.Holdings{Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed}
+	a.holdings = &directorypb.Holdings{
+		Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed,
+		Version: self.Version, NewestLevel: uint32(self.NewestLevel), RecordedLevel: recorded,
+	}
 	for _, c := range replicas {
 		a.holdings.Replicas = append(a.holdings.Replicas, &directorypb.Replica{
 			Group: uint32(c.ID), Ready: c.Status.Ready && !c.Behind, Leading: c.Status.Leading, Settled: c.Settled,

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 	"tidewell.dev/homeport/internal/core/region/placement"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -95,6 +96,8 @@ func (st *controller) unreported() (names []string) {
 func (st *controller) restore(later *clusterMap) *clusterMap {
 	st.m.Log().Warn("the directory has forgotten changes; recalling them from a node", "has", st.clusterMap().Version, "recalls", later.Version)
 	change := &clusterMap{Version: later.Version, Credentials: newer(st.clusterMap().Credentials, later.Credentials)}
+	had, recalled := levelsOf(st.clusterMap()), levelsOf(later)
+	change.Levels = levels{recalled.offered, max(had.required, recalled.required), max(had.inUse, recalled.inUse)}.stored()
 	for _, m := range later.Members {
 		m = m.CloneVT()
 		m.Down = false
@@ -118,6 +121,7 @@ func (st *controller) found() *clusterMap {
 		change.Members = append(change.Members, m)
 		nodes = append(nodes, placement.Node{Name: m.Name, Zone: m.Zone})
 	}
+	change.Levels = &directorypb.Levels{Offered: uint32(lowest(change.Members, (*member).GetNewestLevel))}
 	for id, names := range placement.Arrange(nodes, make([][]string, st.config.Shards)) {
 		change.Groups = append(change.Groups, &group{Id: uint32(id), Nodes: names, Unsure: true})
 	}

@@ -25,7 +25,8 @@ func byNameAndHash(a, b *pb.Credential) int {
 
 func sameMember(a, b *member) bool {
 	return a.Peer == b.Peer && a.Zone == b.Zone && a.Grpc == b.Grpc && a.Http == b.Http &&
-		a.Duty == b.Duty && a.Away == b.Away && a.Down == b.Down
+		a.Duty == b.Duty && a.Away == b.Away && a.Down == b.Down &&
+		a.Version == b.Version && a.NewestLevel == b.NewestLevel && a.RecordedLevel == b.RecordedLevel
 }
 
 func sameGroup(a, b *group) bool {
@@ -45,6 +46,7 @@ func amended(c, change *clusterMap) *clusterMap {
 		Members:     members,
 		Groups:      overlay(c.Groups, change.GetGroups(), byID),
 		Credentials: overlay(c.Credentials, change.GetCredentials(), byNameAndHash),
+		Levels:      cmp.Or(change.GetLevels(), c.Levels),
 	}
 }
 
@@ -55,6 +57,9 @@ func difference(c, next *clusterMap) (change *clusterMap, ok bool) {
 	groups, lostGroups := compare(c.Groups, next.Groups, byID, sameGroup)
 	credentials, lostCredentials := compare(c.Credentials, next.Credentials, byNameAndHash, sameCredential)
 	change = &clusterMap{Version: next.Version, Members: members, Groups: groups, Credentials: credentials}
+	if l := levelsOf(next); l != levelsOf(c) {
+		change.Levels = l.stored()
+	}
 	for _, m := range removed {
 		change.Removed = append(change.Removed, m.Name)
 	}
@@ -62,7 +67,8 @@ func difference(c, next *clusterMap) (change *clusterMap, ok bool) {
 }
 
 func isEmpty(change *clusterMap) bool {
-	return len(change.GetMembers())+len(change.GetGroups())+len(change.GetCredentials())+len(change.GetRemoved()) == 0
+	return len(change.GetMembers())+len(change.GetGroups())+len(change.GetCredentials())+len(change.GetRemoved()) == 0 &&
+		change.GetLevels() == nil
 }
 
 func memberIndex(c *clusterMap, name string) (int, bool) {

@@ -97,7 +97,7 @@ func (st *controller) plan() (*clusterMap, error) {
 	if st.census.over = !counting; counting {
 		return change, nil
 	}
-	for _, planner := range []func() *clusterMap{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.move} {
+	for _, planner := range []func() *clusterMap{st.mergeCredentials, st.reviewMembers, st.confirmGroups, st.raiseLevels, st.move} {
 		if change := planner(); !isEmpty(change) {
 			return change, nil
 		}
@@ -125,7 +125,7 @@ func (st *controller) publish() {
 // observed returns the committed cluster map with who is down, and who really holds and leads each group.
 func (st *controller) observed() *clusterMap {
 	c := st.clusterMap()
-	seen := &clusterMap{Version: c.Version, Members: slices.Clone(c.Members), Groups: slices.Clone(c.Groups), Credentials: c.Credentials}
+	seen := &clusterMap{Version: c.Version, Members: slices.Clone(c.Members), Groups: slices.Clone(c.Groups), Credentials: c.Credentials, Levels: c.Levels}
 	for i, m := range c.Members {
 		if !st.up(m.Name) {
 			seen.Members[i] = m.CloneVT()

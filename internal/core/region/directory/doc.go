@@ -1,5 +1,5 @@
 // Package directory knows a region's members and where each shard is. It also keeps the region's
-// credentials, its audit trail, and a few small documents for the layers above.
+// credentials, the cluster's feature level (level.go), its audit trail, and a few small documents for the layers above.
 //
 // It has three parts, all behind [Service]:
 //   - the state (state.go), replicated by one Raft group;

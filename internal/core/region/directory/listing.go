@@ -14,7 +14,7 @@ import (
 func (st *controller) listNodes() *pb.ListNodesResponse {
 	list, items := &pb.ListNodesResponse{}, map[string]*pb.Node{}
 	show := func(m *member, state string) {
-		n := &pb.Node{Name: m.Name, Zone: m.Zone, Peer: m.Peer, Grpc: m.Grpc, Http: m.Http, State: state}
+		n := &pb.Node{Name: m.Name, Zone: m.Zone, Peer: m.Peer, Grpc: m.Grpc, Http: m.Http, State: state, Version: m.Version, NewestLevel: m.NewestLevel}
 		if c := st.contacts[m.Name]; c != nil {
 			n.DiskFreeBytes, n.DiskTotalBytes = c.report.GetDiskFreeBytes(), c.report.GetDiskTotalBytes()
 		}

@@ -18,7 +18,10 @@ func eligible(m *member) bool { return m.Duty == directorypb.Duty_DUTY_SERVING &
 // describe returns the member as the node says it is now.
 func (c *contact) describe(m *member) *member {
 	h := c.holdings
-	return &member{Name: m.Name, Duty: m.Duty, Peer: c.peer.Address, Zone: h.Zone, Grpc: h.Grpc, Http: h.Http}
+	return &member{
+		Name: m.Name, Duty: m.Duty, Peer: c.peer.Address, Zone: h.Zone, Grpc: h.Grpc, Http: h.Http,
+		Version: h.Version, NewestLevel: h.NewestLevel, RecordedLevel: h.RecordedLevel,
+	}
 }
 
 // reviewMembers records who has come, moved house, stayed away too long, or finished leaving.

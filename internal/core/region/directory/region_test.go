@@ -133,7 +133,7 @@ func (r *region) start(nodes ...*node) {
 		c.FS, c.Zone, c.GRPC = n.disk, n.zone, n.name+":2"
 		s := New(meter{n.machine, &n.sent}, c)
 		host, err := replica.Open(n.machine, replica.Config{
-			FS: n.disk, Dir: c.Dir, Cluster: "test", MemoryBytes: 1 << 20, Resolve: s.Resolve,
+			FS: n.disk, Dir: c.Dir, Cluster: "test", NewestLevel: c.NewestLevel, MemoryBytes: 1 << 20, Resolve: s.Resolve,
 			NewStateMachine: func(g *replica.Group) replica.StateMachine {
 				if g.ID() == replica.DirectoryGroup {
 					return s.NewStateMachine(g)

@@ -7,7 +7,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// Do answers one of the directory's requests, from list_nodes to list_audit. Only the leader can.
+// Do answers one of the directory's requests, from list_nodes to finish_upgrade. Only the leader can.
 func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 	st := s.controller
 	if st == nil {
@@ -45,6 +45,8 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		c := r.ChangeNode
 		st.order(s.auditRecord(actor, "node "+c.Change, strings.TrimSpace(c.Name+" "+c.Peer)), acknowledge,
 			func() (*clusterMap, error) { return st.changeNode(c) })
+	case *pb.Request_FinishUpgrade:
+		st.order(s.auditRecord(actor, "upgrade finish", s.config.Version), acknowledge, st.finishUpgrade)
 	case *pb.Request_PutCredential:
 		c := r.PutCredential.GetCredential()
 		st.order(s.auditRecord(actor, "credential put", strings.TrimSpace(c.GetName()+" "+c.GetRole()+" "+c.GetTenant())), acknowledgeOnceSpread,

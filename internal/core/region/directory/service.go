@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 	"tidewell.dev/homeport/internal/core/region/placement"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -32,6 +34,9 @@ type Config struct {
 	GRPC, HTTP string
 	// ReplaceAfter is how long a node may be silent before its replicas are rebuilt elsewhere.
 	ReplaceAfter time.Duration
+	// Version is this binary's, and NewestLevel the highest feature level that it knows.
+	Version     string
+	NewestLevel release.Level
 	// FS and Dir are where the node keeps its last cluster maps.
 	FS  vfs.FS
 	Dir string
@@ -78,6 +83,7 @@ func New(m machine.Machine, c Config) *Service {
 	if c.ReplaceAfter == 0 {
 		c.ReplaceAfter = DefaultReplaceAfter
 	}
+	c.NewestLevel = cmp.Or(c.NewestLevel, release.Newest)
 	s := &Service{m: m, config: c, name: m.Self().Name, founders: &clusterMap{}, near: feed{clusterMap: &clusterMap{}}, remote: feed{clusterMap: &clusterMap{}}}
 	for _, founder := range c.Founders {
 		name, address, _ := strings.Cut(founder, "=")

@@ -7,6 +7,7 @@ type view struct {
 	nearMap, remoteMap *clusterMap
 	near, remote       *Topology
 	credentials        map[[32]byte]*pb.Credential
+	levels             levels
 }
 
 // Near returns this region's topology, or nil before the node has heard. Safe from any goroutine.
@@ -46,6 +47,7 @@ func (s *Service) refreshView() bool {
 		}
 	}
 	v.nearMap, v.remoteMap = s.near.clusterMap, s.remote.clusterMap
+	v.levels = agreedLevels(v.nearMap, v.remoteMap)
 	s.view.Store(&v)
 	return true
 }

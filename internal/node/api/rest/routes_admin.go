@@ -48,6 +48,10 @@ func adminRoutes() []*route {
 		changeNode("add", "Let a new node join this region.", newNode{}),
 		changeNode("drain", "Move a node's copies to the others.", nil),
 		changeNode("remove", "Take a node out of this region.", nil),
+		{
+			method: "POST", path: "/v1/upgrade/finish", id: "finishUpgrade", summary: "Raise the cluster's feature level to that of its binaries. There is no going back.",
+			gives: ok(message(&pb.Done{})), request: finishUpgrade,
+		},
 	}
 }
 
@@ -65,6 +69,10 @@ func getDigest(in *input) *pb.Request {
 
 func getRoutes(*input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}
+}
+
+func finishUpgrade(*input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_FinishUpgrade{FinishUpgrade: &pb.FinishUpgradeRequest{}}}
 }
 
 type newNode struct {

@@ -86,7 +86,9 @@ type ClusterMap struct {
 	// Entries are only ever added or revoked. One without a hash revokes its name for good.
 	Credentials []*homeportv1.Credential `protobuf:"bytes,4,rep,name=credentials,proto3" json:"credentials,omitempty"`
 	// In a change: the members that are no more.
-	Removed       []string `protobuf:"bytes,5,rep,name=removed,proto3" json:"removed,omitempty"`
+	Removed []string `protobuf:"bytes,5,rep,name=removed,proto3" json:"removed,omitempty"`
+	// Unset in a change that leaves them as they are.
+	Levels        *Levels `protobuf:"bytes,6,opt,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,75 @@ func (x *ClusterMap) GetRemoved() []string {
 	return nil
 }
 
+func (x *ClusterMap) GetLevels() *Levels {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
+// Levels are the cluster's feature levels, as one region has them. Zero stands for the first. See level.go.
+type Levels struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What the region's founders could all work at. It counts only until the regions have met.
+	Offered       uint32 `protobuf:"varint,1,opt,name=offered,proto3" json:"offered,omitempty"`
+	Required      uint32 `protobuf:"varint,2,opt,name=required,proto3" json:"required,omitempty"`
+	InUse         uint32 `protobuf:"varint,3,opt,name=in_use,json=inUse,proto3" json:"in_use,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Levels) Reset() {
+	*x = Levels{}
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Levels) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Levels) ProtoMessage() {}
+
+func (x *Levels) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Levels.ProtoReflect.Descriptor instead.
+func (*Levels) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Levels) GetOffered() uint32 {
+	if x != nil {
+		return x.Offered
+	}
+	return 0
+}
+
+func (x *Levels) GetRequired() uint32 {
+	if x != nil {
+		return x.Required
+	}
+	return 0
+}
+
+func (x *Levels) GetInUse() uint32 {
+	if x != nil {
+		return x.InUse
+	}
+	return 0
+}
+
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -167,14 +238,18 @@ type Member struct {
 	// It has stayed silent for too long, or has never reported. It is given nothing to hold.
 	Away bool `protobuf:"varint,7,opt,name=away,proto3" json:"away,omitempty"`
 	// It is silent now. Observed by the leader, not committed.
-	Down          bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
+	Down bool `protobuf:"varint,8,opt,name=down,proto3" json:"down,omitempty"`
+	// As in its last Holdings.
+	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
+	NewestLevel   uint32 `protobuf:"varint,10,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
+	RecordedLevel uint32 `protobuf:"varint,11,opt,name=recorded_level,json=recordedLevel,proto3" json:"recorded_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +261,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[1]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +274,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Member) GetName() string {
@@ -258,6 +333,27 @@ func (x *Member) GetDown() bool {
 	return false
 }
 
+func (x *Member) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Member) GetNewestLevel() uint32 {
+	if x != nil {
+		return x.NewestLevel
+	}
+	return 0
+}
+
+func (x *Member) GetRecordedLevel() uint32 {
+	if x != nil {
+		return x.RecordedLevel
+	}
+	return 0
+}
+
 type Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -273,7 +369,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +381,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[2]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +394,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Group) GetId() uint32 {
@@ -342,7 +438,7 @@ type Delta struct {
 
 func (x *Delta) Reset() {
 	*x = Delta{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +450,7 @@ func (x *Delta) String() string {
 func (*Delta) ProtoMessage() {}
 
 func (x *Delta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[3]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +463,7 @@ func (x *Delta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delta.ProtoReflect.Descriptor instead.
 func (*Delta) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Delta) GetFrom() uint64 {
@@ -402,7 +498,7 @@ type Editions struct {
 
 func (x *Editions) Reset() {
 	*x = Editions{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +510,7 @@ func (x *Editions) String() string {
 func (*Editions) ProtoMessage() {}
 
 func (x *Editions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[4]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +523,7 @@ func (x *Editions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Editions.ProtoReflect.Descriptor instead.
 func (*Editions) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Editions) GetNear() uint64 {
@@ -462,7 +558,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +570,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +583,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Message) GetBody() isMessage_Body {
@@ -606,7 +702,7 @@ type Hello struct {
 
 func (x *Hello) Reset() {
 	*x = Hello{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +714,7 @@ func (x *Hello) String() string {
 func (*Hello) ProtoMessage() {}
 
 func (x *Hello) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +727,7 @@ func (x *Hello) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hello.ProtoReflect.Descriptor instead.
 func (*Hello) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Hello) GetTicket() uint64 {
@@ -672,7 +768,7 @@ type Hint struct {
 
 func (x *Hint) Reset() {
 	*x = Hint{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +780,7 @@ func (x *Hint) String() string {
 func (*Hint) ProtoMessage() {}
 
 func (x *Hint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +793,7 @@ func (x *Hint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hint.ProtoReflect.Descriptor instead.
 func (*Hint) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Hint) GetLeader() string {
@@ -726,7 +822,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +834,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +847,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Update) GetTicket() uint64 {
@@ -825,7 +921,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +933,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +946,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetTicket() uint64 {
@@ -924,14 +1020,19 @@ type Holdings struct {
 	Http     string                 `protobuf:"bytes,4,opt,name=http,proto3" json:"http,omitempty"`
 	Replicas []*Replica             `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Nodes that it shares a group with and cannot hear.
-	Missed        []string `protobuf:"bytes,6,rep,name=missed,proto3" json:"missed,omitempty"`
+	Missed []string `protobuf:"bytes,6,rep,name=missed,proto3" json:"missed,omitempty"`
+	// Its binary's release and commit, and the highest feature level that the binary knows.
+	Version     string `protobuf:"bytes,7,opt,name=version,proto3" json:"version,omitempty"`
+	NewestLevel uint32 `protobuf:"varint,8,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
+	// The feature level of its data folder.
+	RecordedLevel uint32 `protobuf:"varint,9,opt,name=recorded_level,json=recordedLevel,proto3" json:"recorded_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Holdings) Reset() {
 	*x = Holdings{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1044,7 @@ func (x *Holdings) String() string {
 func (*Holdings) ProtoMessage() {}
 
 func (x *Holdings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1057,7 @@ func (x *Holdings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holdings.ProtoReflect.Descriptor instead.
 func (*Holdings) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Holdings) GetRevision() uint64 {
@@ -1001,6 +1102,27 @@ func (x *Holdings) GetMissed() []string {
 	return nil
 }
 
+func (x *Holdings) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Holdings) GetNewestLevel() uint32 {
+	if x != nil {
+		return x.NewestLevel
+	}
+	return 0
+}
+
+func (x *Holdings) GetRecordedLevel() uint32 {
+	if x != nil {
+		return x.RecordedLevel
+	}
+	return 0
+}
+
 type Replica struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Group    uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1016,7 +1138,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1150,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1163,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replica) GetGroup() uint32 {
@@ -1097,7 +1219,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1231,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1244,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ask) GetClusterMap() bool {
@@ -1146,7 +1268,7 @@ type Tell struct {
 
 func (x *Tell) Reset() {
 	*x = Tell{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1280,7 @@ func (x *Tell) String() string {
 func (*Tell) ProtoMessage() {}
 
 func (x *Tell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1293,7 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Tell) GetClusterMap() *ClusterMap {
@@ -1221,7 +1343,7 @@ type Exchange struct {
 
 func (x *Exchange) Reset() {
 	*x = Exchange{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1355,7 @@ func (x *Exchange) String() string {
 func (*Exchange) ProtoMessage() {}
 
 func (x *Exchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1368,7 @@ func (x *Exchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exchange.ProtoReflect.Descriptor instead.
 func (*Exchange) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Exchange) GetPull() uint64 {
@@ -1295,7 +1417,7 @@ type Saved struct {
 
 func (x *Saved) Reset() {
 	*x = Saved{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1429,7 @@ func (x *Saved) String() string {
 func (*Saved) ProtoMessage() {}
 
 func (x *Saved) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1442,7 @@ func (x *Saved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Saved.ProtoReflect.Descriptor instead.
 func (*Saved) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Saved) GetNear() *ClusterMap {
@@ -1350,7 +1472,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1484,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1497,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetId() uint64 {
@@ -1418,7 +1540,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1552,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1565,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Swap) GetName() string {
@@ -1477,7 +1599,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1611,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1624,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Document) GetVersion() uint64 {
@@ -1526,14 +1648,15 @@ type Counters struct {
 	DocumentVersion   uint64                 `protobuf:"varint,2,opt,name=document_version,json=documentVersion,proto3" json:"document_version,omitempty"`
 	AuditRecords      uint64                 `protobuf:"varint,3,opt,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	// Of the last restart in which no voter stayed up, and the disks were not proved current.
-	RestartNonce  uint64 `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
+	RestartNonce  uint64  `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
+	Levels        *Levels `protobuf:"bytes,5,opt,name=levels,proto3" json:"levels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1668,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[19]
+	mi := &file_internal_core_region_directory_directorypb_directory_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1681,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Counters) GetClusterMapVersion() uint64 {
@@ -1589,18 +1712,30 @@ func (x *Counters) GetRestartNonce() uint64 {
 	return 0
 }
 
+func (x *Counters) GetLevels() *Levels {
+	if x != nil {
+		return x.Levels
+	}
+	return nil
+}
+
 var File_internal_core_region_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\xe4\x01\n" +
+	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\x98\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.homeport.directory.MemberR\amembers\x121\n" +
 	"\x06groups\x18\x03 \x03(\v2\x19.homeport.directory.GroupR\x06groups\x129\n" +
 	"\vcredentials\x18\x04 \x03(\v2\x17.homeport.v1.CredentialR\vcredentials\x12\x18\n" +
-	"\aremoved\x18\x05 \x03(\tR\aremoved\"\xc2\x01\n" +
+	"\aremoved\x18\x05 \x03(\tR\aremoved\x122\n" +
+	"\x06levels\x18\x06 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\"U\n" +
+	"\x06Levels\x12\x18\n" +
+	"\aoffered\x18\x01 \x01(\rR\aoffered\x12\x1a\n" +
+	"\brequired\x18\x02 \x01(\rR\brequired\x12\x15\n" +
+	"\x06in_use\x18\x03 \x01(\rR\x05inUse\"\xa6\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x12\n" +
@@ -1609,7 +1744,11 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x04http\x18\x05 \x01(\tR\x04http\x12,\n" +
 	"\x04duty\x18\x06 \x01(\x0e2\x18.homeport.directory.DutyR\x04duty\x12\x12\n" +
 	"\x04away\x18\a \x01(\bR\x04away\x12\x12\n" +
-	"\x04down\x18\b \x01(\bR\x04down\"e\n" +
+	"\x04down\x18\b \x01(\bR\x04down\x12\x18\n" +
+	"\aversion\x18\t \x01(\tR\aversion\x12!\n" +
+	"\fnewest_level\x18\n" +
+	" \x01(\rR\vnewestLevel\x12%\n" +
+	"\x0erecorded_level\x18\v \x01(\rR\rrecordedLevel\"e\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x16\n" +
@@ -1655,14 +1794,17 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\bstrained\x18\a \x01(\bR\bstrained\x12\x18\n" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\n" +
-	" \x01(\x03R\ainstant\"\xb3\x01\n" +
+	" \x01(\x03R\ainstant\"\x97\x02\n" +
 	"\bHoldings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04grpc\x18\x03 \x01(\tR\x04grpc\x12\x12\n" +
 	"\x04http\x18\x04 \x01(\tR\x04http\x127\n" +
 	"\breplicas\x18\x05 \x03(\v2\x1b.homeport.directory.ReplicaR\breplicas\x12\x16\n" +
-	"\x06missed\x18\x06 \x03(\tR\x06missed\"\x9e\x01\n" +
+	"\x06missed\x18\x06 \x03(\tR\x06missed\x12\x18\n" +
+	"\aversion\x18\a \x01(\tR\aversion\x12!\n" +
+	"\fnewest_level\x18\b \x01(\rR\vnewestLevel\x12%\n" +
+	"\x0erecorded_level\x18\t \x01(\rR\rrecordedLevel\"\x9e\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +
@@ -1701,12 +1843,13 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06_value\":\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xaf\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xe3\x01\n" +
 	"\bCounters\x12.\n" +
 	"\x13cluster_map_version\x18\x01 \x01(\x04R\x11clusterMapVersion\x12)\n" +
 	"\x10document_version\x18\x02 \x01(\x04R\x0fdocumentVersion\x12#\n" +
 	"\raudit_records\x18\x03 \x01(\x04R\fauditRecords\x12#\n" +
-	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce*=\n" +
+	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce\x122\n" +
+	"\x06levels\x18\x05 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels*=\n" +
 	"\x04Duty\x12\x10\n" +
 	"\fDUTY_SERVING\x10\x00\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x01\x12\x10\n" +
@@ -1725,63 +1868,66 @@ func file_internal_core_region_directory_directorypb_directory_proto_rawDescGZIP
 }
 
 var file_internal_core_region_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_core_region_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_core_region_directory_directorypb_directory_proto_goTypes = []any{
 	(Duty)(0),                      // 0: homeport.directory.Duty
 	(*ClusterMap)(nil),             // 1: homeport.directory.ClusterMap
-	(*Member)(nil),                 // 2: homeport.directory.Member
-	(*Group)(nil),                  // 3: homeport.directory.Group
-	(*Delta)(nil),                  // 4: homeport.directory.Delta
-	(*Editions)(nil),               // 5: homeport.directory.Editions
-	(*Message)(nil),                // 6: homeport.directory.Message
-	(*Hello)(nil),                  // 7: homeport.directory.Hello
-	(*Hint)(nil),                   // 8: homeport.directory.Hint
-	(*Update)(nil),                 // 9: homeport.directory.Update
-	(*Report)(nil),                 // 10: homeport.directory.Report
-	(*Holdings)(nil),               // 11: homeport.directory.Holdings
-	(*Replica)(nil),                // 12: homeport.directory.Replica
-	(*Ask)(nil),                    // 13: homeport.directory.Ask
-	(*Tell)(nil),                   // 14: homeport.directory.Tell
-	(*Exchange)(nil),               // 15: homeport.directory.Exchange
-	(*Saved)(nil),                  // 16: homeport.directory.Saved
-	(*Command)(nil),                // 17: homeport.directory.Command
-	(*Swap)(nil),                   // 18: homeport.directory.Swap
-	(*Document)(nil),               // 19: homeport.directory.Document
-	(*Counters)(nil),               // 20: homeport.directory.Counters
-	(*homeportv1.Credential)(nil),  // 21: homeport.v1.Credential
-	(*homeportv1.AuditRecord)(nil), // 22: homeport.v1.AuditRecord
+	(*Levels)(nil),                 // 2: homeport.directory.Levels
+	(*Member)(nil),                 // 3: homeport.directory.Member
+	(*Group)(nil),                  // 4: homeport.directory.Group
+	(*Delta)(nil),                  // 5: homeport.directory.Delta
+	(*Editions)(nil),               // 6: homeport.directory.Editions
+	(*Message)(nil),                // 7: homeport.directory.Message
+	(*Hello)(nil),                  // 8: homeport.directory.Hello
+	(*Hint)(nil),                   // 9: homeport.directory.Hint
+	(*Update)(nil),                 // 10: homeport.directory.Update
+	(*Report)(nil),                 // 11: homeport.directory.Report
+	(*Holdings)(nil),               // 12: homeport.directory.Holdings
+	(*Replica)(nil),                // 13: homeport.directory.Replica
+	(*Ask)(nil),                    // 14: homeport.directory.Ask
+	(*Tell)(nil),                   // 15: homeport.directory.Tell
+	(*Exchange)(nil),               // 16: homeport.directory.Exchange
+	(*Saved)(nil),                  // 17: homeport.directory.Saved
+	(*Command)(nil),                // 18: homeport.directory.Command
+	(*Swap)(nil),                   // 19: homeport.directory.Swap
+	(*Document)(nil),               // 20: homeport.directory.Document
+	(*Counters)(nil),               // 21: homeport.directory.Counters
+	(*homeportv1.Credential)(nil),  // 22: homeport.v1.Credential
+	(*homeportv1.AuditRecord)(nil), // 23: homeport.v1.AuditRecord
 }
 var file_internal_core_region_directory_directorypb_directory_proto_depIdxs = []int32{
-	2,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
-	3,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
-	21, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
-	0,  // 3: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
-	1,  // 4: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
-	7,  // 5: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
-	8,  // 6: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
-	9,  // 7: homeport.directory.Message.update:type_name -> homeport.directory.Update
-	10, // 8: homeport.directory.Message.report:type_name -> homeport.directory.Report
-	13, // 9: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
-	14, // 10: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
-	5,  // 11: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
-	4,  // 12: homeport.directory.Update.near:type_name -> homeport.directory.Delta
-	4,  // 13: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
-	5,  // 14: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
-	5,  // 15: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
-	11, // 16: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
-	12, // 17: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
-	1,  // 18: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
-	4,  // 19: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
-	1,  // 20: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
-	1,  // 21: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
-	1,  // 22: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
-	18, // 23: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
-	22, // 24: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	3,  // 0: homeport.directory.ClusterMap.members:type_name -> homeport.directory.Member
+	4,  // 1: homeport.directory.ClusterMap.groups:type_name -> homeport.directory.Group
+	22, // 2: homeport.directory.ClusterMap.credentials:type_name -> homeport.v1.Credential
+	2,  // 3: homeport.directory.ClusterMap.levels:type_name -> homeport.directory.Levels
+	0,  // 4: homeport.directory.Member.duty:type_name -> homeport.directory.Duty
+	1,  // 5: homeport.directory.Delta.change:type_name -> homeport.directory.ClusterMap
+	8,  // 6: homeport.directory.Message.hello:type_name -> homeport.directory.Hello
+	9,  // 7: homeport.directory.Message.hint:type_name -> homeport.directory.Hint
+	10, // 8: homeport.directory.Message.update:type_name -> homeport.directory.Update
+	11, // 9: homeport.directory.Message.report:type_name -> homeport.directory.Report
+	14, // 10: homeport.directory.Message.ask:type_name -> homeport.directory.Ask
+	15, // 11: homeport.directory.Message.tell:type_name -> homeport.directory.Tell
+	6,  // 12: homeport.directory.Hello.editions:type_name -> homeport.directory.Editions
+	5,  // 13: homeport.directory.Update.near:type_name -> homeport.directory.Delta
+	5,  // 14: homeport.directory.Update.remote:type_name -> homeport.directory.Delta
+	6,  // 15: homeport.directory.Update.editions:type_name -> homeport.directory.Editions
+	6,  // 16: homeport.directory.Report.editions:type_name -> homeport.directory.Editions
+	12, // 17: homeport.directory.Report.holdings:type_name -> homeport.directory.Holdings
+	13, // 18: homeport.directory.Holdings.replicas:type_name -> homeport.directory.Replica
+	1,  // 19: homeport.directory.Tell.cluster_map:type_name -> homeport.directory.ClusterMap
+	5,  // 20: homeport.directory.Exchange.deltas:type_name -> homeport.directory.Delta
+	1,  // 21: homeport.directory.Saved.near:type_name -> homeport.directory.ClusterMap
+	1,  // 22: homeport.directory.Saved.remote:type_name -> homeport.directory.ClusterMap
+	1,  // 23: homeport.directory.Command.amendment:type_name -> homeport.directory.ClusterMap
+	19, // 24: homeport.directory.Command.swap:type_name -> homeport.directory.Swap
+	23, // 25: homeport.directory.Command.audit:type_name -> homeport.v1.AuditRecord
+	2,  // 26: homeport.directory.Counters.levels:type_name -> homeport.directory.Levels
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_directory_directorypb_directory_proto_init() }
@@ -1789,7 +1935,7 @@ func file_internal_core_region_directory_directorypb_directory_proto_init() {
 	if File_internal_core_region_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[6].OneofWrappers = []any{
 		(*Message_Hello)(nil),
 		(*Message_Hint)(nil),
 		(*Message_Update)(nil),
@@ -1797,15 +1943,15 @@ func file_internal_core_region_directory_directorypb_directory_proto_init() {
 		(*Message_Ask)(nil),
 		(*Message_Tell)(nil),
 	}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[14].OneofWrappers = []any{}
-	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_core_region_directory_directorypb_directory_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_directory_directorypb_directory_proto_rawDesc), len(file_internal_core_region_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
