@@ -41,7 +41,7 @@ func TestTheNodeCommands(t *testing.T) {
 
 	var nodes []struct {
 		Name     string
-		Replicas int
+		Replicas int `json:"copies"`
 	}
 	lines := strings.Split(strings.TrimSpace(run("node list --region east --json", true, "")), "\n")
 	r.Must(json.Unmarshal([]byte("["+strings.Join(lines, ",")+"]"), &nodes))
