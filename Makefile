@@ -3,10 +3,18 @@ CORES := $(shell getconf _NPROCESSORS_ONLN)
 PACKAGES_AT_ONCE := $(shell echo $$(( ($(CORES) + 1) / 2 )))
 
 ## To use it.
-.PHONY: build demo drill bench compare
+.PHONY: build release demo drill bench compare
 
 build:
 	go build -o bin/homeport ./cmd/homeport
+
+# Static Linux binaries in bin/release, with their checksums. The same commit and Go version give the same bytes.
+release:
+	rm -rf bin/release
+	for arch in amd64 arm64; do \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o bin/release/homeport-linux-$$arch ./cmd/homeport || exit 1; \
+	done
+	cd bin/release && sha256sum homeport-linux-* > SHA256SUMS && cat SHA256SUMS
 
 # Both regions on this machine, left running with light traffic. BASE_PORT moves their ports.
 demo: build
