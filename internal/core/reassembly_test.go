@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -411,14 +412,20 @@ func TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets(t *testing.T) 
 			if response := c.do(west, get("acme", "a", "")); response.GetError() == nil {
 				t.Fatalf("West has taken over, and the deleted record is back: %v", response)
 			}
-			c.restartWith(west, current)
-			c.healsItself()
-			for _, region := range []pb.Region{east, west} {
-				c.readsEverywhere(region, "f", scrambled("new f"))
-				c.expect(pb.Code_CODE_NOT_FOUND, region, get("acme", "a", ""))
-				equal(c, "the home of the new tenant", c.tenant(region, "newco").Home, east)
-			}
+			c.losesNothingOn(current)
 		})
+	}
+}
+
+// losesNothingOn gives West back its current disks, and demands all three writes of forgetsAfterTheSurrender in both regions.
+func (c *cluster) losesNothingOn(current []*memfs.FS) {
+	c.Helper()
+	c.restartWith(west, current)
+	c.healsItself()
+	for _, region := range []pb.Region{east, west} {
+		c.readsEverywhere(region, "f", scrambled("new f"))
+		c.expect(pb.Code_CODE_NOT_FOUND, region, get("acme", "a", ""))
+		equal(c, "the home of the new tenant", c.tenant(region, "newco").Home, east)
 	}
 }
 
@@ -427,9 +434,7 @@ func TestAShardThatIsBeingReseededKeepsAllIfTheOtherRegionThenForgets(t *testing
 	current := c.forgetsAfterTheSurrender(unloadable["without its state"], func() {
 		c.awaitEast(func(a *ownership.ShardState) bool { return a.Phase == ownership.Phase_PHASE_SALVAGING })
 	})
-	c.restartWith(west, current)
-	c.healsItself()
-	c.expect(pb.Code_CODE_NOT_FOUND, east, get("acme", "a", ""))
+	c.losesNothingOn(current)
 }
 
 // The operator follows docs/runbooks/damaged-data.md.
@@ -437,17 +442,36 @@ func TestAnOperatorCanGiveUpAShardWhoseWritesTheOtherRegionHasForgotten(t *testi
 	c := stockedWithBadIndexes(t)
 	c.pushOutOfTheRaftLog()
 	c.forgetsAfterTheSurrender(unloadable["without its state"], c.awaitSurrender)
+	c.restartWithoutShardZero()
+	c.healsItself()
+}
+
+func (c *cluster) restartWithoutShardZero() {
+	c.Helper()
 	c.kill(east)
 	for _, n := range c.nodes[east] {
 		names, _ := n.disk.List(storeFolder)
 		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !ofShardZero(name) }) {
 			if err := n.disk.Remove(storeFolder + name); err != nil {
-				t.Fatal(err)
+				c.Fatal(err)
 			}
 		}
 	}
 	c.start(east)
+}
+
+// The operator follows docs/runbooks/damaged-data.md. The Raft log has never been trimmed, so it brings the stopped shard back.
+func TestAnOperatorCanGiveUpAYoungShardByStartingOnEmptyFolders(t *testing.T) {
+	c := stockedWithBadIndexes(t)
+	c.forgetsAfterTheSurrender(unloadable["without its state"], c.awaitSurrender)
+	c.restartWithoutShardZero()
+	c.checkpoint()
+	if c.do(east, get("acme", "e", "")).GetError() == nil {
+		t.Fatal("moving the files aside was enough, so the runbook asks for too much")
+	}
+	c.restartWith(east, nil)
 	c.healsItself()
+	c.readsEverywhere(east, "a", scrambled("a"))
 }
 
 // The dictionary is in no log, and no write that needs it has crossed the link or is in a checkpoint.
@@ -650,6 +674,82 @@ func TestARejoinThatMeetsALostEntryFilesTheWholeWriteFromTheRaftLog(t *testing.T
 		}
 	}
 	equal(c, "the ledger", strings.Join(filed, " "), "y:122:false:true a:0:false:true c:0:true:false")
+}
+
+// loseADelete has East acknowledge a delete in a cut, and destroys that write's entry in its three outboxes.
+// The write has no idempotency key and leaves no record, so nothing ties its command to an offset. It returns the deleted key.
+func (c *cluster) loseADelete() string {
+	c.Helper()
+	key := scrambled("key")[1:121] // so long that the entry does not lie in the index
+	c.cut()
+	c.must(east, put("acme", key, "", ""))
+	c.checkpoint()
+	for _, n := range c.nodes[east] {
+		c.spoilShardZero(n, func(_ string, data []byte) {
+			copy(data, bytes.ReplaceAll(data, []byte(key), make([]byte, len(key))))
+		})
+	}
+	return key
+}
+
+const preservedFolder = "data/copies/unsent/"
+
+// preservedEverywhere demands that each node of East has some text in a preserved Raft log, which would outlast a power loss.
+func (c *cluster) preservedEverywhere(text string) {
+	c.Helper()
+	for i, disk := range c.disks(east) {
+		names, _ := disk.List(preservedFolder)
+		if len(names) != 1 {
+			c.Fatalf("node %d has preserved %v, want one log", i, names)
+		}
+		if data, _ := disk.UnsafeGetFileDataBuffer(preservedFolder + names[0]); !bytes.Contains(data, []byte(text)) {
+			c.Fatalf("the log that node %d has preserved lacks the write", i)
+		}
+	}
+}
+
+func TestEveryReplicaPreservesItsRaftLogIfAWriteCannotBeHandedOver(t *testing.T) {
+	c := stocked(t)
+	key := c.loseADelete()
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.start(east)
+	c.healsItself()
+	c.preservedEverywhere(key)
+}
+
+// One replica never applies the command that asks for it, since it is sent a Raft snapshot.
+func TestAReplicaThatMissedTheReseedPreservesItsRaftLog(t *testing.T) {
+	c := stocked(t)
+	key := c.loseADelete()
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.start(east)
+	c.heal()
+	c.awaitSurrender() // A stopped shard gives way only while all three of its nodes are up.
+	late := c.nodes[east][slices.IndexFunc(c.nodes[east], func(n *node) bool {
+		return slices.ContainsFunc(slices.Collect(n.core.Replicas), func(s *shard.Shard) bool { return s.Status().Leader != n.name })
+	})]
+	late.kill()
+	if names, _ := late.disk.List(preservedFolder); len(names) > 0 {
+		t.Fatal("the replica has not missed the command")
+	}
+	c.converge()
+	c.pushOutOfTheRaftLog()
+	c.startNode(east, late, late.disk)
+	c.eventually("it has caught up", late.core.Ready)
+	c.preservedEverywhere(key)
+}
+
+func TestEveryReplicaPreservesItsRaftLogIfTheOutboxIsDropped(t *testing.T) {
+	c := stocked(t)
+	key := c.loseADelete()
+	c.restartInTurn(east)
+	c.heal()
+	c.checkpoint()
+	c.converge()
+	equal(c, "the owner", c.tenant(west, "acme").Owner, east)
+	c.preservedEverywhere(key)
 }
 
 func TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed(t *testing.T) {

@@ -45,6 +45,20 @@ no longer reach the ledger by themselves: the shard waits for an operator, exact
 The check also overlooked a dictionary that was in the checkpoint but had yet to be used, so the first writes that needed it, which were only in the Raft log, could not be read. The summary now names such a dictionary,
 and the copy must have it. `go test ./internal/core -run 'ThenForgets|CanGiveUp|DictionaryOfAnUnsent'` tells the stories, which all failed before.
 
+## Each replica preserves its Raft log
+
+A write whose entry of the outbox was lost could still be destroyed although its command was intact: if it had no idempotency key and left no record, or if only a follower's log had the command. We had widened the search for such bytes four times.
+
+| Way | Why not, or why |
+|---|---|
+| Search the followers' logs too | It closes one case. Nothing ties a command without a key or a record to an offset, so no search can close the other |
+| Stop the shard and keep everything | It is the least code. But one bad sector on each replica would stop all the shard's tenants in that region until an operator came, and the log would still be trimmed once it went on |
+| File every command of the log as a request | The ledger would fill with writes that had crossed the link or had been refused, and a replay of one would undo later writes |
+| **Before the shard goes on without an entry, each replica copies all the shard's proposals to a file** | It needs to know nothing of the write, so it also covers cases that we have not thought of |
+
+We built only the last (`shard/preserve.go`). It applies to an incomplete salvage and to an outbox that is dropped. The state names the file, so a replica that was away makes its copy when it loads a snapshot.
+From then on a re-seed keeps the shard's dictionaries, which the commands need. `go test ./internal/core -run PreservesIts` tells three stories, and each has a planted bug that it catches.
+
 ## The exact merge
 
 | Way to make it exact | Why not, or why |
@@ -106,12 +120,14 @@ Any change gives a seed another course, so we put each mend on the commit at whi
   older replica's lost page is needed by an entry between them, which is likely for a page that is written often. Replicas that all still serve under steady writes rarely have checkpoints at one index.
 - It stops for an unsent write that no index locates even if the Raft log still has that write, since the summary does not say how far back the log reaches. Reading the segments without their index would end most such stops.
 - If the other region loses its disks between the surrender and the snapshot, or returns on older ones, the shard stops and keeps all that it has. The reassembled state is inexact, so it may not be served, and no command reads it.
-  A shard whose Raft log has never been trimmed cannot then be emptied by moving its files aside, since it applies that log again and stops at the marker.
+  A shard whose Raft log has never been trimmed cannot then be emptied by moving its files aside, since it applies that log again and stops at the marker. Its nodes must start on empty folders, which a story with one shard tests.
 - The summary is synced beside its checkpoint, and not before it. A power loss between the two leaves the log's copy one checkpoint old until the replica next starts.
 - It also stops if no index locates a dictionary that no entry has carried yet, whether or not a write needs that dictionary. With both manifests gone, a leader that does give way keeps its segments in a folder that nothing reads.
 - A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since, unless the leader's Raft log still has its command. Its item is marked `incomplete`, and the simulator's
-  checker makes no allowance for that. A command without an idempotency key is recognised only by a put that still stands, so such a write is lost if it has none, although the command is intact.
-  Nor are the other replicas' logs searched, or the batches of the other region's log.
+  checker makes no allowance for that. A command without an idempotency key is recognised only by a put that still stands, so such a write is not filed if it has none.
+  Nor are the other replicas' logs searched, or the batches of the other region's log. Those bytes are [preserved](#each-replica-preserves-its-raft-log), but do not reach the ledger.
+- No command reads a preserved log. It has what the node could read at that moment, so it lacks a command that the log had already written over. The shard applies nothing while it is written, which we have not timed at full size,
+  and a node whose disk has no room for it stops until it is given some.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
 - A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
@@ -120,4 +136,4 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - The simulator counts a copy in a retired log file as intact, although the log may write over it before any node knows of the damage. A run could fail for that reason, through no fault of the system.
 - A simulated run can still fail if a region returns to old disks of which the newest has a ruined store, since that fault then damages the only copy of some writes. Of the four such failures that we traced in 2,000 runs, two had
   records that are now made again. In one the fault had destroyed every copy of an idempotency key, so the write's item lacked it. In one the shard stopped and kept all that it had, as described above. The simulator excuses neither.
-- A zeroed record whose write had no idempotency key is lost if its entry of the outbox is lost too, although its command may be intact. Nothing then says which offset and seq it had.
+- A zeroed record whose write had no idempotency key cannot be made again if its entry of the outbox is lost too, since nothing then says which offset and seq it had. If the other region lacks the write, its command is in the preserved logs.

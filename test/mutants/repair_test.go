@@ -168,6 +168,21 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets"},
 	},
 	{
+		"repair: hand over an incomplete salvage without preserving the Raft logs",
+		[]edit{{"shard/mirror/reseed.go", `salvage.Incomplete && !s.shard.LogPreserved()`, "false"}},
+		catcher{"internal/core", "TestEveryReplicaPreservesItsRaftLogIfAWriteCannotBeHandedOver"},
+	},
+	{
+		"repair: drop an outbox without preserving the Raft logs",
+		[]edit{{"shard/lost.go", `c.preserveLog()`, ""}},
+		catcher{"internal/core", "TestEveryReplicaPreservesItsRaftLogIfTheOutboxIsDropped"},
+	},
+	{
+		"repair: preserve no Raft log on a replica that is sent a snapshot",
+		[]edit{{"shard/workspace.go", `c.err == nil && c.state.PreservedLog != ""`, "false"}},
+		catcher{"internal/core", "TestAReplicaThatMissedTheReseedPreservesItsRaftLog"},
+	},
+	{
 		"repair: make up a lost entry without the Raft log",
 		[]edit{{"shard/reseed.go", "if origin == r.shard.region {", "if false {"}},
 		catcher{"internal/core", "TestARejoinThatMeetsALostEntryFilesTheWholeWriteFromTheRaftLog"},

@@ -202,6 +202,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		return ap.resolver.resolve(c, body.Resolve)
 	case *shardpb.Command_Salvage:
 		return ap.recovery.salvage(c, body.Salvage)
+	case *shardpb.Command_PreserveLog:
+		c.preserveLog()
 	case *shardpb.Command_Rescue:
 		return ap.resolver.rescue(c, body.Rescue)
 	case *shardpb.Command_Seed:

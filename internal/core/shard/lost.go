@@ -181,6 +181,7 @@ func (s *Shard) UndoLost() bool {
 
 // abandonOutbox trims it all. The other region's shard then finds that it lacks entries which are gone, and asks to be re-seeded.
 func (l *logStore) abandonOutbox(c *change) {
+	c.preserveLog()
 	c.shardState.IrreversibleAt = c.shardState.Outbox.End
 	l.trim(c, c.here, c.shardState.Outbox.End)
 }

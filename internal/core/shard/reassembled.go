@@ -125,7 +125,7 @@ func (rc *recovery) renameUnsure(c *change, survivor *ownership.ShardState) {
 	c.state.Replay = nil
 }
 
-// keepDictionaries copies them to the spare bank before a switch. The commands that the replay skipped may need one that never crossed the link.
+// keepDictionaries copies them to the spare bank before a switch. The commands that the replay skipped, or that are preserved, may need one that never crossed the link.
 func (bs *banks) keepDictionaries(c *change) {
 	kept, spare := map[string][]byte{}, c.otherBank()
 	start, end := c.table(tableDictionaries)

@@ -92,7 +92,7 @@ func (bs *banks) switchBank(c *change) {
 // adopt ends a re-seed. The survivor's inbox becomes this shard's outbox, which goes on under a new
 // incarnation because it may have been longer before.
 func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
-	if c.shardState.Damaged {
+	if c.shardState.Damaged || c.state.PreservedLog != "" {
 		rc.banks.keepDictionaries(c)
 	}
 	rc.banks.switchBank(c)

@@ -113,3 +113,15 @@ func TestASnapshotThatLacksTheSalvageReplacesNothing(t *testing.T) {
 		t.Fatalf("East's ledger is %v", response)
 	}
 }
+
+// East is damaged, and counted on West to have an entry. West has gone back to older disks after the re-seed began.
+func TestARegionThatHasForgottenWhatItWasCountedOnForReplacesNothing(t *testing.T) {
+	east, west := awaitingSeed(t)
+	east.salvageTo(west)
+	a := east.work.state.ShardState
+	a.Damaged, a.Entrusted = true, &ownership.Entrusted{OutboxOffset: west.ShardState().Inbox.End + 1, OutboxIncarnation: 7}
+	east.stage(west.pieces())
+	east.requirePhase(ownership.Phase_PHASE_SALVAGING)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: west.ShardState().CloneVT()}}})
+	east.requirePhase(ownership.Phase_PHASE_SURRENDERED)
+}

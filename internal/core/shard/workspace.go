@@ -52,6 +52,9 @@ func (s *Shard) Load() error {
 		log := c.state.ShardState.Log(origin)
 		log.End = c.end(c.log(origin), log.End)
 	}
+	if c.err == nil && c.state.PreservedLog != "" {
+		c.check(s.group.PreserveLog(c.state.PreservedLog))
+	}
 	if c.err != nil {
 		return fmt.Errorf("loading shard %d: %w", s.ID, c.err)
 	}

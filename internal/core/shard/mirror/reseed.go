@@ -126,6 +126,11 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 			s.reseeding = false
 			return
 		}
+		if salvage.Incomplete && !s.shard.LogPreserved() { // The next attempt goes further.
+			preserve := &shardpb.Command_PreserveLog{PreserveLog: &shardpb.Step{}}
+			s.shard.Propose(&shardpb.Command{Body: preserve}, func(shard.Result) { s.reseeding = false })
+			return
+		}
 		s.ask(&mirrorpb.SeedQuestion{Term: term, Salvage: salvage}, func(*shardpb.Seed) {
 			s.salvage(term, origin, first+uint64(len(salvage.Entries)))
 		})

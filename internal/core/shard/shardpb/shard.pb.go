@@ -128,6 +128,7 @@ type Command struct {
 	//	*Command_SetQuota
 	//	*Command_MatchStep
 	//	*Command_Rescue
+	//	*Command_PreserveLog
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -374,6 +375,15 @@ func (x *Command) GetRescue() *Rescue {
 	return nil
 }
 
+func (x *Command) GetPreserveLog() *Step {
+	if x != nil {
+		if x, ok := x.Body.(*Command_PreserveLog); ok {
+			return x.PreserveLog
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -498,6 +508,11 @@ type Command_Rescue struct {
 	Rescue *Rescue `protobuf:"bytes,95,opt,name=rescue,proto3,oneof"`
 }
 
+type Command_PreserveLog struct {
+	// Has each replica copy its Raft log. See preserve.go.
+	PreserveLog *Step `protobuf:"bytes,96,opt,name=preserve_log,json=preserveLog,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -537,6 +552,8 @@ func (*Command_SetQuota) isCommand_Body() {}
 func (*Command_MatchStep) isCommand_Body() {}
 
 func (*Command_Rescue) isCommand_Body() {}
+
+func (*Command_PreserveLog) isCommand_Body() {}
 
 // LostRecord names a record by the operation that replaces it, and by its checksum.
 type LostRecord struct {
@@ -2497,6 +2514,8 @@ type State struct {
 	NotedEnd   uint64 `protobuf:"varint,24,opt,name=noted_end,json=notedEnd,proto3" json:"noted_end,omitempty"`
 	// Set from when the keys were reassembled until the re-seed begins. See reassembled.go.
 	Replay *Replay `protobuf:"bytes,90,opt,name=replay,proto3" json:"replay,omitempty"`
+	// Names the last copy that each replica was to make of its Raft log. See preserve.go.
+	PreservedLog string `protobuf:"bytes,96,opt,name=preserved_log,json=preservedLog,proto3" json:"preserved_log,omitempty"`
 	// What the leader compresses with, and the last few that the outbox has carried.
 	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
@@ -2728,6 +2747,13 @@ func (x *State) GetReplay() *Replay {
 		return x.Replay
 	}
 	return nil
+}
+
+func (x *State) GetPreservedLog() string {
+	if x != nil {
+		return x.PreservedLog
+	}
+	return ""
 }
 
 func (x *State) GetDictionary() uint32 {
@@ -3191,7 +3217,8 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xf3\t\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xae\n" +
+	"\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -3219,7 +3246,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x125\n" +
 	"\n" +
 	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x120\n" +
-	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x12*\n" +
+	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x129\n" +
+	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
@@ -3398,7 +3426,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xcd\t\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xf2\t\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -3435,7 +3463,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vnoted_floor\x18\x17 \x01(\x04R\n" +
 	"notedFloor\x12\x1b\n" +
 	"\tnoted_end\x18\x18 \x01(\x04R\bnotedEnd\x12.\n" +
-	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x12\x1e\n" +
+	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x12#\n" +
+	"\rpreserved_log\x18` \x01(\tR\fpreservedLog\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +
@@ -3570,51 +3599,52 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	13, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	15, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	3,  // 17: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,  // 18: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	35, // 19: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	36, // 20: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	35, // 21: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	37, // 22: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	35, // 23: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	38, // 24: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	17, // 25: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	35, // 26: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	21, // 27: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	26, // 28: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 29: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	39, // 30: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	18, // 31: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	19, // 32: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	20, // 33: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	40, // 34: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	21, // 35: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	35, // 36: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	35, // 37: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	35, // 38: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	35, // 39: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	35, // 40: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	41, // 41: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	17, // 42: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	35, // 43: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	41, // 44: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	23, // 45: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	24, // 46: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	38, // 47: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	28, // 48: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	29, // 49: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	31, // 50: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	30, // 51: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	40, // 52: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	27, // 53: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	40, // 54: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	42, // 55: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	31, // 56: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	13, // 17: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	3,  // 18: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,  // 19: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	35, // 20: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	36, // 21: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	35, // 22: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	37, // 23: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	35, // 24: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	38, // 25: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	17, // 26: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	35, // 27: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	21, // 28: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	26, // 29: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	0,  // 30: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	39, // 31: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	18, // 32: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	19, // 33: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	20, // 34: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	40, // 35: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	21, // 36: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	35, // 37: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	35, // 38: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	35, // 39: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	35, // 40: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	35, // 41: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	41, // 42: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	17, // 43: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	35, // 44: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	41, // 45: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	23, // 46: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	24, // 47: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	38, // 48: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	28, // 49: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	29, // 50: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	31, // 51: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	30, // 52: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	40, // 53: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	27, // 54: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	40, // 55: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	42, // 56: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	31, // 57: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3643,6 +3673,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_SetQuota)(nil),
 		(*Command_MatchStep)(nil),
 		(*Command_Rescue)(nil),
+		(*Command_PreserveLog)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[16].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}

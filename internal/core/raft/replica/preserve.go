@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+)
+
+// preservedFolder has the files that PreserveLog writes. No node reads or deletes them.
+const preservedFolder = "copies/unsent"
+
+// PreserveLog copies each proposal of the group that is intact anywhere in this node's log to a file, as a varint length and
+// its bytes, and makes that durable. It does nothing if the group has a file of that name already.
+// It is for StateMachine.Load and Apply, and blocks.
+func (g *Group) PreserveLog(name string) error {
+	fs, path := g.host.folder.fs, g.host.folder.path(fmt.Sprintf("%s/%d-%s", preservedFolder, g.id, name))
+	if _, err := fs.Stat(path); err == nil {
+		return durable.SyncFolder(fs, filepath.Dir(path)) // An earlier process may have died just after the rename.
+	}
+	if err := durable.MakeFolder(fs, filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := fs.Create(path + ".new")
+	if err != nil {
+		return err
+	}
+	logs, w := g.host.logs, bufio.NewWriter(file)
+	files := &logStore{fs: logs.fs, dir: logs.dir, secret: logs.secret} // The list of segments belongs to the loop.
+	for proposal := range files.everyProposal(g.id) {
+		_, _ = w.Write(appendBytesField(nil, proposal)) // Flush reports the error.
+	}
+	if err := errors.Join(w.Flush(), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return durable.Switch(fs, path)
+}
