@@ -971,6 +971,26 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestATokenWhoseKeyWasLostIsLostAndNotInvalid"},
 	},
 	{
+		"finish an upgrade while a member is down",
+		[]edit{{"region/directory/level.go", "case m.Down || m.Away:", "case false:"}},
+		catcher{"internal/core/region/directory", "TestTheLevelRisesOnlyOnAnOrderAndWhenEveryMemberKnowsIt"},
+	},
+	{
+		"finish an upgrade while a member runs the previous release",
+		[]edit{{"region/directory/level.go", "case level(m.NewestLevel) < target:", "case false:"}},
+		catcher{"internal/core/region/directory", "TestTheLevelRisesOnlyOnAnOrderAndWhenEveryMemberKnowsIt"},
+	},
+	{
+		"use a feature level before every member has recorded it",
+		[]edit{{"region/directory/level.go", "max(l.inUse, lowest(members, (*member).GetRecordedLevel))", "l.required"}},
+		catcher{"internal/core/region/directory", "TestALevelIsNotUsedUntilEveryMemberHasRecordedIt"},
+	},
+	{
+		"start at the level that one region offers",
+		[]edit{{"region/directory/level.go", "min(a.offered, b.offered)", "max(a.offered, b.offered)"}},
+		catcher{"internal/core/region/directory", "TestANewClusterStartsAtTheLevelOfItsBinaries"},
+	},
+	{
 		"trust credentials again without asking the other region",
 		[]edit{{"region/directory/credential_lease.go", "case now < g.until:", "case true:"}},
 		catcher{"internal/core", "TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile"},
