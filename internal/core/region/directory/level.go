@@ -72,8 +72,9 @@ func (s *Service) Versions() *pb.Versions {
 	versions := &pb.Versions{FeatureLevel: uint32(v.levels.inUse), RequiredLevel: uint32(v.levels.required), AvailableLevel: uint32(v.levels.required)}
 	members := slices.Concat(v.nearMap.Members, v.remoteMap.Members)
 	for _, m := range members {
-		if m.Version != "" && !slices.Contains(versions.Running, m.Version) {
-			versions.Running = append(versions.Running, m.Version)
+		neverCalled := m.Away && m.Version == ""
+		if version := release.Describe(m.Version); !neverCalled && !slices.Contains(versions.Running, version) {
+			versions.Running = append(versions.Running, version)
 		}
 		if v.levels.inUse < v.levels.required && level(m.RecordedLevel) < v.levels.required {
 			versions.Awaited = append(versions.Awaited, m.Name)
@@ -158,6 +159,6 @@ func (st *controller) raiseLevels() *clusterMap {
 	if l == levelsOf(near) || max(l.required, l.inUse) > st.config.NewestLevel {
 		return nil
 	}
-	st.m.Log().Info("the cluster's feature level is settled or has risen", "required", l.required, "in_use", l.inUse)
+	st.m.Log().Info("the cluster's feature level has changed", "required", l.required, "in_use", l.inUse)
 	return &clusterMap{Levels: l.stored()}
 }
