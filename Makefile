@@ -12,7 +12,7 @@ build:
 release:
 	rm -rf bin/release
 	for arch in amd64 arm64; do \
-		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -o bin/release/homeport-linux-$$arch ./cmd/homeport || exit 1; \
+		CGO_ENABLED=0 GOOS=linux GOARCH=$$arch go build -trimpath -buildvcs=true -o bin/release/homeport-linux-$$arch ./cmd/homeport || exit 1; \
 	done
 	cd bin/release && sha256sum homeport-linux-* > SHA256SUMS && cat SHA256SUMS
 
