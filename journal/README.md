@@ -88,6 +88,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The console](decisions/the-console.md): showing the other region without needing it, and no framework
 - [Backups from outside](decisions/backups-from-outside.md): a tenant at one moment, with nothing held open for it
 - [A cluster on one machine](decisions/local-cluster.md): a link that can be cut without root, and no process left behind
+- [Feature levels and rolling upgrades](decisions/feature-levels.md): one number for the wire and the disk, raised by an operator in two steps
 
 ### How we know
 
