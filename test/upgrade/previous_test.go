@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "27fac502ddd40aa0e4b11a8c4d1d67e872482025"
+const previousRelease = "f3ab8c08edd35d6aba8b9f905842344d95ae1e5b"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
