@@ -146,6 +146,12 @@ func TestAllowed(t *testing.T) {
 		},
 		"a later branch that follows the replay of an earlier one": func(s *story) { s.replaysBeforeStrandedDelete(0) },
 		"a discard that closes its stranded replay":                func(s *story) { s.discardsAfterStrandedReplay(discarded) },
+		"a discard of a request that closes its stranded replay": func(s *story) {
+			s.discardsRequestAfterStrandedReplay("request", "rescued:7:f", "5")
+		},
+		"a discard of a stranded replay that closes its request": func(s *story) {
+			s.discardsRequestAfterStrandedReplay("second", "rescued:7:f", "5")
+		},
 		"a failed precondition": func(s *story) {
 			s.commit(pb.West, "", &pb.Op{Key: "a", IfMatch: "etag-1.1"}, refused(pb.Code_CODE_PRECONDITION_FAILED))
 		},
@@ -211,6 +217,10 @@ var violations = []struct {
 		s.resolve(&pb.ResolveRequest{Discard: true}, discarded)
 		s.ledgerSays(discarded)
 	}},
+	{ruleResolution, "a discard closes the replay of another request", func(s *story) { s.discardsRequestAfterStrandedReplay("request", "rescued:8:f", "5") }},
+	{ruleResolution, "a discard of a request closes a stranded write's replay", func(s *story) { s.discardsRequestAfterStrandedReplay("request", "stranded:e", "5") }},
+	{ruleResolution, "a discard of a request closes other content", func(s *story) { s.discardsRequestAfterStrandedReplay("request", "rescued:7:f", "6") }},
+	{ruleResolution, "a request and its replay are discarded unasked", func(s *story) { s.discardsRequestAfterStrandedReplay("none", "rescued:7:f", "5") }},
 	{ruleLedger, "an outcome is unknown for no reason", func(s *story) { s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN) }},
 	{ruleLedger, "an unanswered request is filed, and no loss is listed", func(s *story) {
 		s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})

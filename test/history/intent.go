@@ -102,8 +102,7 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 		if !slices.ContainsFunc(byContent[content][i].attempts, t.mayBeFiledAsRequest) {
 			t.violate(ruleLedger, "an item's outcome is unknown, though no disks were lost and no listed loss can have taken it", item)
 		}
-		discardedAlike := func(other *pb.StrandedWrite) bool { return mayShareKey(item, other) && t.mayBeDiscarded(other) }
-		if item.State == pb.StrandedState_STRANDED_STATE_DISCARDED && !slices.ContainsFunc(slices.Concat(t.requests, t.ledger), discardedAlike) {
+		if item.State == pb.StrandedState_STRANDED_STATE_DISCARDED && !t.mayShareDiscard(item) {
 			t.violate(ruleResolution, "an item whose outcome is unknown was discarded though nobody asked for that", item)
 		}
 		forced := slices.DeleteFunc(t.replaysOf(&write{item: item}), func(c *Call) bool { return !c.Request.GetResolve().Force })

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -52,9 +53,7 @@ func (t *tenant) checkResolution(w *write) {
 			t.violate(ruleResolution, "a resolution was acknowledged and then forgotten", call, w.item)
 		}
 	}
-	if slices.ContainsFunc(t.itemsLike(w), func(other *write) bool { return mayShareKey(w.item, other.item) && t.mayBeDiscarded(other.item) }) {
-		asked[pb.StrandedState_STRANDED_STATE_DISCARDED] = true
-	}
+	asked[pb.StrandedState_STRANDED_STATE_DISCARDED] = w.item.State == pb.StrandedState_STRANDED_STATE_DISCARDED && t.mayShareDiscard(w.item)
 	// A retry that was itself stranded, or is unknown, may have superseded it too.
 	unclaimedTwin := func(other *write) bool { return other.intent == nil && contentOf(other.ops) == contentOf(w.ops) }
 	asked[pb.StrandedState_STRANDED_STATE_SUPERSEDED] = w.intent == nil || len(w.intent.writes) > 1 || t.partlyKnown() ||
@@ -101,10 +100,23 @@ func (t *tenant) itemsLike(w *write) []*write {
 	return slices.DeleteFunc(slices.Clone(t.writes), func(other *write) bool { return other.item == nil || contentOf(other.ops) != content })
 }
 
+// mayShareDiscard reports whether a discard may have been carried out of an item, or of another with its content and its replay's key.
+func (t *tenant) mayShareDiscard(item *pb.StrandedWrite) bool {
+	content := contentOf(opsOf(item))
+	return slices.ContainsFunc(slices.Concat(t.ledger, t.requests), func(other *pb.StrandedWrite) bool {
+		return mayShareKey(item, other) && t.mayBeDiscarded(other) && contentOf(opsOf(other)) == content
+	})
+}
+
 // mayShareKey reports whether two items may be replayed under one idempotency key. The replay of a write that had none is given one.
+// That of a request names the time at which the request was made.
 func mayShareKey(a, b *pb.StrandedWrite) bool {
 	given := func(original, replay *pb.StrandedWrite) bool {
-		return original.IdempotencyKey == "" && strings.HasPrefix(replay.IdempotencyKey, "stranded:")
+		prefix := "stranded:"
+		if original.OutcomeUnknown {
+			prefix = fmt.Sprintf("rescued:%d:", original.WrittenUnixMs)
+		}
+		return original.IdempotencyKey == "" && strings.HasPrefix(replay.IdempotencyKey, prefix)
 	}
 	return a == b || a.IdempotencyKey != "" && a.IdempotencyKey == b.IdempotencyKey || given(a, b) || given(b, a)
 }

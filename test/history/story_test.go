@@ -197,6 +197,23 @@ func (s *story) discardsAfterStrandedReplay(state pb.StrandedState) {
 	s.ledgerSays(discarded)
 }
 
+// discardsRequestAfterStrandedReplay files a request for a=5 that has no key and was made at the time 7. A replay with some key
+// and value is stranded, and ends discarded, as does the request. Only the item with that ID is asked to be.
+func (s *story) discardsRequestAfterStrandedReplay(id, key, value string) {
+	s.commit(pb.West, "", put("a", "5"), unknown())
+	s.commit(pb.West, key, put("a", "6"), unknown())
+	s.fault(LostDisks, "west")
+	s.call(pb.West, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: "request", Force: true}}}, unknown())
+	s.strandsInWest(key, value, discarded, 0)
+	s.call(pb.West, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: id, Discard: true}}}, unknown())
+	s.inBoth(func(e *ending) {
+		e.ledger = append(e.ledger, &pb.StrandedWrite{
+			Id: "request", Tenant: "shop", Epoch: 2, State: discarded, OutcomeUnknown: true, WrittenUnixMs: 7,
+			Ops: []*pb.StrandedOp{{Key: "a", Value: []byte("5")}},
+		})
+	})
+}
+
 // losesWrite has East take over in turn and write a key, which it then loses with its disks.
 func (s *story) losesWrite(key string, epoch, seq uint64) {
 	s.fault(Rivals, "east")
