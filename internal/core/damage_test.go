@@ -151,6 +151,28 @@ func TestThreeReplicasLoseNothingToThreeBitsInACut(t *testing.T) {
 	c.eventually("no damage is left", c.undamaged)
 }
 
+// The write has not crossed the link, and every store has its document damaged. The start of its command is gone from every log,
+// up to and including the record's key, as when a retired file is written over that far.
+func TestADocumentComesFromWhatIsLeftOfItsCommand(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.must(east, put("acme", "x", scrambled("x"), ""))
+	c.checkpoint()
+	c.spoilStores("x", east)
+	const lengthAndMarkBytes, startBytes = 3, 24
+	for _, n := range c.nodes[east] {
+		c.spoilIn(n, logFolder, "x", func(before []byte) bool {
+			clear(before[len(before)-lengthAndMarkBytes-startBytes : len(before)-lengthAndMarkBytes])
+			return false
+		})
+	}
+	c.eventually("the record is back", func() bool { return c.do(east, get("acme", "x", "")).GetError() == nil })
+	c.heal()
+	c.converge()
+	c.readsEverywhere(west, "x", scrambled("x"))
+	c.eventually("no damage is left", c.undamaged)
+}
+
 func TestARecordThatIsDamagedOnAllThreeReplicasComesFromTheOtherRegion(t *testing.T) {
 	c := stocked(t)
 	etag := c.must(east, get("acme", "b", "")).GetGet().Etag

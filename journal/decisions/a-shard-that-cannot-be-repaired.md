@@ -105,6 +105,10 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
 - **We supposed that a record which a simulated run had lost was intact nowhere.** We made 2,000 runs in which regions return to old disks of different ages and stores are ruined, and in each one that ended with a lost record we searched
   every file for bytes that would give the record's checksum. There were two such runs, and every one of the documents that we looked for was there, in an entry of a log or in a command. The search went by the record's remains, and a zeroed
   sector leaves none. A record is now made again from any write of its key (`remake` in `shard/rebuild.go`). One of those runs then passes on the same course. The other takes another course, and its shard stops.
+- **We were again ready to teach the checker about incomplete items,** when seed 1060002216 filed one of a write's three puts. We listed every place that had each document, ten times a simulated second. After a return to old disks
+  one replica had the write. Its entry and one record were damaged in the same document, whose only sound copy lay in a retired log file. The file's new use had ended in the middle of that command, so its label was gone and the search passed it over.
+  The other missing put was intact in the damaged entry. The search now ends by offering every run of bytes in the log's files that is framed as a document of the right size, and the checksum judges (`Scavenge` in `shard/rebuild.go`).
+  The seed keeps its course up to that repair, and then needs no re-seed. We did not correct single bits by their checksum instead: that would pass the simulator, whose faults flip one bit, and do nothing for a damaged sector.
 - A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 
@@ -132,8 +136,8 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.
-- Each search for a value that stays lost reads all the log's files, on every replica of the shard. The pause between searches grows to a minute. We have not timed one at full size.
-- The simulator counts a copy in a retired log file as intact, although the log may write over it before any node knows of the damage. A run could fail for that reason, through no fault of the system.
+- Each search for a value that stays lost reads all the log's files twice, on every replica of the shard. The pause between searches grows to a minute. We have not timed one at full size.
+- The simulator counts a copy in a retired log file as intact, although the log may write over it before any node knows of the damage. It goes by a tag in the document, so it also counts one whose first bytes or length are already gone. A run could fail for that reason, through no fault of the system.
 - A simulated run can still fail if a region returns to old disks of which the newest has a ruined store, since that fault then damages the only copy of some writes. Of the four such failures that we traced in 2,000 runs, two had
   records that are now made again. In one the fault had destroyed every copy of an idempotency key, so the write's item lacked it. In one the shard stopped and kept all that it had, as described above. The simulator excuses neither.
 - A zeroed record whose write had no idempotency key cannot be made again if its entry of the outbox is lost too, since nothing then says which offset and seq it had. If the other region lacks the write, its command is in the preserved logs.

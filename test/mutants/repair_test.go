@@ -79,7 +79,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: leave the Raft logs out of the search for a document",
-		[]edit{{"shard/rebuild.go", "r.offerProposal(proposal)", "_ = proposal"}},
+		[]edit{{"shard/rebuild.go", "offer(r, source)", "_ = source"}},
 		catcher{"internal/core", "TestARecordThatOnlyTheRaftLogsHaveSurvives"},
 	},
 	{
@@ -136,6 +136,11 @@ var repairMutants = []mutant{
 		"repair: search for a value only in the entries that the log knows of",
 		[]edit{{"raft/replica/rebuild.go", "files.everyProposal(rr.id)", "files.everyProposal(DirectoryGroup)"}},
 		catcher{"internal/core/raft/replica", "TestAValueComesFromAnEntryThatIsDamagedInAnotherWrite"},
+	},
+	{
+		"repair: search for a document only in commands that are whole",
+		[]edit{{"core.go", "Scavenge: shard.Scavenge,", ""}},
+		catcher{"internal/core", "TestADocumentComesFromWhatIsLeftOfItsCommand"},
 	},
 	{
 		"repair: overlook what a log file's earlier use has left in it",

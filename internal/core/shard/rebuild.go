@@ -8,6 +8,8 @@ import (
 	"math/bits"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -26,6 +28,16 @@ import (
 // Rebuild returns each damaged value with its documents restored from the store and from some Raft proposals, or nil
 // where that does not give the value's checksum. It is replica.Config.Rebuild, and blocks.
 func Rebuild(id replica.GroupID, store storage.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte {
+	return rebuildFrom(id, store, damage, proposals, (*rebuilding).offerProposal)
+}
+
+// Scavenge is Rebuild from the raw bytes of the Raft log's files. It finds a document that is intact in a command which is not,
+// because that is damaged elsewhere or has been partly written over. It is replica.Config.Scavenge, and blocks.
+func Scavenge(id replica.GroupID, store storage.Reader, damage []*engine.Damage, files iter.Seq[[]byte]) [][]byte {
+	return rebuildFrom(id, store, damage, files, (*rebuilding).offerFile)
+}
+
+func rebuildFrom(id replica.GroupID, store storage.Reader, damage []*engine.Damage, sources iter.Seq[[]byte], offer func(*rebuilding, []byte)) [][]byte {
 	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: &storage.Remains{Reader: store}, bySize: map[int][]*documentSite{}}
 	r.damage, r.places, r.whole = damage, map[string]int{}, make([][]byte, len(damage))
 	values, sites := make([][]byte, len(damage)), make([][]*documentSite, len(damage))
@@ -37,8 +49,8 @@ func Rebuild(id replica.GroupID, store storage.Reader, damage []*engine.Damage, 
 		r.findSites(d.Key, values[i])
 		sites[i] = r.sites
 	}
-	for proposal := range proposals {
-		r.offerProposal(proposal)
+	for source := range sources {
+		offer(r, source)
 	}
 	for i, d := range damage {
 		if r.whole[i] == nil && restore(values[i], sites[i], d.Checksum) {
@@ -211,6 +223,20 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 	}
 }
 
+// documentTag precedes the length and the bytes of the document in an encoded pb.Op.
+const documentTag = 2<<3 | byte(protowire.BytesType)
+
+// offerFile offers all that looks like an operation's document. Its tenant and its key may be gone, so it goes to every site of its size.
+func (r *rebuilding) offerFile(data []byte) {
+	for found := len(r.bySize) > 0; found; {
+		_, data, found = bytes.Cut(data, []byte{documentTag})
+		compressed, _ := protowire.ConsumeBytes(data) // it is nil if the length makes no sense, and no site is empty
+		for _, site := range r.bySize[len(compressed)] {
+			site.offer(compressed)
+		}
+	}
+}
+
 // wantedRecord returns the place in the damage of a record that is yet to be made whole.
 func (r *rebuilding) wantedRecord(tenant, key string) (place int, wanted bool) {
 	place, wanted = r.places[string(r.portable(r.record(tenant, key)))]
@@ -288,18 +314,22 @@ func (r *rebuilding) offerOps(tenant string, ops []*pb.Op) {
 
 func (r *rebuilding) offer(tenant, key string, compressed []byte) {
 	for _, site := range r.bySize[len(compressed)] {
-		if site.tenant != "" && (site.tenant != tenant || site.key != key) {
-			continue
+		if site.tenant == "" || site.tenant == tenant && site.key == key {
+			site.offer(compressed)
 		}
-		c := candidate{site: site}
-		for i := range compressed {
-			c.distance += bits.OnesCount8(compressed[i] ^ site.compressed[i])
-		}
-		at, _ := slices.BinarySearchFunc(site.nearest, c, nearer)
-		if at < candidatesASite && c.distance > 0 && !slices.ContainsFunc(site.nearest, func(had candidate) bool { return bytes.Equal(had.compressed, compressed) }) {
-			c.compressed = bytes.Clone(compressed)
-			site.nearest = slices.Insert(site.nearest, at, c)[:min(len(site.nearest)+1, candidatesASite)]
-		}
+	}
+}
+
+// offer keeps a document of the site's size if it is among the nearest.
+func (site *documentSite) offer(compressed []byte) {
+	c := candidate{site: site}
+	for i := range compressed {
+		c.distance += bits.OnesCount8(compressed[i] ^ site.compressed[i])
+	}
+	at, _ := slices.BinarySearchFunc(site.nearest, c, nearer)
+	if at < candidatesASite && c.distance > 0 && !slices.ContainsFunc(site.nearest, func(had candidate) bool { return bytes.Equal(had.compressed, compressed) }) {
+		c.compressed = bytes.Clone(compressed)
+		site.nearest = slices.Insert(site.nearest, at, c)[:min(len(site.nearest)+1, candidatesASite)]
 	}
 }
 

@@ -53,6 +53,8 @@ type Config struct {
 	// Rebuild, if set, makes a shard's damaged values whole from their remains, its other keys and the proposals in its log.
 	// It returns nil for each that it cannot. See rebuild.go.
 	Rebuild func(id GroupID, keys storage.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte
+	// Scavenge, if set, is like Rebuild, but is given the whole of each file of the log.
+	Scavenge func(id GroupID, keys storage.Reader, damage []*engine.Damage, files iter.Seq[[]byte]) [][]byte
 	// Watermark, if set, is WatermarkBytes of memory that outlive the process but not the machine. See watermark.go.
 	Watermark []byte
 	// VouchAfter, if set, is an operator's standing word that this disk is never replaced by an older copy.

@@ -16,7 +16,8 @@ import (
 //
 // The search takes in entries that are uncommitted, or that have left the log (kept.go). They need not be of
 // the group's history, since the checksum says whether the result is the value. If those do not have it, the search
-// goes through every byte of the log's files, whether or not the log still knows what lies there (salvage.go).
+// goes through every byte of the log's files, whether or not the log still knows what lies there (salvage.go). It looks first for
+// whole proposals, and then for what is left of the others (Config.Scavenge).
 
 // rebuilder returns a function that gives the value for each damage that this replica can make whole, and nil for the others.
 // That function blocks, and may be called once.
@@ -28,14 +29,23 @@ func (rr *repairer) rebuilder() func([]*engine.Damage) [][]byte {
 		}
 		values := rebuild(rr.id, rr.keys, damage, proposals)
 		rr.savedKeys().FindUnindexed(damage, values)
-		if slices.ContainsFunc(values, func(value []byte) bool { return value == nil }) {
-			for i, value := range rebuild(rr.id, rr.keys, damage, files.everyProposal(rr.id)) {
-				if values[i] == nil {
-					values[i] = value
-				}
-			}
+		fillIn(values, func() [][]byte { return rebuild(rr.id, rr.keys, damage, files.everyProposal(rr.id)) })
+		if scavenge := rr.host.config.Scavenge; scavenge != nil {
+			fillIn(values, func() [][]byte { return scavenge(rr.id, rr.keys, damage, files.everyFile) })
 		}
 		return values
+	}
+}
+
+// fillIn takes the values that are missing from a search, which it makes only if there are any.
+func fillIn(values [][]byte, search func() [][]byte) {
+	if !slices.ContainsFunc(values, func(value []byte) bool { return value == nil }) {
+		return
+	}
+	for i, value := range search() {
+		if values[i] == nil {
+			values[i] = value
+		}
 	}
 }
 

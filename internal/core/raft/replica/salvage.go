@@ -160,6 +160,16 @@ func (s *logStore) everyProposal(id GroupID) iter.Seq[[]byte] {
 	}
 }
 
+// everyFile yields all that can be read of each of the log's files, retired ones included. It blocks.
+func (s *logStore) everyFile(yield func([]byte) bool) {
+	numbers, _ := s.list() // the search is made again later
+	for _, number := range numbers {
+		if data, _, _ := s.readFile(number); !yield(data) {
+			return
+		}
+	}
+}
+
 // noteUnreadable keeps some bytes that a start could not read as records, for each group that has a proposal among them.
 // They begin where the replay of their segment has come to.
 func (r *replay) noteUnreadable(seg *segment, data []byte) {
