@@ -11,9 +11,16 @@ import (
 	"tidewell.dev/homeport/internal/system/quiet"
 )
 
-// read makes a raw call, because the ordinary kind tells Go's scheduler that it might block, which
-// costs more than the call and can wake another thread.
 func read(t *unix.Timespec) error {
+	if readInVDSO(t) {
+		return nil
+	}
+	return readBySystemCall(t)
+}
+
+// readBySystemCall makes a raw call, because the ordinary kind tells Go's scheduler that it might block, which
+// costs more than the call and can wake another thread.
+func readBySystemCall(t *unix.Timespec) error {
 	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(t)), 0); errno != 0 {
 		return errno
 	}
