@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -48,6 +49,7 @@ func TestAttacks(t *testing.T) {
 		{"calls left unread", func(a *assault) { callsLeftUnread(a, 4) }},
 		{"calls left unread on many connections", func(a *assault) { callsLeftUnread(a, 600) }},
 		{"calls that are reset at once", callsReset},
+		{"streams with large indexed headers", streamsWithIndexedHeaders},
 		{"pages left unread", func(a *assault) {
 			request := []byte(head("GET", "/v1/tenants/hog/records", a.tokens[hog]) + "\r\n")
 			a.from(200, func(target clusterfile.Node) { a.hold(target.HTTP, request) })
@@ -219,6 +221,23 @@ func callsReset(a *assault) {
 		_ = framer.WriteRSTStream(id, http2.ErrCodeCancel)
 	}
 	a.from(600, func(target clusterfile.Node) { a.pump(target.GRPC, wire.Bytes()) })
+}
+
+// streamsWithIndexedHeaders opens streams whose headers take 12 KB in a node, and 20 bytes on the wire.
+func streamsWithIndexedHeaders(a *assault) {
+	wire := bytes.NewBuffer(calls(0, "", "", 0, nil))
+	framer, headers := http2.NewFramer(wire, nil), newCallHeaders(a.tokens[hog], pb.Homeport_Exchange_FullMethodName)
+	headers.more = slices.Repeat([][2]string{{"x-bin", strings.Repeat("a", 3000)}}, 4)
+	for i := range uint32(200) {
+		_ = framer.WriteHeaders(headers.frame(2*i + 1))
+	}
+	a.from(1000, func(target clusterfile.Node) {
+		if conn := a.connect(target.GRPC); conn != nil {
+			defer conn.Close()
+			_, _ = conn.Write(wire.Bytes())
+			_, _ = io.Copy(io.Discard, conn)
+		}
+	})
 }
 
 func largeCommit(tenant string) *pb.Request {

@@ -150,6 +150,7 @@ func grpcMessage(claimed int, message []byte) []byte {
 // callHeaders encodes the headers of one connection's calls.
 type callHeaders struct {
 	token, method string
+	more          [][2]string
 	encoded       bytes.Buffer
 	encoder       *hpack.Encoder
 }
@@ -162,8 +163,8 @@ func newCallHeaders(token, method string) *callHeaders {
 
 func (h *callHeaders) frame(stream uint32) http2.HeadersFrameParam {
 	h.encoded.Reset()
-	for _, field := range [][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", h.method}, {":authority", "h"},
-		{"content-type", "application/grpc"}, {"authorization", "Bearer " + h.token}} {
+	for _, field := range append([][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", h.method}, {":authority", "h"},
+		{"content-type", "application/grpc"}, {"authorization", "Bearer " + h.token}}, h.more...) {
 		_ = h.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 	}
 	return http2.HeadersFrameParam{StreamID: stream, BlockFragment: h.encoded.Bytes(), EndHeaders: true}

@@ -48,7 +48,7 @@ func (s *Server) authenticate(ctx context.Context, from *connection, authorizati
 	}
 	hash, caller, refusal := s.identify(ctx, from, token)
 	if refusal == nil && from.usedBy(caller.Name) {
-		// One read can bring two hundred calls. The rest of them must not be served in the strangers' slot, and at their cost.
+		// The rest of the request must not be served in the strangers' slot, and at their cost.
 		if from.pause(); !from.resume() {
 			return hash, nil, errGone
 		}

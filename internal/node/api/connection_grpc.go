@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -10,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 
 	"tidewell.dev/homeport/internal/frames"
@@ -18,8 +19,8 @@ import (
 
 // What gRPC holds, beyond messages.
 const (
-	grpcCallBytes      = 32 << 10 // a unary call's goroutine, and the most headers that it can have
-	grpcStreamBytes    = 16 << 10 // a stream's goroutines. It may stay for days, so its headers are counted.
+	grpcCallBytes      = 32 << 10 // a unary call's goroutine, whose stack grows as it reads the store
+	grpcStreamBytes    = 16 << 10 // a stream's goroutines
 	messageHeaderBytes = 5
 	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for a tiny frame: a frame of
 	// under tinyFrameBytes. A message of 1 MiB in frames of one byte would take 64.
@@ -27,10 +28,21 @@ const (
 	tinyFrameBytes     = 4 * frameOverheadBytes
 )
 
+// The frames of HTTP/2.
+const (
+	frameHeaderBytes = 9
+	largestFrame     = 16 << 10 // gRPC ends the connection at the header of a larger one
+	// gRPC's writer has no turn, and goes through all of a connection's streams for each setting that the caller sends.
+	// HTTP/2 defines under ten settings, of six bytes each.
+	largestSettings = 16 * 6
+)
+
+var errSettings = errors.New("a frame has too many settings")
+
 // framePool has a size of buffer for every half kilobyte that a frame can have. gRPC's own pool would
 // keep a frame of 1,025 bytes in 4,096, so that a connection held four times what it is charged for.
 func framePool() mem.BufferPool {
-	const step, largestFrame = 512, 16 << 10
+	const step = 512
 	var sizes []int
 	for size := step; size <= largestFrame; size += step {
 		sizes = append(sizes, size)
@@ -58,20 +70,20 @@ func (c *securedConnection) Read(p []byte) (int, error) {
 
 func (c *securedConnection) Write(p []byte) (int, error) { return c.cork.WriteThrough(c.Conn, p) }
 
-// grpcConnection counts the bytes of messages that gRPC has received and no handler has finished with.
+// grpcConnection hands gRPC one frame at a time, and charges for what each will make gRPC hold before gRPC has seen it.
 //
-// gRPC lets each of a connection's streams send a whole message of 8 MiB but for its last byte, and tells nobody.
-// So this reads along, above TLS, and adds up the lengths of HTTP/2's DATA frames.
+// gRPC lets each of a connection's streams send a whole message of 8 MiB but for its last byte, and tells nobody. And since
+// headers are compressed, one read of 8 KiB can begin hundreds of calls that take megabytes. So the buffer for reading is
+// here and gRPC has none. A connection that is closed for its memory then gets no further than the frame that filled the pool.
 type grpcConnection struct {
 	*securedConnection
 	credentials.AuthInfo
 
-	// Where gRPC's one reading goroutine is in the frames.
-	header      [9]byte
-	headerRead  int
-	toSkip      int
-	inData      bool
-	inTinyFrame bool
+	// These belong to gRPC's one reading goroutine.
+	reader    *bufio.Reader
+	frameLeft int  // bytes that gRPC may read before the next frame begins
+	turnUsed  bool // a frame other than DATA has had the turn
+	scratch   int  // gRPC's buffer for frames other than DATA, which never shrinks
 
 	// writing is held while gRPC writes.
 	writing sync.Mutex
@@ -104,7 +116,8 @@ func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credential
 		c.server.serveFrames(secured)
 		return nil, nil, credentials.ErrConnDispatched
 	}
-	counted := &grpcConnection{securedConnection: secured, AuthInfo: info, toSkip: len(http2.ClientPreface)}
+	counted := &grpcConnection{securedConnection: secured, AuthInfo: info, frameLeft: len(http2.ClientPreface)}
+	counted.reader = bufio.NewReaderSize(readerFunc(counted.fill), readBufferBytes)
 	return counted, counted, nil
 }
 
@@ -120,57 +133,108 @@ func (c *grpcConnection) Write(p []byte) (int, error) {
 	return c.securedConnection.Write(p)
 }
 
-// Read waits for a write that is under way. gRPC answers some frames by itself, such as a call with the wrong content
-// type, and queues those answers without limit. So a caller who takes nothing must be able to send nothing.
-func (c *grpcConnection) Read(p []byte) (int, error) {
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+// endTurn also waits for a write that is under way. gRPC answers some frames by itself, such as a call with the wrong content
+// type, and queues those answers. So a caller who takes nothing must be able to send nothing.
+func (c *grpcConnection) endTurn() {
 	c.raw.pause()
+	c.turnUsed = false
 	c.writing.Lock()
 	c.writing.Unlock() //nolint:staticcheck // it only waits
+}
+
+// fill reads into the buffer, and begins a turn.
+func (c *grpcConnection) fill(p []byte) (int, error) {
+	c.endTurn()
 	n, err := c.raw.receive(c.securedConnection, p, 0)
 	if n > 0 && !c.raw.resume() { // TLS may have had these bytes already.
 		return 0, net.ErrClosed
 	}
-	if data, tinyFrames := c.dataIn(p[:n]); data > 0 {
-		c.change(data, tinyFrames, 0)
-	}
 	return n, err
 }
 
-// dataIn returns how many of the connection's next bytes are the payload of DATA frames, and how many tiny frames end in them.
-func (c *grpcConnection) dataIn(next []byte) (data, tinyFrames int) {
-	for len(next) > 0 {
-		n := min(c.toSkip, len(next))
-		if c.toSkip -= n; c.inData {
-			data += n
-		}
-		if c.inTinyFrame && n > 0 && c.toSkip == 0 {
-			tinyFrames++
-		}
-		copied := copy(c.header[c.headerRead:], next[n:])
-		next, c.headerRead = next[n+copied:], (c.headerRead+copied)%len(c.header)
-		if copied > 0 && c.headerRead == 0 {
-			c.toSkip = int(c.header[0])<<16 | int(c.header[1])<<8 | int(c.header[2])
-			c.inData = http2.FrameType(c.header[3]) == http2.FrameData
-			c.inTinyFrame = c.inData && c.toSkip < tinyFrameBytes
+// Read never goes past the end of a frame.
+func (c *grpcConnection) Read(p []byte) (int, error) {
+	if c.frameLeft == 0 {
+		if err := c.beginFrame(); err != nil {
+			return 0, err
 		}
 	}
-	return data, tinyFrames
+	n, err := c.reader.Read(p[:min(len(p), c.frameLeft)])
+	c.frameLeft -= n
+	return n, err
+}
+
+// beginFrame charges for the next frame. Unless that is DATA, which gRPC only queues, it has a turn of its own.
+func (c *grpcConnection) beginFrame() error {
+	header, err := c.reader.Peek(frameHeaderBytes)
+	if err != nil {
+		return err
+	}
+	length, kind := min(int(header[0])<<16|int(header[1])<<8|int(header[2]), largestFrame), http2.FrameType(header[3])
+	c.frameLeft = frameHeaderBytes + length
+	switch {
+	case kind == http2.FrameData && length < tinyFrameBytes:
+		c.change(length, min(length, 1), 0)
+	case kind == http2.FrameData:
+		c.change(length, 0, 0)
+	case kind == http2.FrameSettings && length > largestSettings:
+		return errSettings
+	default:
+		if c.turnUsed {
+			c.endTurn()
+			c.raw.resume()
+		}
+		c.turnUsed = true
+		if length > c.scratch {
+			c.raw.hold(length - c.scratch)
+			c.scratch = length
+		}
+	}
+	if c.raw.isClosed() {
+		return net.ErrClosed
+	}
+	return nil
 }
 
 // consumed notes that a handler has finished with a message of so many bytes.
 func (c *grpcConnection) consumed(message int) { c.change(-message-messageHeaderBytes, 0, 0) }
 
-// beginCall counts a call that takes so many bytes, until the function that it returns is called.
-func (c *grpcConnection) beginCall(bytes int) (end func()) {
-	c.change(0, 0, 1)
-	c.raw.hold(bytes)
-	return func() {
-		c.change(0, 0, -1)
-		c.raw.hold(-bytes)
-	}
+// grpcCall is what a connection is charged for one call: from when its headers have been decoded, before gRPC starts
+// a goroutine for it, until its handler returns. gRPC ends some calls without a handler, and those are charged until their context ends.
+type grpcCall struct {
+	from  *grpcConnection
+	bytes int
+	// claim leaves the end of the call to its handler. It reports false if the call has ended already.
+	claim func() bool
 }
 
-func (c *grpcConnection) change(unread, tinyFrames, calls int) {
+type callKey struct{}
+
+// beginCall runs in gRPC's reading goroutine, and returns the call's context.
+func (c *grpcConnection) beginCall(ctx context.Context, bytes int) context.Context {
+	call := &grpcCall{from: c, bytes: bytes}
+	calls := c.change(0, 0, 1)
+	c.raw.hold(bytes)
+	call.claim = context.AfterFunc(ctx, call.end)
+	if calls > streamsPerConnection {
+		c.raw.pause() // gRPC is about to wait for the handler of a call that was reset, and that may be waiting for this slot.
+	}
+	return context.WithValue(ctx, callKey{}, call)
+}
+
+func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcCall) }
+
+func (call *grpcCall) end() {
+	call.from.change(0, 0, -1)
+	call.from.raw.hold(-call.bytes)
+}
+
+// change returns the number of calls.
+func (c *grpcConnection) change(unread, tinyFrames, calls int) int {
 	c.mu.Lock()
 	before := c.unread + c.tinyFrames*frameOverheadBytes
 	c.unread, c.calls = max(0, c.unread+unread), c.calls+calls
@@ -180,13 +244,18 @@ func (c *grpcConnection) change(unread, tinyFrames, calls int) {
 	}
 	c.tinyFrames = min(c.tinyFrames+tinyFrames, c.unread)
 	more := c.unread + c.tinyFrames*frameOverheadBytes - before
+	calls = c.calls
 	c.mu.Unlock()
 	c.raw.arrived(more)
+	return calls
 }
 
 // countStream is the interceptor of every streaming call.
 func countStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	headers, _ := metadata.FromIncomingContext(stream.Context())
-	defer connectionOf(stream.Context()).beginCall(grpcStreamBytes + headersBytes(headers))()
+	call := callOf(stream.Context())
+	if !call.claim() {
+		return statusOf(errGone)
+	}
+	defer call.end()
 	return handler(service, stream)
 }

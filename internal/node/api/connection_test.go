@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
 	"io"
@@ -30,14 +31,17 @@ func TestDataIsCountedHoweverItsFramesArrive(t *testing.T) {
 	_ = framer.WriteData(1, false, nil)
 	_ = framer.WriteData(1, false, make([]byte, 7))
 	_ = framer.WritePing(false, [8]byte{})
-	_ = framer.WriteData(3, true, make([]byte, 70_000))
+	_ = framer.WriteData(3, true, make([]byte, 16_000))
 	for size := 1; size < 100; size++ {
-		c, data, tinyFrames := &grpcConnection{toSkip: len(http2.ClientPreface)}, 0, 0
-		for piece := range slices.Chunk(wire.Bytes(), size) {
-			more, moreTinyFrames := c.dataIn(piece)
-			data, tinyFrames = data+more, tinyFrames+moreTinyFrames
+		_, open := opener()
+		c := &grpcConnection{securedConnection: &securedConnection{raw: open("", "shop", 0)}, frameLeft: len(http2.ClientPreface)}
+		rest := bytes.NewReader(wire.Bytes())
+		c.reader = bufio.NewReader(readerFunc(func(p []byte) (int, error) { return rest.Read(p[:min(size, len(p))]) }))
+		if !bytes.Equal(must(io.ReadAll(c)), wire.Bytes()) {
+			t.Errorf("in pieces of %d, gRPC was given other bytes", size)
 		}
-		if data != 71_007 || tinyFrames != 1 {
+		data, tinyFrames := c.unread, c.tinyFrames
+		if data != 17_007 || tinyFrames != 1 {
 			t.Errorf("in pieces of %d, %d bytes and %d tiny frames were counted", size, data, tinyFrames)
 		}
 	}
@@ -48,7 +52,7 @@ func TestABusyConnectionEndsUpHoldingNothing(t *testing.T) {
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record(make([]byte, 100_000)) }))
 	homeport, ctx := pb.NewHomeportClient(dial(t, s)), bearing(t, tenantToken)
 	stream := must(homeport.Exchange(ctx))
-	await(func() bool { return s.connections.known.held.Load() > connectionBytes })
+	await(func() bool { return s.connections.known.held.Load() > connectionBytes+grpcStreamBytes })
 	quiet := s.connections.known.held.Load()
 	for range 100 {
 		must(homeport.Get(ctx, &pb.GetRequest{Tenant: "acme", Key: "k"}))
@@ -190,7 +194,7 @@ func TestAMessageHalfSentIsChargedWhateverTheSizeOfItsFrames(t *testing.T) {
 		caller := must(net.Dial("tcp", listener.Addr().String()))
 		defer caller.Close()
 		framer := beginCommit(caller)
-		await(func() bool { return s.connections.known.held.Load() == connectionBytes+grpcCallBytes })
+		await(func() bool { return s.connections.known.held.Load() >= connectionBytes+grpcCallBytes })
 		before := liveBytes()
 		for piece := range slices.Chunk(append(binary.BigEndian.AppendUint32([]byte{0}, 2*sent), make([]byte, sent)...), frameBytes) {
 			must(0, framer.WriteData(1, false, piece))

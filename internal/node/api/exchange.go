@@ -115,6 +115,7 @@ func (e *exchange) receive() {
 	defer e.turn.End()
 	var frame codec.Frame
 	var encoded [][]byte
+	_, alone := e.wire.(*frameWire) // A connection's charge covers small buffers for one stream, and gRPC's may have hundreds.
 	for e.awaitRoom() {
 		if err := e.wire.receive(&frame); errors.Is(err, io.EOF) {
 			e.close()
@@ -141,7 +142,7 @@ func (e *exchange) receive() {
 			batches = e.admit(caller, encoded)
 		}
 		e.wire.consumed(len(frame))
-		if cap(frame) > readBufferBytes || cap(encoded) > readBufferBytes/32 {
+		if !alone || cap(frame) > readBufferBytes || cap(encoded) > readBufferBytes/32 {
 			frame, encoded = nil, nil // before anything waits, since the connection is no longer charged for them
 		}
 		e.submit(batches)

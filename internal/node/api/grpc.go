@@ -37,12 +37,12 @@ const (
 
 func (s *Server) newGRPC() *grpc.Server {
 	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(codec.Proto{}), grpc.InTapHandle(s.screen), grpc.StreamInterceptor(countStream),
+		grpc.ForceServerCodecV2(codec.Proto{}), grpc.InTapHandle(s.tap), grpc.StreamInterceptor(countStream),
 		experimental.BufferPool(framePool()),
 		grpc.MaxRecvMsgSize(limits.BatchBytes), grpc.MaxHeaderListSize(limits.HeaderBytes),
 		grpc.MaxConcurrentStreams(streamsPerConnection), grpc.ConnectionTimeout(limits.HeaderTime),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
-		grpc.ReadBufferSize(readBufferBytes), grpc.WriteBufferSize(writeBufferBytes),
+		grpc.ReadBufferSize(0), grpc.WriteBufferSize(writeBufferBytes), // A grpcConnection has the buffer for reading.
 		grpc.KeepaliveParams(keepalive.ServerParameters{MaxConnectionIdle: limits.IdleTime, Time: limits.IdleTime, Timeout: limits.TransferTime}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: limits.HeaderTime / 2, PermitWithoutStream: true}),
 	}
@@ -91,9 +91,22 @@ func requestKinds() (kinds []protoreflect.FieldDescriptor) {
 
 type tokenKey struct{}
 
+// tap is the first that we hear of a call. gRPC reads no further frame of the connection until it returns.
+func (s *Server) tap(ctx context.Context, call *tap.Info) (context.Context, error) {
+	ctx, err := s.screen(ctx, call)
+	if err != nil {
+		return nil, err
+	}
+	bytes := grpcCallBytes
+	if call.FullMethodName == pb.Homeport_Exchange_FullMethodName {
+		bytes = grpcStreamBytes
+	}
+	return connectionOf(ctx).beginCall(ctx, bytes+len(call.FullMethodName)+headersBytes(call.Header)), nil
+}
+
 // screen turns a stranger away on seeing the headers, before a byte of the message is kept.
 func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, error) {
-	if len(call.Header) > limits.HeaderFields { // Each takes a hundred bytes, of the grpcCallBytes that a call is charged.
+	if len(call.Header) > limits.HeaderFields {
 		return nil, statusOf(validate.TooLarge("a call's metadata may have %d names", limits.HeaderFields))
 	}
 	// All that HTTP has in headers of its own is in the messages here.
@@ -138,8 +151,12 @@ func (w grpcWire) send(p *parcel) error             { return w.stream.SendMsg(p.
 
 func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (answer any, err error) {
-		from := connectionOf(ctx)
-		defer from.beginCall(grpcCallBytes)()
+		call := callOf(ctx)
+		if !call.claim() {
+			return nil, statusOf(errGone)
+		}
+		defer call.end()
+		from := call.from
 		var body codec.Frame
 		if err := receive(&body); err != nil {
 			return nil, err
@@ -180,6 +197,6 @@ func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, e
 	}
 	p := newParcel(to)
 	p.encode(body, size)
-	p.charge(grpcCallBytes) // gRPC keeps the call for as long as it keeps its answer
+	p.charge(callOf(ctx).bytes) // gRPC keeps the call for as long as it keeps its answer
 	return p.handOver(s.memory).buffer(), nil
 }

@@ -1,0 +1,163 @@
+package api
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io"
+	"net"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"tidewell.dev/homeport/internal/codec"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// rawCaller writes the frames of gRPC calls by hand, and sends them all at once.
+type rawCaller struct {
+	*http2.Framer
+	conn          net.Conn
+	wire, headers bytes.Buffer
+	encoder       *hpack.Encoder
+	calls         uint32
+}
+
+func newRawCaller(t *testing.T, s *Server) *rawCaller {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go s.ServeGRPCOn(listener)
+	c := &rawCaller{conn: must(net.Dial("tcp", listener.Addr().String()))}
+	t.Cleanup(func() { c.conn.Close() })
+	c.Framer, c.encoder = http2.NewFramer(&c.wire, c.conn), hpack.NewEncoder(&c.headers)
+	c.wire.WriteString(http2.ClientPreface)
+	must(0, c.WriteSettings())
+	must(0, c.WriteWindowUpdate(0, 1<<30))
+	return c
+}
+
+func (c *rawCaller) begin(method string, more ...[2]string) (stream uint32) {
+	c.headers.Reset()
+	for _, field := range append([][2]string{{":method", "POST"}, {":scheme", "http"}, {":path", method},
+		{"content-type", "application/grpc"}, {"authorization", "Bearer " + tenantToken}, {"host", "h"}}, more...) {
+		must(0, c.encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+	}
+	c.calls++
+	must(0, c.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*c.calls - 1, BlockFragment: c.headers.Bytes(), EndHeaders: true}))
+	return 2*c.calls - 1
+}
+
+func (c *rawCaller) message(stream uint32, m codec.Message, last bool) {
+	encoded := codec.Encode(m)
+	must(0, c.WriteData(stream, last, append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded...)))
+}
+
+// exchange sends what has been written, and reads until so many frames of a type have come.
+func (c *rawCaller) exchange(count int, of http2.FrameType) {
+	must(c.wire.WriteTo(c.conn))
+	for c.wire = (bytes.Buffer{}); count > 0; {
+		if must(c.ReadFrame()).Header().Type == of {
+			count--
+		}
+	}
+}
+
+// settle returns once gRPC has read all that has been written.
+func (c *rawCaller) settle() {
+	must(0, c.WritePing(false, [8]byte{}))
+	c.exchange(1, http2.FramePing)
+}
+
+// indexedHeaders take 9 KB once gRPC has decoded them, and four bytes on the wire when they are repeated.
+var indexedHeaders = slices.Repeat([][2]string{{"x-bin", strings.Repeat("a", 3000)}}, 4)
+
+// One read of 8 KiB has the headers of hundreds of calls, which take megabytes.
+func TestNoCallBeginsOnAConnectionThatWasClosedForItsMemory(t *testing.T) {
+	const room, sent = 10, 200
+	s, _ := start(t, &script{})
+	s.connections.known.limit = connectionBytes + room*grpcCallBytes
+	c := newRawCaller(t, s)
+	for range sent {
+		c.begin(pb.Homeport_Get_FullMethodName, indexedHeaders...)
+	}
+	for range sent {
+		c.begin(pb.Homeport_Get_FullMethodName, [2]string{"authorization", "counted when it is refused"})
+	}
+	_, _ = c.wire.WriteTo(c.conn)
+	_, _ = io.Copy(io.Discard, c.conn)
+	s.grpc.GracefulStop() // which waits for whatever gRPC still does for the connection
+	if refused := s.meter.unknown.byCode[pb.Code_CODE_UNAUTHENTICATED].Load(); refused > 0 {
+		t.Errorf("%d calls were looked at after the pool was full", refused)
+	}
+}
+
+// The charge is read as soon as gRPC has read the calls, whether or not their goroutines have run. Only the heap is
+// measured, since the race detector makes stacks larger. Three goroutines have stacks of leastStackBytes at the least.
+func TestCallsTakeNoMoreThanTheyAreChargedFor(t *testing.T) {
+	const calls, leastStackBytes = 250, 6 << 10
+	forbidden := &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "rival", Key: strings.Repeat("k", 40)}}}
+	for name, open := range map[string]func(*rawCaller) (answers int){
+		"streams with indexed headers": func(c *rawCaller) int {
+			c.begin(pb.Homeport_Exchange_FullMethodName, indexedHeaders...)
+			return 0
+		},
+		"unary calls with indexed headers": func(c *rawCaller) int {
+			c.begin(pb.Homeport_Get_FullMethodName, indexedHeaders...)
+			return 0
+		},
+		"streams that have carried a batch": func(c *rawCaller) int {
+			c.message(c.begin(pb.Homeport_Exchange_FullMethodName), &pb.RequestBatch{Requests: slices.Repeat([]*pb.Request{forbidden}, 120)}, false)
+			return 1
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := start(t, &script{})
+			c, before, answers := newRawCaller(t, s), liveHeapBytes(), 0
+			for range calls {
+				answers = open(c)
+				c.exchange(answers, http2.FrameHeaders)
+			}
+			c.settle()
+			charged := s.connections.known.held.Load()
+			took := liveHeapBytes() - before + calls*leastStackBytes
+			if t.Logf("each took %d bytes, and was charged for %d", took/calls, charged/calls); took > charged {
+				t.Error("that is too much")
+			}
+		})
+	}
+}
+
+func liveHeapBytes() int64 {
+	liveBytes()
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// gRPC ends some calls without running a handler.
+func TestACallThatNoHandlerSawHoldsNothing(t *testing.T) {
+	s, _ := start(t, &script{})
+	c := newRawCaller(t, s)
+	c.begin(pb.Homeport_Get_FullMethodName + "Nothing")
+	c.begin(pb.Homeport_Get_FullMethodName, [2]string{"grpc-timeout", "1n"})
+	c.begin(pb.Homeport_Get_FullMethodName, [2]string{"grpc-encoding", "unknown"})
+	must(0, c.WriteRSTStream(c.begin(pb.Homeport_Exchange_FullMethodName), http2.ErrCodeCancel))
+	c.settle()
+	await(func() bool { return s.connections.known.held.Load() < connectionBytes+grpcStreamBytes/2 })
+}
+
+// gRPC's writer goes through all the streams for each setting, and it has no turn.
+func TestAFrameWithThousandsOfSettingsEndsItsConnection(t *testing.T) {
+	s, _ := start(t, &script{})
+	c := newRawCaller(t, s)
+	must(0, c.WriteSettings(slices.Repeat([]http2.Setting{{ID: http2.SettingInitialWindowSize, Val: 1}}, 2000)...))
+	must(0, c.WritePing(false, [8]byte{}))
+	_, _ = c.wire.WriteTo(c.conn)
+	for frame, err := c.ReadFrame(); err == nil; frame, err = c.ReadFrame() {
+		if frame.Header().Type == http2.FramePing {
+			t.Fatal("the settings were accepted")
+		}
+	}
+}
