@@ -9,18 +9,20 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 
 	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/limits"
 )
 
 // What gRPC holds, beyond messages.
 const (
-	grpcCallBytes      = 32 << 10 // a unary call's goroutine, whose stack grows as it reads the store
-	grpcStreamBytes    = 16 << 10 // a stream's goroutines
+	grpcCallBytes   = 32 << 10 // a unary call's goroutine, whose stack grows as it reads the store
+	grpcStreamBytes = 16 << 10 // a stream's goroutines
+	// A refusal that gRPC makes by itself may quote a header, at four bytes for each of the header's own.
+	grpcRefusalBytes   = 4 * limits.HeaderBytes
 	messageHeaderBytes = 5
 	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for a tiny frame: a frame of
 	// under tinyFrameBytes. A message of 1 MiB in frames of one byte would take 64.
@@ -83,6 +85,7 @@ type grpcConnection struct {
 	reader    *bufio.Reader
 	frameLeft int  // bytes that gRPC may read before the next frame begins
 	turnUsed  bool // a frame other than DATA has had the turn
+	asked     bool // the last frame ended a call's headers, and the call has not begun
 	scratch   int  // gRPC's buffer for frames other than DATA, which never shrinks
 
 	// writing is held while gRPC writes.
@@ -94,6 +97,9 @@ type grpcConnection struct {
 	// when fewer bytes than that are unread.
 	tinyFrames int
 	calls      int
+	// refusals may be in the queue of gRPC's writer. They are charged for while it is sending, which is for as long as the caller likes.
+	refusals int
+	sending  bool
 }
 
 // countingCredentials puts a grpcConnection above each handshake, or serves the connection itself if it speaks plain frames.
@@ -130,7 +136,36 @@ func connectionOf(call context.Context) *grpcConnection {
 func (c *grpcConnection) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	var sent int
+	c.recount(func() {
+		if c.sending = true; len(p) < writeBufferBytes { // gRPC sends less than its buffer only when its queue is empty.
+			sent = c.refusals
+		}
+	})
+	defer c.recount(func() { c.sending, c.refusals = false, c.refusals-sent })
 	return c.securedConnection.Write(p)
+}
+
+// noteRefusal counts a call that has ended without a handler. No more than a connection's streams can be in the queue.
+func (c *grpcConnection) noteRefusal() {
+	c.recount(func() { c.refusals = min(c.refusals+1, streamsPerConnection) })
+}
+
+func (c *grpcConnection) recount(change func()) {
+	charged := func() int {
+		if c.sending {
+			return c.refusals * grpcRefusalBytes
+		}
+		return 0
+	}
+	c.mu.Lock()
+	before := charged()
+	change()
+	more := charged() - before
+	c.mu.Unlock()
+	if more != 0 {
+		c.raw.hold(more)
+	}
 }
 
 type readerFunc func([]byte) (int, error)
@@ -170,6 +205,10 @@ func (c *grpcConnection) Read(p []byte) (int, error) {
 
 // beginFrame charges for the next frame. Unless that is DATA, which gRPC only queues, it has a turn of its own.
 func (c *grpcConnection) beginFrame() error {
+	if c.asked {
+		c.asked = false
+		c.noteRefusal()
+	}
 	header, err := c.reader.Peek(frameHeaderBytes)
 	if err != nil {
 		return err
@@ -189,6 +228,7 @@ func (c *grpcConnection) beginFrame() error {
 			c.raw.resume()
 		}
 		c.turnUsed = true
+		c.asked = (kind == http2.FrameHeaders || kind == http2.FrameContinuation) && http2.Flags(header[4]).Has(http2.FlagHeadersEndHeaders)
 		if length > c.scratch {
 			c.raw.hold(length - c.scratch)
 			c.scratch = length
@@ -202,36 +242,6 @@ func (c *grpcConnection) beginFrame() error {
 
 // consumed notes that a handler has finished with a message of so many bytes.
 func (c *grpcConnection) consumed(message int) { c.change(-message-messageHeaderBytes, 0, 0) }
-
-// grpcCall is what a connection is charged for one call: from when its headers have been decoded, before gRPC starts
-// a goroutine for it, until its handler returns. gRPC ends some calls without a handler, and those are charged until their context ends.
-type grpcCall struct {
-	from  *grpcConnection
-	bytes int
-	// claim leaves the end of the call to its handler. It reports false if the call has ended already.
-	claim func() bool
-}
-
-type callKey struct{}
-
-// beginCall runs in gRPC's reading goroutine, and returns the call's context.
-func (c *grpcConnection) beginCall(ctx context.Context, bytes int) context.Context {
-	call := &grpcCall{from: c, bytes: bytes}
-	calls := c.change(0, 0, 1)
-	c.raw.hold(bytes)
-	call.claim = context.AfterFunc(ctx, call.end)
-	if calls > streamsPerConnection {
-		c.raw.pause() // gRPC is about to wait for the handler of a call that was reset, and that may be waiting for this slot.
-	}
-	return context.WithValue(ctx, callKey{}, call)
-}
-
-func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcCall) }
-
-func (call *grpcCall) end() {
-	call.from.change(0, 0, -1)
-	call.from.raw.hold(-call.bytes)
-}
 
 // change returns the number of calls.
 func (c *grpcConnection) change(unread, tinyFrames, calls int) int {
@@ -248,14 +258,4 @@ func (c *grpcConnection) change(unread, tinyFrames, calls int) int {
 	c.mu.Unlock()
 	c.raw.arrived(more)
 	return calls
-}
-
-// countStream is the interceptor of every streaming call.
-func countStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	call := callOf(stream.Context())
-	if !call.claim() {
-		return statusOf(errGone)
-	}
-	defer call.end()
-	return handler(service, stream)
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/codec"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -160,4 +161,49 @@ func TestAFrameWithThousandsOfSettingsEndsItsConnection(t *testing.T) {
 			t.Fatal("the settings were accepted")
 		}
 	}
+}
+
+// gRPC quotes the caller's headers in the refusals that it makes by itself, at four bytes for each of these.
+func TestRefusalsThatACallerDoesNotTakeAreCharged(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so that gRPC's reader gets ahead of its writer
+	const callers, unrelatedBytes = 10, 1 << 20
+	long := strings.Repeat("\xff", 3500)
+	for name, call := range map[string]func(*rawCaller){
+		"before the screen": func(c *rawCaller) { c.begin(pb.Homeport_Get_FullMethodName, [2]string{"x-bin", long}) },
+		"after it":          func(c *rawCaller) { c.begin(pb.Homeport_Get_FullMethodName, [2]string{"grpc-encoding", long}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := start(t, &script{})
+			before := liveHeapBytes()
+			for range callers {
+				c := newRawCaller(t, s)
+				c.settle()
+				for range 1000 {
+					call(c)
+				}
+				go c.wire.WriteTo(c.conn)
+				await(func() bool { return c.isStuck(s.connections) })
+			}
+			took, charged := liveHeapBytes()-before, s.connections.known.held.Load()+s.connections.strangers.held.Load()
+			if t.Logf("they took %d bytes, and were charged for %d", took, charged); took > charged*3/2+unrelatedBytes {
+				t.Error("that is too much")
+			}
+		})
+	}
+}
+
+// isStuck reports whether the server waits for a caller to take its answers, or has closed its connection.
+func (c *rawCaller) isStuck(t *connections) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range []*pool{&t.known, &t.strangers} {
+		for _, o := range p.owners {
+			for served := range o.connections {
+				if served.RemoteAddr().String() == c.conn.LocalAddr().String() {
+					return served.writing.Load() && wouldWait(served.socket, unix.POLLOUT)
+				}
+			}
+		}
+	}
+	return true
 }
