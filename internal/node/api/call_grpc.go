@@ -2,42 +2,159 @@ package api
 
 import (
 	"context"
+	"encoding/binary"
+	"errors"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
+
+	"tidewell.dev/homeport/internal/limits"
 )
 
-// grpcCall is what a connection is charged for one call: from when its headers have been decoded, before gRPC starts
-// a goroutine for it, until its handler returns. gRPC ends some calls without a handler, and those are charged until their context ends.
+// What gRPC holds for a call, beyond its headers and messages.
+const (
+	grpcCallBytes   = 32 << 10 // a unary call's goroutine, whose stack grows as it reads the store
+	grpcStreamBytes = 16 << 10 // a stream's goroutines
+	// A refusal that gRPC makes by itself may quote a header, at four bytes for each of the header's own.
+	grpcRefusalBytes = 4 * limits.HeaderBytes
+)
+
+// grpcCall is one stream of HTTP/2, for which its connection is charged as long as gRPC may hold anything of it.
+//
+// That is longer than its handler runs. gRPC has the headers before it starts a goroutine, it refuses some calls without
+// any handler, and it keeps a call that has ended until the last frame has been sent, which is when the caller likes. So the
+// charge begins before gRPC reads the next frame, and ends when the handler has returned and the stream has ended on the wire.
 type grpcCall struct {
-	from  *grpcConnection
-	bytes int
-	// claim leaves the end of the call to its handler. It reports false if the call has ended already.
+	from *grpcConnection
+	// claim leaves it to the handler to call served. It reports false if the call has ended without one.
 	claim func() bool
+
+	// These are guarded by the connection's lock.
+	bytes    int
+	accepted bool // it passed the screen
+	serving  bool // its handler may be running
+	onWire   bool
+}
+
+// frameHeader is the start of a frame of HTTP/2.
+type frameHeader [9]byte
+
+func (h *frameHeader) length() int            { return int(h[0])<<16 | int(h[1])<<8 | int(h[2]) }
+func (h *frameHeader) kind() http2.FrameType  { return http2.FrameType(h[3]) }
+func (h *frameHeader) has(f http2.Flags) bool { return http2.Flags(h[4]).Has(f) }
+func (h *frameHeader) stream() uint32         { return binary.BigEndian.Uint32(h[5:]) &^ (1 << 31) }
+
+var errStreamReused = errors.New("a stream's number was used twice")
+
+// noteReceived is given each frame other than DATA, before gRPC reads it.
+func (c *grpcConnection) noteReceived(h *frameHeader) error {
+	switch h.kind() {
+	case http2.FrameHeaders:
+		if h.stream() <= c.lastStream { // gRPC allows it after malformed headers, whose refusal would then end this call's charge.
+			return errStreamReused
+		}
+		c.lastStream, c.newest = h.stream(), &grpcCall{from: c, onWire: true}
+		c.mu.Lock()
+		c.streams[h.stream()] = c.newest
+		c.calls++
+		c.mu.Unlock()
+		fallthrough
+	case http2.FrameContinuation:
+		c.headersEnded = c.newest != nil && h.has(http2.FlagHeadersEndHeaders)
+	case http2.FrameRSTStream:
+		c.endStream(h.stream(), true)
+	default:
+	}
+	return nil
+}
+
+// noteJudged is called once gRPC has done with a call's headers. Unless it has let the call through to accept, it has queued a refusal.
+func (c *grpcConnection) noteJudged() {
+	call := c.newest
+	c.newest, c.headersEnded = nil, false
+	call.update(func() {
+		if !call.accepted {
+			call.bytes = grpcRefusalBytes
+		}
+	})
+}
+
+// noteSent is given all that gRPC has written.
+func (c *grpcConnection) noteSent(p []byte) {
+	for h := &c.sentHeader; len(p) > 0; {
+		skipped := min(c.sentLeft, len(p))
+		copied := copy(h[c.sentOfHeader:], p[skipped:])
+		p, c.sentLeft, c.sentOfHeader = p[skipped+copied:], c.sentLeft-skipped, c.sentOfHeader+copied
+		if c.sentOfHeader < len(h) {
+			return
+		}
+		c.sentLeft, c.sentOfHeader = h.length(), 0
+		if h.kind() == http2.FrameRSTStream || h.kind() == http2.FrameHeaders && h.has(http2.FlagHeadersEndStream) {
+			c.endStream(h.stream(), false)
+		}
+	}
+}
+
+// endStream notes a stream's last frame. A refusal on the headers is sent even if the caller resets the stream.
+func (c *grpcConnection) endStream(id uint32, byCaller bool) {
+	c.mu.Lock()
+	call := c.streams[id]
+	ended := call != nil && (call.accepted || !byCaller)
+	if ended {
+		delete(c.streams, id)
+	}
+	c.mu.Unlock()
+	if ended {
+		call.update(func() { call.onWire = false })
+	}
 }
 
 type callKey struct{}
 
-// beginCall runs in gRPC's reading goroutine, and returns the call's context.
-func (c *grpcConnection) beginCall(ctx context.Context, bytes int) context.Context {
-	call := &grpcCall{from: c, bytes: bytes}
-	c.asked = false
-	calls := c.change(0, 0, 1)
-	c.raw.hold(bytes)
+// accept charges for the call whose headers gRPC's reading goroutine has just decoded, and returns the call's context.
+func (c *grpcConnection) accept(ctx context.Context, bytes int) context.Context {
+	call := c.newest
+	calls := call.update(func() { call.bytes, call.accepted, call.serving = bytes, true, true })
 	call.claim = context.AfterFunc(ctx, func() {
-		c.noteRefusal()
-		call.end()
+		call.update(func() { call.bytes, call.serving = call.bytes+grpcRefusalBytes, false })
 	})
 	if calls > streamsPerConnection {
-		c.raw.pause() // gRPC is about to wait for the handler of a call that was reset, and that may be waiting for this slot.
+		c.raw.pause() // gRPC may be about to wait for the handler of a call that was reset, and that may be waiting for this slot.
 	}
 	return context.WithValue(ctx, callKey{}, call)
 }
 
 func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcCall) }
 
-func (call *grpcCall) end() {
-	call.from.change(0, 0, -1)
-	call.from.raw.hold(-call.bytes)
+func (call *grpcCall) served() { call.update(func() { call.serving = false }) }
+
+func (call *grpcCall) isHeld() bool { return call.serving || call.onWire }
+
+// update makes a change to the call, and the same to its connection's charge. It returns how many calls the connection then has.
+func (call *grpcCall) update(change func()) (calls int) {
+	c := call.from
+	c.mu.Lock()
+	if !call.isHeld() {
+		defer c.mu.Unlock()
+		return c.calls
+	}
+	before, dropped := call.bytes, 0
+	if change(); !call.isHeld() {
+		call.bytes = 0
+		if c.calls--; c.calls == 0 {
+			// What was sent to a call that ended early is dropped by gRPC unseen, and would be counted for ever.
+			dropped, c.unread, c.tinyFrames = c.unreadBytes(), 0, 0
+		}
+	}
+	calls, more := c.calls, call.bytes-before
+	c.mu.Unlock()
+	if dropped > 0 {
+		c.raw.arrived(-dropped)
+	}
+	if more != 0 {
+		c.raw.hold(more)
+	}
+	return calls
 }
 
 // countStream is the interceptor of every streaming call.
@@ -46,6 +163,6 @@ func countStream(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo
 	if !call.claim() {
 		return statusOf(errGone)
 	}
-	defer call.end()
+	defer call.served()
 	return handler(service, stream)
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 	"golang.org/x/sys/unix"
@@ -144,6 +145,9 @@ func TestACallThatNoHandlerSawHoldsNothing(t *testing.T) {
 	c.begin(pb.Homeport_Get_FullMethodName + "Nothing")
 	c.begin(pb.Homeport_Get_FullMethodName, [2]string{"grpc-timeout", "1n"})
 	c.begin(pb.Homeport_Get_FullMethodName, [2]string{"grpc-encoding", "unknown"})
+	c.begin(pb.Homeport_Get_FullMethodName, [2]string{"UPPER-CASE", "is malformed"})
+	c.begin(pb.Homeport_Get_FullMethodName, slices.Repeat([][2]string{{"too", "many"}}, 500)...)
+	must(0, c.WriteRSTStream(c.begin(pb.Homeport_Get_FullMethodName, [2]string{"x-bin", "?"}), http2.ErrCodeCancel))
 	must(0, c.WriteRSTStream(c.begin(pb.Homeport_Exchange_FullMethodName), http2.ErrCodeCancel))
 	c.settle()
 	await(func() bool { return s.connections.known.held.Load() < connectionBytes+grpcStreamBytes/2 })
@@ -190,6 +194,28 @@ func TestRefusalsThatACallerDoesNotTakeAreCharged(t *testing.T) {
 			}
 		})
 	}
+}
+
+// gRPC keeps a stream that has ended until its last frame has been sent, and the caller's window can forbid that.
+func TestACallIsChargedUntilItHasEndedOnTheWire(t *testing.T) {
+	const calls = 100
+	s, _ := start(t, &script{})
+	c := newRawCaller(t, s)
+	must(0, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0}))
+	for range calls {
+		c.message(c.begin(pb.Homeport_Exchange_FullMethodName, indexedHeaders...), &pb.RequestBatch{Requests: []*pb.Request{get(1, "rival")}}, true)
+	}
+	c.exchange(calls, http2.FrameHeaders)
+	await(func() bool {
+		var open dto.Metric
+		return s.meter.streams.Write(&open) == nil && open.Gauge.GetValue() == 0
+	})
+	if charged := s.connections.known.held.Load(); charged < calls*(grpcStreamBytes+9000) {
+		t.Errorf("each is charged for %d bytes", charged/calls)
+	}
+	must(0, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 1 << 20}))
+	c.exchange(calls, http2.FrameHeaders)
+	await(func() bool { return s.connections.known.held.Load() < connectionBytes+grpcStreamBytes })
 }
 
 // isStuck reports whether the server waits for a caller to take its answers, or has closed its connection.

@@ -14,15 +14,10 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"tidewell.dev/homeport/internal/frames"
-	"tidewell.dev/homeport/internal/limits"
 )
 
-// What gRPC holds, beyond messages.
+// What gRPC holds for a message, beyond its own bytes.
 const (
-	grpcCallBytes   = 32 << 10 // a unary call's goroutine, whose stack grows as it reads the store
-	grpcStreamBytes = 16 << 10 // a stream's goroutines
-	// A refusal that gRPC makes by itself may quote a header, at four bytes for each of the header's own.
-	grpcRefusalBytes   = 4 * limits.HeaderBytes
 	messageHeaderBytes = 5
 	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for a tiny frame: a frame of
 	// under tinyFrameBytes. A message of 1 MiB in frames of one byte would take 64.
@@ -32,8 +27,7 @@ const (
 
 // The frames of HTTP/2.
 const (
-	frameHeaderBytes = 9
-	largestFrame     = 16 << 10 // gRPC ends the connection at the header of a larger one
+	largestFrame = 16 << 10 // gRPC ends the connection at the header of a larger one
 	// gRPC's writer has no turn, and goes through all of a connection's streams for each setting that the caller sends.
 	// HTTP/2 defines under ten settings, of six bytes each.
 	largestSettings = 16 * 6
@@ -82,24 +76,26 @@ type grpcConnection struct {
 	credentials.AuthInfo
 
 	// These belong to gRPC's one reading goroutine.
-	reader    *bufio.Reader
-	frameLeft int  // bytes that gRPC may read before the next frame begins
-	turnUsed  bool // a frame other than DATA has had the turn
-	asked     bool // the last frame ended a call's headers, and the call has not begun
-	scratch   int  // gRPC's buffer for frames other than DATA, which never shrinks
+	reader       *bufio.Reader
+	frameLeft    int  // bytes that gRPC may read before the next frame begins
+	turnUsed     bool // a frame other than DATA has had the turn
+	scratch      int  // gRPC's buffer for frames other than DATA, which never shrinks
+	lastStream   uint32
+	newest       *grpcCall // until gRPC has judged its headers
+	headersEnded bool      // the last frame was the last of those
 
-	// writing is held while gRPC writes.
-	writing sync.Mutex
+	// writing is held while gRPC writes, and guards where it is in its frames.
+	writing                sync.Mutex
+	sentHeader             frameHeader
+	sentOfHeader, sentLeft int
 
 	mu     sync.Mutex
 	unread int
 	// tinyFrames is how many may be among the unread bytes. Nothing says which message they were in, so it falls only
 	// when fewer bytes than that are unread.
 	tinyFrames int
-	calls      int
-	// refusals may be in the queue of gRPC's writer. They are charged for while it is sending, which is for as long as the caller likes.
-	refusals int
-	sending  bool
+	calls      int                  // that are charged for
+	streams    map[uint32]*grpcCall // those of them that have not ended on the wire
 }
 
 // countingCredentials puts a grpcConnection above each handshake, or serves the connection itself if it speaks plain frames.
@@ -122,7 +118,7 @@ func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credential
 		c.server.serveFrames(secured)
 		return nil, nil, credentials.ErrConnDispatched
 	}
-	counted := &grpcConnection{securedConnection: secured, AuthInfo: info, frameLeft: len(http2.ClientPreface)}
+	counted := &grpcConnection{securedConnection: secured, AuthInfo: info, frameLeft: len(http2.ClientPreface), streams: map[uint32]*grpcCall{}}
 	counted.reader = bufio.NewReaderSize(readerFunc(counted.fill), readBufferBytes)
 	return counted, counted, nil
 }
@@ -136,36 +132,9 @@ func connectionOf(call context.Context) *grpcConnection {
 func (c *grpcConnection) Write(p []byte) (int, error) {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	var sent int
-	c.recount(func() {
-		if c.sending = true; len(p) < writeBufferBytes { // gRPC sends less than its buffer only when its queue is empty.
-			sent = c.refusals
-		}
-	})
-	defer c.recount(func() { c.sending, c.refusals = false, c.refusals-sent })
-	return c.securedConnection.Write(p)
-}
-
-// noteRefusal counts a call that has ended without a handler. No more than a connection's streams can be in the queue.
-func (c *grpcConnection) noteRefusal() {
-	c.recount(func() { c.refusals = min(c.refusals+1, streamsPerConnection) })
-}
-
-func (c *grpcConnection) recount(change func()) {
-	charged := func() int {
-		if c.sending {
-			return c.refusals * grpcRefusalBytes
-		}
-		return 0
-	}
-	c.mu.Lock()
-	before := charged()
-	change()
-	more := charged() - before
-	c.mu.Unlock()
-	if more != 0 {
-		c.raw.hold(more)
-	}
+	n, err := c.securedConnection.Write(p)
+	c.noteSent(p[:n])
+	return n, err
 }
 
 type readerFunc func([]byte) (int, error)
@@ -205,21 +174,21 @@ func (c *grpcConnection) Read(p []byte) (int, error) {
 
 // beginFrame charges for the next frame. Unless that is DATA, which gRPC only queues, it has a turn of its own.
 func (c *grpcConnection) beginFrame() error {
-	if c.asked {
-		c.asked = false
-		c.noteRefusal()
+	if c.headersEnded {
+		c.noteJudged()
 	}
-	header, err := c.reader.Peek(frameHeaderBytes)
+	peeked, err := c.reader.Peek(len(frameHeader{}))
 	if err != nil {
 		return err
 	}
-	length, kind := min(int(header[0])<<16|int(header[1])<<8|int(header[2]), largestFrame), http2.FrameType(header[3])
-	c.frameLeft = frameHeaderBytes + length
+	header := frameHeader(peeked)
+	length, kind := min(header.length(), largestFrame), header.kind()
+	c.frameLeft = len(header) + length
 	switch {
 	case kind == http2.FrameData && length < tinyFrameBytes:
-		c.change(length, min(length, 1), 0)
+		c.change(length, min(length, 1))
 	case kind == http2.FrameData:
-		c.change(length, 0, 0)
+		c.change(length, 0)
 	case kind == http2.FrameSettings && length > largestSettings:
 		return errSettings
 	default:
@@ -228,34 +197,30 @@ func (c *grpcConnection) beginFrame() error {
 			c.raw.resume()
 		}
 		c.turnUsed = true
-		c.asked = (kind == http2.FrameHeaders || kind == http2.FrameContinuation) && http2.Flags(header[4]).Has(http2.FlagHeadersEndHeaders)
 		if length > c.scratch {
 			c.raw.hold(length - c.scratch)
 			c.scratch = length
 		}
+		err = c.noteReceived(&header)
 	}
 	if c.raw.isClosed() {
 		return net.ErrClosed
 	}
-	return nil
+	return err
 }
 
 // consumed notes that a handler has finished with a message of so many bytes.
-func (c *grpcConnection) consumed(message int) { c.change(-message-messageHeaderBytes, 0, 0) }
+func (c *grpcConnection) consumed(message int) { c.change(-message-messageHeaderBytes, 0) }
 
-// change returns the number of calls.
-func (c *grpcConnection) change(unread, tinyFrames, calls int) int {
+func (c *grpcConnection) change(unread, tinyFrames int) {
 	c.mu.Lock()
-	before := c.unread + c.tinyFrames*frameOverheadBytes
-	c.unread, c.calls = max(0, c.unread+unread), c.calls+calls
-	if calls < 0 && c.calls == 0 {
-		// What was sent to a call that ended early is dropped by gRPC unseen, and would be counted for ever.
-		c.unread = 0
-	}
+	before := c.unreadBytes()
+	c.unread = max(0, c.unread+unread)
 	c.tinyFrames = min(c.tinyFrames+tinyFrames, c.unread)
-	more := c.unread + c.tinyFrames*frameOverheadBytes - before
-	calls = c.calls
+	more := c.unreadBytes() - before
 	c.mu.Unlock()
 	c.raw.arrived(more)
-	return calls
 }
+
+// unreadBytes is called with the lock held.
+func (c *grpcConnection) unreadBytes() int { return c.unread + c.tinyFrames*frameOverheadBytes }

@@ -101,7 +101,7 @@ func (s *Server) tap(ctx context.Context, call *tap.Info) (context.Context, erro
 	if call.FullMethodName == pb.Homeport_Exchange_FullMethodName {
 		bytes = grpcStreamBytes
 	}
-	return connectionOf(ctx).beginCall(ctx, bytes+len(call.FullMethodName)+headersBytes(call.Header)), nil
+	return connectionOf(ctx).accept(ctx, bytes+len(call.FullMethodName)+headersBytes(call.Header)), nil
 }
 
 // screen turns a stranger away on seeing the headers, before a byte of the message is kept.
@@ -155,7 +155,7 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 		if !call.claim() {
 			return nil, statusOf(errGone)
 		}
-		defer call.end()
+		defer call.served()
 		from := call.from
 		var body codec.Frame
 		if err := receive(&body); err != nil {
@@ -197,6 +197,5 @@ func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, e
 	}
 	p := newParcel(to)
 	p.encode(body, size)
-	p.charge(callOf(ctx).bytes) // gRPC keeps the call for as long as it keeps its answer
 	return p.handOver(s.memory).buffer(), nil
 }
