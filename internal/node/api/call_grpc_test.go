@@ -116,10 +116,9 @@ func TestCallsTakeNoMoreThanTheyAreChargedFor(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, _ := start(t, &script{})
-			c, before, answers := newRawCaller(t, s), liveHeapBytes(), 0
+			c, before := newRawCaller(t, s), liveHeapBytes()
 			for range calls {
-				answers = open(c)
-				c.exchange(answers, http2.FrameHeaders)
+				c.exchange(open(c), http2.FrameHeaders)
 			}
 			c.settle()
 			charged := s.connections.known.held.Load()
