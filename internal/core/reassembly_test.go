@@ -439,11 +439,30 @@ func TestAShardThatIsBeingReseededKeepsAllIfTheOtherRegionThenForgets(t *testing
 
 // The operator follows docs/runbooks/damaged-data.md.
 func TestAnOperatorCanGiveUpAShardWhoseWritesTheOtherRegionHasForgotten(t *testing.T) {
+	givenUpByAnOperator(t).healsItself()
+}
+
+// The shard serves again before its replicas have handed over the writes that are only in their Raft logs.
+func TestTheLedgerIsNotCalledCompleteWhileAReplicaHasWritesToFile(t *testing.T) {
+	c := givenUpByAnOperator(t)
+	c.heal()
+	var first *pb.StatusResponse
+	for tries := 0; !first.GetStrandedComplete() || first.State != "serving"; tries++ {
+		if first = c.status(east); tries == 100_000 {
+			c.Fatal("the ledger is never complete")
+		}
+		c.Run(time.Millisecond)
+	}
+	c.healsItself()
+	equal(c, "open items when the ledger was called complete", first.ItemsOpen(), c.status(east).ItemsOpen())
+}
+
+func givenUpByAnOperator(t *testing.T) *cluster {
 	c := stockedWithBadIndexes(t)
 	c.pushOutOfTheRaftLog()
 	c.forgetsAfterTheSurrender(unloadable["without its state"], c.awaitSurrender)
 	c.restartWithoutShardZero()
-	c.healsItself()
+	return c
 }
 
 func (c *cluster) restartWithoutShardZero() {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
@@ -35,6 +36,11 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		status.Versions = r.directory.Versions()
 		states := map[string]int{}
 		for _, report := range s.shards {
+			if report != nil && slices.Contains(s.rescuing, report.Shard) {
+				// The leader cannot know that another replica has more for the ledger. Other callers share the survey.
+				report = report.CloneVT()
+				report.Settled, report.StrandedComplete = false, false
+			}
 			states[report.GetState()]++
 			status.StrandedComplete = status.StrandedComplete && report.GetStrandedComplete()
 			if report.GetLeader() == "" {

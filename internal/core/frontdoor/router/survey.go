@@ -46,6 +46,7 @@ type survey struct {
 	traffic        []*pb.NodeTraffic
 	alarms         []string
 	replicasBehind uint32
+	rescuing       []uint32 // see routerpb.Answer
 }
 
 // askAll puts a question to every node, or to those that are not known to be down.
@@ -85,6 +86,9 @@ func (v *surveys) report() *routerpb.Answer {
 	for _, c := range v.host.Replicas() {
 		if c.Behind {
 			a.ReplicasBehind++
+		}
+		if c.Rescuing {
+			a.Rescuing = append(a.Rescuing, uint32(c.ID))
 		}
 		a.Alarms = append(a.Alarms, v.damageAlarms(c)...)
 	}
@@ -164,7 +168,7 @@ func (v *surveys) surveyor() (machine.Peer, bool) {
 func (v *surveys) surveyFor(answer func(*routerpb.Answer)) {
 	v.surveyHere(func(s *survey) {
 		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
-		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind})
+		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind, Rescuing: s.rescuing})
 	})
 }
 
@@ -206,6 +210,7 @@ func (s *survey) add(a *routerpb.Answer) {
 	}
 	s.traffic = append(s.traffic, a.GetTraffic()...)
 	s.replicasBehind += a.GetReplicasBehind()
+	s.rescuing = append(s.rescuing, a.GetRescuing()...)
 	for _, alarm := range a.GetAlarms() {
 		if !slices.Contains(s.alarms, alarm) {
 			s.alarms = append(s.alarms, alarm)

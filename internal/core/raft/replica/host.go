@@ -189,6 +189,8 @@ type ReplicaReport struct {
 	Held    bool
 	// Lost are the values that no replica within reach has supplied.
 	Lost []*engine.Damage
+	// Rescuing says that it has given up entries whose writes it has yet to hand to the leader (rescue.go).
+	Rescuing bool
 }
 
 // Replicas describes this node's replicas, in order of ID.
@@ -201,6 +203,7 @@ func (h *Host) Replicas() []ReplicaReport {
 			reports = append(reports, ReplicaReport{
 				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.replicator.settled(),
 				Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned(), Lost: g.LostValues(),
+				Rescuing: len(keptFor(g.logMender.log.head.Kept, needRescue...)) > 0,
 			})
 		}
 	}
