@@ -92,15 +92,23 @@ func (s *shelf) places(node, pattern, key string) (found []place) {
 // flip damages a record wherever some files of a node hold it.
 func (s *shelf) flip(node, pattern, key string) {
 	s.t.Helper()
-	places := s.places(node, pattern, key)
-	if len(places) == 0 {
-		s.t.Fatalf("%s has record %s in no %s", node, key, pattern)
+	flipped := false
+	for search := true; search; {
+		search = false
+		for _, p := range s.places(node, pattern, key) {
+			file, err := os.OpenFile(p.path, os.O_WRONLY, 0)
+			if errors.Is(err, os.ErrNotExist) {
+				search = true // A compaction has just moved the record to another file.
+				continue
+			}
+			s.Must(err)
+			_, err = file.WriteAt([]byte{document(key)[10] ^ 1}, int64(p.offset))
+			s.Must(errors.Join(err, file.Close()))
+			flipped = true
+		}
 	}
-	for _, p := range places {
-		file, err := os.OpenFile(p.path, os.O_WRONLY, 0)
-		s.Must(err)
-		_, err = file.WriteAt([]byte{document(key)[10] ^ 1}, int64(p.offset))
-		s.Must(errors.Join(err, file.Close()))
+	if !flipped {
+		s.t.Fatalf("%s has record %s in no %s", node, key, pattern)
 	}
 }
 
