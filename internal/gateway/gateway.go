@@ -150,7 +150,8 @@ type dialer = func(ctx context.Context, to pb.Region, address string) (net.Conn,
 func (c Config) dialer(region pb.Region) dialer {
 	return func(ctx context.Context, to pb.Region, address string) (net.Conn, error) {
 		if c.Proxy == "" || to == region {
-			return new(net.Dialer).DialContext(ctx, "tcp", address)
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return quiet.Conn(conn), err
 		}
 		return process.DialThrough(ctx, c.Proxy, "gateway-"+region.Name(), address)
 	}

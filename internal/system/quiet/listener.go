@@ -19,6 +19,14 @@ func (l Listener) Accept() (net.Conn, error) {
 	return accepted, err
 }
 
+// Conn returns a TCP connection that is read and written quietly, and any other as it is.
+func Conn(dialled net.Conn) net.Conn {
+	if tcp, ok := dialled.(*net.TCPConn); ok {
+		return conn{tcp, NewStream(tcp), nil}
+	}
+	return dialled
+}
+
 type conn struct {
 	*net.TCPConn
 	stream *Stream
