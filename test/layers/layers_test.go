@@ -21,7 +21,7 @@ var rows = [][]string{
 	{"test/history", "operate/snapshot"},
 	{"local", "node", "gateway"},
 	{"node/api"},
-	{"node/api/rest"},
+	{"node/api/rest", "node/api/lean"},
 	{"node/api/validate", "node/console", "client", "clusterfile", "machine/process", "machine/sim"},
 	{"node/auth", "certs", "system/clock", "system/memory", "system/threads", "system/direct", "system/pace", "system/pagecache", "core"},
 	{"core/frontdoor/router"},

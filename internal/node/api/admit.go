@@ -201,7 +201,9 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 func (s *Server) ask(ctx context.Context, l lone, p pass) (_ answer, answered bool) {
 	replies := make(chan answer, 1)
 	b := s.newBatch(ctx.Done(), l.caller, []pass{p}, loneCopies, func(a answer) {
-		a.Response = a.CloneVT()
+		if s.config.Upstream == nil {
+			a.Response = a.CloneVT()
+		}
 		replies <- a
 	})
 	b.submit(l.turn)

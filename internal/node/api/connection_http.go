@@ -34,6 +34,8 @@ type httpConnection struct {
 	lastRead, headers int // bytes in memory
 
 	body int // likewise, and it belongs to the handler
+
+	unread []byte // was counted when it was first read, and belongs to whoever reads
 }
 
 type httpListener struct {
@@ -53,7 +55,21 @@ func (l httpListener) Accept() (net.Conn, error) {
 	return c, nil
 }
 
+// Unread implements [lean.Conn]. It gives up the turn, since another goroutine will go on.
+func (c *httpConnection) Unread(p []byte) {
+	c.unread = p
+	c.raw.pause()
+}
+
 func (c *httpConnection) Read(p []byte) (int, error) {
+	if len(c.unread) > 0 {
+		if open := c.raw.resume(); !open {
+			return 0, net.ErrClosed
+		}
+		n := copy(p, c.unread)
+		c.unread = bytes.Clone(c.unread[n:])
+		return n, nil
+	}
 	n, err := c.Conn.Read(p)
 	if n > 0 && !c.raw.handled.Load() {
 		c.recount(func() {

@@ -17,6 +17,7 @@ type Upstream interface {
 	// Learn sees that the backend's directory has a token, if the token is valid. It may have to ask a node.
 	Learn(ctx context.Context, token string, hash auth.Hash) *pb.Error
 	// Forward is [Backend.Submit] for every kind of request. It starts no further attempt once gone is closed.
+	// Each response is reply's to keep.
 	Forward(gone <-chan struct{}, actor string, requests []*pb.Request, reply func(*pb.Response))
 }
 

@@ -7,6 +7,7 @@
 // All of that is done in turns, which package gate gives out. A turn begins beneath the protocols, when bytes are read from a
 // socket (connection.go), and the memory that gRPC and net/http hold is counted there too (connections.go). A new connection is a
 // stranger's until it has shown a token (probation.go), and waits for room among the others (lobby.go).
+// In a gateway, package lean serves the plainest HTTP requests in place of net/http, on the same connections and with the same handler.
 //
 // It holds no data and decides nothing about it. Its invariants:
 //
@@ -39,6 +40,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/node/api/gate"
+	"tidewell.dev/homeport/internal/node/api/lean"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -103,6 +105,11 @@ type Server struct {
 	store sync.RWMutex
 
 	http *http.Server
+	// front takes the HTTP port's connections: it is http itself, or in a gateway a lean server before that.
+	front interface {
+		Serve(net.Listener) error
+		Shutdown(context.Context) error
+	}
 	grpc *grpc.Server
 
 	draining context.Context // ends when Shutdown starts
@@ -140,13 +147,16 @@ func New(config Config) *Server {
 	s.activeStreams.processors = processors
 	s.thaw.start(s.draining)
 	s.http, s.grpc = s.newHTTP(), s.newGRPC()
+	if s.front = s.http; config.Upstream != nil {
+		s.front = lean.New(s.http, "/v1/tenants/")
+	}
 	s.registerQuotas(config.Registry)
 	return s
 }
 
 // ServeHTTPOn serves HTTP on a plain TCP listener until Shutdown.
 func (s *Server) ServeHTTPOn(listener net.Listener) error {
-	if err := s.http.Serve(httpListener{s.connections.listen(listener), s.config.TLS}); !errors.Is(err, http.ErrServerClosed) {
+	if err := s.front.Serve(httpListener{s.connections.listen(listener), s.config.TLS}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
@@ -172,7 +182,7 @@ func (s *Server) Shutdown(ctx context.Context) {
 		s.grpc.GracefulStop()
 		close(drained)
 	}()
-	if s.http.Shutdown(ctx) != nil {
+	if s.front.Shutdown(ctx) != nil {
 		_ = s.http.Close() // Its error would be that of closing the listener again.
 	}
 	<-drained

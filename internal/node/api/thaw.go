@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/node/api/lean"
 	"tidewell.dev/homeport/internal/system/clock"
 )
 
@@ -17,6 +18,9 @@ const (
 	// hangUpWait is long enough to read on, from a request to the end of its connection.
 	hangUpWait = 100 * time.Millisecond
 )
+
+// A gateway starts to read on only after a delay, which must leave most of that wait.
+const _ = uint(hangUpWait/2 - lean.WatchDelay)
 
 // thaw notices that the process was frozen. Requests then wait in its sockets for any length of time,
 // and look new. One whose caller gave up long ago would be a queued write.
