@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"tidewell.dev/homeport/internal/bench"
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/system/memory"
 )
 
 type benchFlags struct {
@@ -85,11 +88,26 @@ func (f *benchFlags) run(command *cobra.Command) error {
 	if f.loadOnly {
 		return bench.Load(command.Context(), config)
 	}
+	if f.via != "nodes" && config.Parts > 1 {
+		shareMachine(command.Context(), config.HighestRate())
+	}
 	raw, err := bench.Run(command.Context(), config)
 	if err != nil {
 		return err
 	}
 	return f.output.deliver(command, raw)
+}
+
+// shareMachine suits a generator to running beside many others and their gateways. GOMAXPROCS and GOGC, if set, prevail.
+//
+// Go would wake a spare thread for each request of a quiet part, only to have it spin. And such a part's heap is so small
+// that it would be collected several times a second.
+func shareMachine(ctx context.Context, rate float64) {
+	const leastThreads, ratePerThread, garbageBytes = 2, 4000, 64 << 20
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), leastThreads+int(rate/ratePerThread)))
+	}
+	go memory.LeaveRoom(ctx, garbageBytes)
 }
 
 func (f *benchFlags) config() (bench.Config, error) {

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"net"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/bench/workload"
 	"tidewell.dev/homeport/internal/clusterfile"
 	"tidewell.dev/homeport/internal/local"
+	"tidewell.dev/homeport/internal/system/quiet"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -80,15 +82,21 @@ func (c *Config) UseGateways(clusterFile string, plainHTTP bool) (disconnect fun
 	}
 	if plainHTTP {
 		ctx, disconnect := context.WithCancel(context.Background())
-		c.Buyers = httpTarget{pb.East: newPool(ctx, east.HTTP, layout.Token, tls), pb.West: newPool(ctx, west.HTTP, layout.Token, tls)}
+		rate := c.HighestRate()
+		c.Buyers = httpTarget{pb.East: newPool(ctx, east.HTTP, layout.Token, tls, rate), pb.West: newPool(ctx, west.HTTP, layout.Token, tls, rate)}
 		return disconnect, nil
 	}
-	buyers, err := client.New(client.Config{East: []string{east.GRPC}, West: []string{west.GRPC}, Token: layout.Token, TLS: tls})
+	buyers, err := client.New(client.Config{East: []string{east.GRPC}, West: []string{west.GRPC}, Token: layout.Token, TLS: tls, Dial: dialQuietly})
 	if err != nil {
 		return nil, err
 	}
 	c.Buyers = buyers
 	return func() { buyers.Close() }, nil
+}
+
+func dialQuietly(ctx context.Context, _ pb.Region, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	return quiet.Conn(conn), err
 }
 
 // openFaults makes sure that the workload's faults can be made, before the load takes its time.

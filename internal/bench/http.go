@@ -3,8 +3,6 @@ package bench
 import (
 	"bufio"
 	"cmp"
-	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -12,18 +10,10 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"tidewell.dev/homeport/client"
-	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-)
-
-const (
-	// mostConnections is the size of a pool. A request that finds them all busy waits, and that counts in its latency.
-	mostConnections = 256
-	mostQueued      = 1 << 14
 )
 
 // httpTarget sends a buyer's gets, lists and commits as any program could: each is one request of HTTP/1.1 on a
@@ -35,88 +25,12 @@ const (
 type httpTarget [pb.West + 1]*pool
 
 func (h httpTarget) Send(call client.Call) {
-	p := h[call.Prefer]
-	select {
-	case p.calls <- httpCall{call, time.Now().Add(call.Timeout)}:
-		p.grow()
-	default:
-		call.Done(client.Result{Region: call.Prefer, Err: errNoConnection})
-	}
+	h[call.Prefer].send(httpCall{call, time.Now().Add(call.Timeout)})
 }
-
-var errNoConnection = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no connection to the gateway was free in time")
 
 type httpCall struct {
 	client.Call
 	deadline time.Time
-}
-
-// pool is the connections to one gateway. Each belongs to a goroutine.
-type pool struct {
-	ctx            context.Context
-	address, token string
-	security       *tls.Config
-	calls          chan httpCall
-	size           atomic.Int32
-	dialling       atomic.Bool
-}
-
-func newPool(ctx context.Context, url, token string, security *tls.Config) *pool {
-	_, address, _ := strings.Cut(url, "://")
-	return &pool{ctx: ctx, address: address, token: token, security: security, calls: make(chan httpCall, mostQueued)}
-}
-
-// grow opens one connection at a time, for as long as calls wait. If each of them opened its own, a stall of a tenth
-// of a second would start thousands, and the kernel's search for free ports would then take the whole machine.
-func (p *pool) grow() {
-	if len(p.calls) > 0 && p.size.Load() < mostConnections && p.ctx.Err() == nil && p.dialling.CompareAndSwap(false, true) {
-		p.size.Add(1)
-		go p.serve()
-	}
-}
-
-func (p *pool) dial() (net.Conn, error) {
-	dialer := &net.Dialer{Timeout: answerTimeout}
-	if p.security == nil {
-		return dialer.DialContext(p.ctx, "tcp", p.address)
-	}
-	return (&tls.Dialer{NetDialer: dialer, Config: p.security}).DialContext(p.ctx, "tcp", p.address)
-}
-
-// serve makes calls on a new connection until it fails. If it cannot be opened, one call fails for that.
-func (p *pool) serve() {
-	defer p.grow()
-	defer p.size.Add(-1)
-	conn, err := p.dial()
-	p.dialling.Store(false)
-	if err == nil {
-		defer conn.Close()
-		p.grow()
-	}
-	c := &httpConnection{pool: p, conn: conn, reader: bufio.NewReaderSize(conn, 16<<10)}
-	for open, lastUsed := true, time.Now(); open; {
-		var call httpCall
-		select {
-		case call = <-p.calls:
-		case <-p.ctx.Done():
-			return
-		}
-		result, now := client.Result{Region: call.Prefer, Attempts: 1}, time.Now()
-		switch {
-		case err != nil || now.After(call.deadline):
-			result.Err, open = errNoConnection, err == nil
-		case now.Sub(lastUsed) > limits.IdleTime/2: // The gateway may be about to close it.
-			p.calls <- call
-			return
-		default:
-			if failure := c.exchange(call, &result); failure != nil {
-				result.Response, result.Err, open = nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", failure), false
-				result.Err.OutcomeUnknown = call.Request.Writes()
-			}
-			lastUsed = now
-		}
-		call.Done(result)
-	}
 }
 
 type httpConnection struct {
@@ -154,10 +68,10 @@ func (c *httpConnection) exchange(call httpCall, result *client.Result) error {
 
 func (p *pool) appendRequest(b []byte, request *pb.Request) []byte {
 	method, path, body := translate(request)
-	b = fmt.Appendf(b, "%s /v1/tenants/%s%s HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\n", method, request.Tenant(), path, p.address, p.token)
+	b = appendAll(b, method, " /v1/tenants/", request.Tenant(), path, " HTTP/1.1\r\nHost: ", p.address, "\r\nAuthorization: Bearer ", p.token, "\r\n")
 	header := func(name, value string) {
 		if value != "" {
-			b = fmt.Appendf(b, "%s: %s\r\n", name, value)
+			b = appendAll(b, name, ": ", value, "\r\n")
 		}
 	}
 	header("Homeport-After", request.Token())
@@ -170,6 +84,13 @@ func (p *pool) appendRequest(b []byte, request *pb.Request) []byte {
 		}
 	}
 	return append(append(b, "\r\n"...), body...)
+}
+
+func appendAll(b []byte, parts ...string) []byte {
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	return b
 }
 
 // translate returns the rest of a request's path after its tenant. The generator's commits of several records have only puts without conditions.

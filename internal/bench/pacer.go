@@ -7,10 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/system/quiet"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -41,22 +40,30 @@ const (
 )
 
 // offer sends a phase's operations. It returns when the last is sent, not when it is answered.
-func (r *run) offer(ctx context.Context, p *plan) {
+func (r *run) offer(ctx context.Context, p *plan) error {
 	var pacers sync.WaitGroup
+	defer pacers.Wait()
 	n := 0
 	if p.rate > 0 {
 		n = int(math.Ceil(p.rate * (p.ReadsPerS + writeCost*p.WritesPerS) / (p.ReadsPerS + p.WritesPerS) / pacerRate))
 	}
 	for i := range n {
+		sleeper, err := quiet.NewSleeper()
+		if err != nil {
+			return err
+		}
 		stream := uint64(r.Part)<<40 | uint64(p.index)<<20 | uint64(i)
 		pacer := &pacer{
 			run: r, plan: p, random: rand.New(rand.NewPCG(uint64(r.Workload.Seed), stream)),
-			content: rand.New(rand.NewPCG(uint64(r.id), stream)),
+			content: rand.New(rand.NewPCG(uint64(r.id), stream)), sleeper: sleeper,
 		}
-		pacers.Go(func() { pacer.pace(ctx, p.rate/float64(n)) })
+		pacers.Go(func() {
+			defer sleeper.Close()
+			pacer.pace(ctx, p.rate/float64(n))
+		})
 	}
-	pacers.Wait()
 	r.sleepUntil(ctx, p.to)
+	return nil
 }
 
 // pacer is one stream of Poisson arrivals.
@@ -65,6 +72,8 @@ type pacer struct {
 	plan    *plan
 	random  *rand.Rand // from the seed: who does what, and when
 	content *rand.Rand // new in every run
+	// sleeper wakes it on time. The lateness of Go's own timers would be charged to the servers.
+	sleeper *quiet.Sleeper
 	// thinking is the conditional updates whose writes are not yet due, in order.
 	thinking []*conditional
 }
@@ -88,7 +97,7 @@ func (p *pacer) pace(ctx context.Context, rate float64) {
 		if len(p.thinking) > 0 {
 			wake = min(wake, p.thinking[0].due)
 		}
-		nap(min(max(wake-p.now(), shortestNap), longestNap))
+		p.sleeper.Sleep(min(max(wake-p.now(), shortestNap), longestNap))
 	}
 	for _, c := range p.thinking {
 		time.AfterFunc(c.due-p.now(), c.proceed)
@@ -101,13 +110,6 @@ func (p *pacer) release(now time.Duration) {
 		p.thinking[0].proceed()
 		p.thinking[0], p.thinking = nil, p.thinking[1:]
 	}
-}
-
-// nap sleeps in the kernel. An idle Go process rounds its own timers up to a millisecond, which
-// would be charged to the servers.
-func nap(d time.Duration) {
-	timeout := unix.NsecToTimeval(d.Nanoseconds())
-	_, _ = unix.Select(0, nil, nil, nil, &timeout) // if a signal ends it early, the caller naps again
 }
 
 // start begins the operation that arrives at the given time.

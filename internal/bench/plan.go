@@ -52,3 +52,17 @@ func spread(rate float64, weights []float64) []float64 {
 	}
 	return weights
 }
+
+// HighestRate returns the operations a second that this part sends in its busiest phase.
+func (c *Config) HighestRate() (highest float64) {
+	ranks := c.Workload.Split(c.Part, max(c.Parts, 1))
+	for i, phase := range c.Workload.Phases {
+		shares, _ := c.Workload.Shares(i)
+		mine := 0.0
+		for _, rank := range ranks {
+			mine += shares[rank]
+		}
+		highest = max(highest, mine*(phase.WritesPerS+phase.ReadsPerS))
+	}
+	return highest
+}

@@ -152,7 +152,9 @@ func (r *run) drive(ctx context.Context, plans []*plan) error {
 	for _, p := range plans {
 		r.sleepUntil(traffic, p.from)
 		before := usage.CPU()
-		r.offer(traffic, p)
+		if err := r.offer(traffic, p); err != nil {
+			return err
+		}
 		generator.CoresBusy = append(generator.CoresBusy, (usage.CPU()-before).Seconds()/p.Seconds)
 	}
 	followers.Wait()

@@ -76,15 +76,19 @@ func Govern(ctx context.Context, budget Bytes) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(budget - max(budget/16, programBytes)))
 	}
+	LeaveRoom(ctx, min(budget/8, 512<<20))
+}
+
+// LeaveRoom has Go collect after each so many bytes of garbage, until ctx ends. GOGC, if set, prevails.
+func LeaveRoom(ctx context.Context, room Bytes) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	room := uint64(min(budget/8, 512<<20))
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for current := uint64(0); ; {
 		metrics.Read(live)
 		// A change stops the world, so it is made only when the room is far off.
-		percent := max(100*room/max(live[0].Value.Uint64(), 16<<20), 10)
+		percent := max(100*uint64(room)/max(live[0].Value.Uint64(), 16<<20), 10)
 		if percent > current+current/2 || percent < current-current/4 {
 			current = percent
 			debug.SetGCPercent(int(percent))
