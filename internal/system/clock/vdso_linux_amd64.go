@@ -3,6 +3,7 @@ package clock
 import (
 	"bytes"
 	"debug/elf"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,13 +16,25 @@ import (
 // clockGettime is the address of that function, or zero if the kernel has none.
 var clockGettime = findInVDSO("__vdso_clock_gettime")
 
+// stack is what that function runs on. It needs some tens of bytes, but a hardened kernel may touch a whole page below
+// its stack pointer (go.dev/issue/20427). Room for that on the caller's own stack would double the stack of every connection.
+type stack [4608]byte
+
+var stacks = sync.Pool{New: func() any { return new(stack) }}
+
 // readInVDSO reports false if the caller must make the system call.
 func readInVDSO(t *unix.Timespec) bool {
-	return clockGettime != 0 && callClockGettime(clockGettime, unix.CLOCK_BOOTTIME, t) == 0
+	if clockGettime == 0 {
+		return false
+	}
+	s := stacks.Get().(*stack)
+	result := callClockGettime(clockGettime, unix.CLOCK_BOOTTIME, t, &s[len(s)-1])
+	stacks.Put(s)
+	return result == 0
 }
 
 //go:noescape
-func callClockGettime(function, clock uintptr, t *unix.Timespec) int32
+func callClockGettime(function, clock uintptr, t *unix.Timespec, top *byte) int32
 
 // findInVDSO returns the address of a function, or zero.
 func findInVDSO(name string) uintptr {

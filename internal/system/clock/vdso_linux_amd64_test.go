@@ -10,8 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The readers are new goroutines, whose stacks must grow for the call. Meanwhile the collector and the profiler
-// interrupt them with signals, and the collector shrinks those stacks again.
+// The collector and the profiler interrupt the readers with signals, also while they are on a stack that Go does not know.
 func TestTheVDSOAgreesWithTheSystemCall(t *testing.T) {
 	if clockGettime == 0 {
 		t.Skip("this kernel has no vDSO")
