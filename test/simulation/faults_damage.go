@@ -97,6 +97,13 @@ func (p *process) contents(path string) []byte {
 	return data
 }
 
+func (p *process) allOf(dir string) (data []byte) {
+	for _, path := range p.files(dir) {
+		data = append(data, p.contents(path)...)
+	}
+	return data
+}
+
 func (f *fault) spoil(p *process, path string, damage func(data []byte)) {
 	if err := p.disk.files.Spoil(path, damage); err != nil {
 		f.failf("damaging %s on %s: %w", path, p.name, err)
@@ -127,37 +134,72 @@ func (f *fault) flipRecords(h *harm) {
 		for range min(len(tags), mostFlips) {
 			if tag := pick(f.rand, tags...); len(h.records[tag]) < 2 && !slices.Contains(h.records[tag], p) {
 				h.records[tag] = append(h.records[tag], p)
-				flipped := []byte(tag)
-				flipped[len(h.records[tag])] ^= 0x80
-				f.replace(p, []byte(tag), flipped)
-				h.flips = append(h.flips, flip{p, tag, string(flipped)})
+				spoiled := flipped([]byte(tag), len(h.records[tag]))
+				f.replace(p, []byte(tag), spoiled)
+				h.flips = append(h.flips, flip{p, tag, string(spoiled)})
 			}
 		}
 	}
-	if f.regionLost == f.region {
+	if f.regionLost.Valid() {
 		f.spareLastReplicas(h.flips[earlier:])
 	}
 }
 
-// spareLastReplicas is for a region that has returned to old disks. Those may be of different moments, so that the node which
-// damageRecords spares is from before a record was written, and every log has dropped it. No system can read a record that is
-// intact on no disk of either region, so its bits are flipped back.
+// spareLastReplicas is for a run in which a region has lost its disks. The node that damageRecords spares may never have had a
+// record, because it was behind or its old disk is from before the write, and the other region then need not have it either.
+// No system can read a record that is intact on no disk of either region, so its bits are flipped back.
 //
-// It must be given only the flips that the present fault has made or brought back. If the last copy of a record goes at any
-// other time, the system destroyed it, and the run must fail.
+// It must be given only the flips that the present fault has made or brought back, or whose sound copies it has taken away.
+// If the last copy of a record goes at any other time, the system destroyed it, and the run must fail.
 func (f *fault) spareLastReplicas(flips []flip) {
-	intact := map[string]bool{}
-	for _, p := range slices.Concat(f.nodes[pb.East], f.nodes[pb.West]) {
-		for _, path := range slices.Concat(p.files(storeDir), p.files(logDir)) {
-			for _, tag := range market.PaddingTag.FindAllString(string(p.contents(path)), -1) {
-				intact[tag] = true
-			}
-		}
-	}
+	intact := f.intactRecords()
 	for _, flip := range flips {
 		if !intact[flip.tag] {
 			f.replace(flip.on, []byte(flip.spoiled), []byte(flip.tag))
 		}
+	}
+}
+
+// intactRecords returns the tags of the records that some node has whole. The log of a node whose store has the record damaged
+// does not count: that node has saved the record, so it may write over the entry before anything has read the damage.
+func (r *run) intactRecords() map[string]bool {
+	intact := map[string]bool{}
+	for _, p := range slices.Concat(r.nodes[pb.East], r.nodes[pb.West]) {
+		stored, logged := p.allOf(storeDir), p.allOf(logDir)
+		for _, tag := range market.PaddingTag.FindAll(stored, -1) {
+			intact[string(tag)] = true
+		}
+		for _, tag := range market.PaddingTag.FindAll(logged, -1) {
+			if !intact[string(tag)] && !bytes.Contains(stored, flipped(tag, 1)) && !bytes.Contains(stored, flipped(tag, 2)) {
+				intact[string(tag)] = true
+			}
+		}
+	}
+	return intact
+}
+
+// flipped returns a tag as it is damaged on the first node that is hit, or on the second.
+func flipped(tag []byte, nth int) []byte {
+	tag = slices.Clone(tag)
+	tag[nth] ^= 0x80
+	return tag
+}
+
+// swapDisksSparingRecords gives the region its old disks or empty ones, and takes back the damage that this would make final.
+func (f *fault) swapDisksSparingRecords(empty bool) {
+	var flips []flip
+	if h := f.harm[f.region]; h != nil && !empty {
+		flips = slices.Clone(h.flips)
+	}
+	if h := f.harm[f.region.Other()]; h != nil {
+		intact := f.intactRecords()
+		flips = append(flips, slices.DeleteFunc(slices.Clone(h.flips), func(flip flip) bool { return !intact[flip.tag] })...)
+	}
+	for _, p := range f.nodes[f.region] {
+		p.swapDisk(empty)
+	}
+	if len(flips) > 0 {
+		f.spareLastReplicas(flips)
 	}
 }
 

@@ -71,10 +71,5 @@ func (f *fault) swapRegionDisks(empty bool) {
 	f.down(f.nodes[f.region]...)
 	f.truth.disksLost[f.region] = f.world.Now()
 	f.forgetTakeovers(f.region)
-	for _, p := range f.nodes[f.region] {
-		p.swapDisk(empty)
-	}
-	if h := f.harm[f.region]; h != nil && !empty {
-		f.spareLastReplicas(h.flips)
-	}
+	f.swapDisksSparingRecords(empty)
 }
