@@ -13,7 +13,8 @@ import (
 // Damage costs only what is damaged, and nothing is deleted because of it.
 //
 // The index says what a space holds, so it is kept twice: the manifest has a mirror, and so has every segment with
-// blocks in it. A read that fails in one file is made again in the other. Values are kept once, since other replicas
+// blocks in it. A read that fails in one file is made again in the other, and if both fail, the mirror fills in the
+// sectors that are zeroed in the first. Values are kept once, unless they share such a segment, since other replicas
 // have them. The index holds each one's checksum, so a damaged value is still known by its key and its contents, and
 // Repair can take it from anywhere without trusting the source.
 //

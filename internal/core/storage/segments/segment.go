@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -100,9 +101,28 @@ func (v *version) read(key []byte, at location, buffer []byte) ([]byte, error) {
 		if mirrorErr == nil {
 			return buffer, nil
 		}
+		if errors.Is(mirrorErr, engine.ErrChecksum) && remains != nil {
+			if fillZeroedSectors(remains, buffer, int(at.offset)); at.holds(remains) {
+				return remains, nil
+			}
+		}
 		err = fmt.Errorf("%w, and in its mirror %w", err, mirrorErr)
 	}
 	return nil, v.damaged(key, at, remains, err)
+}
+
+// sectorBytes is the least that a disk loses at once.
+const sectorBytes = 512
+
+// fillZeroedSectors copies from the mirror's bytes wherever a sector of the segment's has only zeros. Both start at an offset in their files.
+func fillZeroedSectors(remains, mirror []byte, offset int) {
+	for len(remains) > 0 {
+		n := min(len(remains), sectorBytes-offset%sectorBytes)
+		if len(bytes.TrimLeft(remains[:n], "\x00")) == 0 {
+			copy(remains[:n], mirror)
+		}
+		remains, mirror, offset = remains[n:], mirror[n:], offset+n
+	}
 }
 
 func readChecked(from file, at location, buffer []byte) error {

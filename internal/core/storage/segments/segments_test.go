@@ -289,6 +289,35 @@ func TestAnyOneFileOfTheIndexMayBeMissing(t *testing.T) {
 	}
 }
 
+// A value is mirrored if it shares a segment with blocks of the index. Other replicas need all that is left of it in either file.
+func TestWhatIsZeroedInASegmentIsTakenFromItsDamagedMirror(t *testing.T) {
+	const size, flipped = 3 * sectorBytes, sectorBytes + 100
+	for name, c := range map[string]struct {
+		damageMirror func([]byte)
+		whole        bool
+	}{
+		"another sector is zeroed": {func(data []byte) { clear(data[2*sectorBytes : 3*sectorBytes]) }, true},
+		"the same sector is hit":   {func(data []byte) { data[flipped] ^= 1 }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			disk, key, value := memfs.New(), record(1), bytes.Repeat([]byte{7}, size)
+			s := newSubject(t, 1, disk)
+			s.save(Edit{Pairs: map[string][]byte{key: value}})
+			s.must(disk.Spoil(s.space.segmentPath(1), func(data []byte) { clear(data[:2*sectorBytes]) }))
+			s.must(disk.Spoil(s.space.segmentPath(1)+".mirror", c.damageMirror))
+
+			got, err := s.reopened(disk).space.Get([]byte(key), nil)
+			want := bytes.Clone(value)
+			if d := engine.DamagedValue(err); d != nil && !c.whole {
+				got, want[flipped] = d.Remains, want[flipped]^1
+			}
+			if !bytes.Equal(got, want) {
+				t.Fatalf("bytes that are intact in one of the files were not returned (%v)", err)
+			}
+		})
+	}
+}
+
 // A snapshot is read from one view for minutes, and meeting damage is what has a segment swept and deleted.
 func TestAViewKeepsTheMirrorsOfSegmentsThatAreDeleted(t *testing.T) {
 	disk := memfs.New()
