@@ -232,10 +232,11 @@ func (f *fault) mangle(p *process, path string) {
 	})
 }
 
-// ruinStore damages any of one node's files, mirrors and all.
+// ruinStore damages any of one node's files, mirrors and all. It relies on a quorum's having all that the node has.
+// Old disks of different moments break that rule, so it waits while a region is on those and has yet to catch up.
 func (f *fault) ruinStore() {
 	h := f.mayHarm()
-	if h == nil || len(h.records)+len(h.entries) > 0 {
+	if h == nil || len(h.records)+len(h.entries) > 0 || f.uneven[f.region] {
 		return
 	}
 	if h.ruined == nil {
@@ -249,6 +250,26 @@ func (f *fault) ruinStore() {
 	}
 	f.victim = h.ruined
 	f.restartSome()
+}
+
+// copyDisk makes a node's old disk. A ruined store must not be newer than the other old disks, or it would have the only copy of
+// some writes, so those are then copied too.
+func (r *run) copyDisk(region pb.Region, p *process) {
+	nodes := []*process{p}
+	if h := r.harm[region]; h != nil && h.ruined == p {
+		nodes = r.nodes[region]
+	}
+	for _, p := range nodes {
+		p.oldDisk = p.disk.synced()
+	}
+}
+
+// awaitEvenDisks counts a region as uneven until all its nodes are ready, and so have all that the newest disk had.
+func (r *run) awaitEvenDisks(region pb.Region) {
+	r.uneven[region] = slices.ContainsFunc(r.nodes[region], func(p *process) bool { return p.core == nil || !p.core.Ready() })
+	if r.uneven[region] {
+		r.world.After(watchEvery, func() { r.awaitEvenDisks(region) })
+	}
 }
 
 // damageLog flips a bit in a record of every node's Raft log. Each is one that two other nodes have too, and keep.
