@@ -4,6 +4,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"testing"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -14,16 +15,7 @@ func TestDamageSparesALastCopyButDoesNotBringBackOneThatTheSystemDestroyed(t *te
 	damaged, sound := &process{disk: newDisk()}, &process{disk: newDisk()}
 	f := &fault{run: drawRun(firstDamagingSeed, slog.DiscardHandler), rand: rand.New(rand.NewPCG(1, 1)), region: pb.East}
 	f.nodes[pb.East], f.nodes[pb.West], f.regionLost = []*process{damaged}, []*process{sound}, pb.East
-	store := func(p *process, text string) {
-		folderErr := p.disk.files.MkdirAll(storeDir, 0o755)
-		file, err := p.disk.files.Create(path)
-		if err == nil {
-			_, err = file.Write([]byte(text))
-		}
-		if err = errors.Join(folderErr, err); err != nil {
-			t.Fatal(err)
-		}
-	}
+	store := func(p *process, text string) { writeFile(t, p, path, text) }
 	newHarm := func() *harm { return &harm{records: map[string][]*process{}} }
 
 	store(damaged, record)
@@ -37,5 +29,44 @@ func TestDamageSparesALastCopyButDoesNotBringBackOneThatTheSystemDestroyed(t *te
 	store(sound, "a bad repair")
 	if f.flipRecords(h); string(damaged.contents(path)) == record {
 		t.Fatal("a later fault mended a record whose last sound copy the system had destroyed")
+	}
+}
+
+func TestALossOfDisksTakesBackOnlyTheDamageThatItWouldMakeFinal(t *testing.T) {
+	const record, path = "~~abcdefghijkl", storeDir + "/1.seg"
+	for name, c := range map[string]struct {
+		inOtherRegion, inOwnLog string
+		takenBack               bool
+	}{
+		"the lost disks had the last sound copy":         {record, "", true},
+		"the only other is in a log that may be trimmed": {record, record, true},
+		"the system had destroyed the last":              {"a bad repair", "", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			damaged, other := &process{disk: newDisk()}, &process{disk: newDisk()}
+			f := &fault{run: drawRun(firstDamagingSeed, slog.DiscardHandler), rand: rand.New(rand.NewPCG(1, 1)), region: pb.East}
+			f.nodes[pb.East], f.nodes[pb.West] = []*process{damaged}, []*process{other}
+			writeFile(t, damaged, path, record)
+			f.flipRecords(f.mayHarm())
+			writeFile(t, damaged, logDir+"/1.log", c.inOwnLog)
+			writeFile(t, other, path, c.inOtherRegion)
+
+			f.region = pb.West
+			if f.swapDisksSparingRecords(true); (string(damaged.contents(path)) == record) != c.takenBack {
+				t.Fatalf("the record is now %q", damaged.contents(path))
+			}
+		})
+	}
+}
+
+func writeFile(t *testing.T, p *process, path, text string) {
+	t.Helper()
+	folderErr := p.disk.files.MkdirAll(filepath.Dir(path), 0o755)
+	file, err := p.disk.files.Create(path)
+	if err == nil {
+		_, err = file.Write([]byte(text))
+	}
+	if err = errors.Join(folderErr, err); err != nil {
+		t.Fatal(err)
 	}
 }
