@@ -109,6 +109,15 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
   one replica had the write. Its entry and one record were damaged in the same document, whose only sound copy lay in a retired log file. The file's new use had ended in the middle of that command, so its label was gone and the search passed it over.
   The other missing put was intact in the damaged entry. The search now ends by offering every run of bytes in the log's files that is framed as a document of the right size, and the checksum judges (`Scavenge` in `shard/rebuild.go`).
   The seed keeps its course up to that repair, and then needs no re-seed. We did not correct single bits by their checksum instead: that would pass the simulator, whose faults flip one bit, and do nothing for a damaged sector.
+- **Four of 30,000 seeds ended with damage after a loss of disks, and they looked alike.** We again listed every file that had each document, twenty times a simulated second, and found three causes.
+  - In 1061008957 the system was wrong. A run of the outbox shared a segment with the index, so it had a mirror. On two replicas the segment was zeroed, and the mirror was damaged elsewhere in the run than the third replica was.
+    A failed read gave only the segment's bytes as the value's remains. The mirror now fills in the zeroed sectors (`fillZeroedSectors` in `segments/segment.go`), and the seed passes with no other change to the system.
+  - In 1061001791 and 1061012508 the fault was wrong. It flipped a document on two replicas, the third had been behind and never had it, and the other region had lost its disks. It spared last copies only in the region that had lost them.
+    It now does so in both, and a loss of disks takes back the flips whose last sound copy it removes. One such document was still in the log of a node that had saved it, and was written over within 70 ms of the loss of disks, with its damage still unrepaired.
+    So that node's log no longer counts as a sound copy.
+  - In 1061003835 the fault was wrong too. One old disk had 41 entries of a shard and the others had 8, and the faults ruined the first one's index and both its manifests. The shard stopped and kept all that it had, as it should.
+    A ruined store is now never copied to an old disk without its neighbours, and no store is ruined while a region is catching up from old disks of different moments.
+    That has a price: the kept seeds reached a reassembly by that broken promise, and we have not counted how many runs still reach one. The stories in `internal/core` remain its tests.
 - A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 
@@ -137,7 +146,8 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.
 - Each search for a value that stays lost reads all the log's files twice, on every replica of the shard. The pause between searches grows to a minute. We have not timed one at full size.
-- The simulator counts a copy in a retired log file as intact, although the log may write over it before any node knows of the damage. It goes by a tag in the document, so it also counts one whose first bytes or length are already gone. A run could fail for that reason, through no fault of the system.
-- A simulated run can still fail if a region returns to old disks of which the newest has a ruined store, since that fault then damages the only copy of some writes. Of the four such failures that we traced in 2,000 runs, two had
-  records that are now made again. In one the fault had destroyed every copy of an idempotency key, so the write's item lacked it. In one the shard stopped and kept all that it had, as described above. The simulator excuses neither.
+- The simulator counts a copy in a retired log file as intact unless that node's store has the record damaged, although the log may write over it before any node knows of the damage. It goes by a tag in the document,
+  so it also counts a copy whose first bytes are gone, or one in a record that is about to be overwritten. A run could fail for those reasons, through no fault of the system.
+- The simulator does not ruin a store that has the only copy of some writes, since no system survives every such run. While it did, one of 2,000 harsh runs lost every copy of an idempotency key, and in one the shard stopped as described above.
+- A mirror adds to a value's remains only where the segment has zeros. Where the segment has other wrong bytes, or cannot be read, the mirror helps only if it has the whole value.
 - A zeroed record whose write had no idempotency key cannot be made again if its entry of the outbox is lost too, since nothing then says which offset and seq it had. If the other region lacks the write, its command is in the preserved logs.
