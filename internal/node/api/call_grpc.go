@@ -72,11 +72,10 @@ func (c *grpcConnection) noteReceived(h *frameHeader) error {
 func (c *grpcConnection) noteJudged() {
 	call := c.newest
 	c.newest, c.headersEnded = nil, false
-	call.update(func() {
-		if !call.accepted {
-			call.bytes = grpcRefusalBytes
-		}
-	})
+	if !call.accepted { // which only this goroutine sets
+		c.raw.hadItsChance()
+		call.update(func() { call.bytes = grpcRefusalBytes })
+	}
 }
 
 // noteSent is given all that gRPC has written.

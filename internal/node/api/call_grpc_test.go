@@ -217,6 +217,21 @@ func TestACallIsChargedUntilItHasEndedOnTheWire(t *testing.T) {
 	await(func() bool { return s.connections.known.held.Load() < connectionBytes+grpcStreamBytes })
 }
 
+// A connection on probation goes before newcomers, which one that sends call after call for gRPC to refuse must not.
+func TestACallThatGRPCRefusesEndsAStrangersProbation(t *testing.T) {
+	s, _ := start(t, &script{})
+	c := newRawCaller(t, s)
+	c.begin(pb.Homeport_Get_FullMethodName, [2]string{"x-bin", "?"})
+	c.settle()
+	s.connections.mu.Lock()
+	defer s.connections.mu.Unlock()
+	for served := range s.connections.strangers.owners["127.0.0.1"].connections {
+		if served.onProbation() {
+			t.Error("it is still on probation")
+		}
+	}
+}
+
 // isStuck reports whether the server waits for a caller to take its answers, or has closed its connection.
 func (c *rawCaller) isStuck(t *connections) bool {
 	t.mu.Lock()
