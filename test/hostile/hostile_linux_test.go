@@ -50,6 +50,7 @@ func TestAttacks(t *testing.T) {
 		{"calls left unread on many connections", func(a *assault) { callsLeftUnread(a, 600) }},
 		{"calls that are reset at once", callsReset},
 		{"streams with large indexed headers", streamsWithIndexedHeaders},
+		{"refusals left unread", refusalsLeftUnread},
 		{"pages left unread", func(a *assault) {
 			request := []byte(head("GET", "/v1/tenants/hog/records", a.tokens[hog]) + "\r\n")
 			a.from(200, func(target clusterfile.Node) { a.hold(target.HTTP, request) })
@@ -225,19 +226,22 @@ func callsReset(a *assault) {
 
 // streamsWithIndexedHeaders opens streams whose headers take 12 KB in a node, and 20 bytes on the wire.
 func streamsWithIndexedHeaders(a *assault) {
-	wire := bytes.NewBuffer(calls(0, "", "", 0, nil))
-	framer, headers := http2.NewFramer(wire, nil), newCallHeaders(a.tokens[hog], pb.Homeport_Exchange_FullMethodName)
-	headers.more = slices.Repeat([][2]string{{"x-bin", strings.Repeat("a", 3000)}}, 4)
-	for i := range uint32(200) {
-		_ = framer.WriteHeaders(headers.frame(2*i + 1))
-	}
+	wire := openStreams(200, a.tokens[hog], slices.Repeat([][2]string{{"x-bin", strings.Repeat("a", 3000)}}, 4)...)
 	a.from(1000, func(target clusterfile.Node) {
 		if conn := a.connect(target.GRPC); conn != nil {
 			defer conn.Close()
-			_, _ = conn.Write(wire.Bytes())
+			_, _ = conn.Write(wire)
 			_, _ = io.Copy(io.Discard, conn)
 		}
 	})
+}
+
+// refusalsLeftUnread makes calls that gRPC refuses by itself, before or after it has shown them to the node. Each refusal quotes a header in 14 KB.
+func refusalsLeftUnread(a *assault) {
+	long := strings.Repeat("\xff", 3500)
+	for _, wire := range [][]byte{openStreams(500, "", [2]string{"x-bin", long}), openStreams(250, a.tokens[hog], [2]string{"grpc-encoding", long})} {
+		a.from(200, func(target clusterfile.Node) { a.hold(target.GRPC, wire) })
+	}
 }
 
 func largeCommit(tenant string) *pb.Request {

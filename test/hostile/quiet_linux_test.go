@@ -2,7 +2,6 @@ package hostile
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -16,7 +15,6 @@ import (
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/local"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
 )
 
@@ -38,7 +36,7 @@ func TestANodeOfFourGiBHoldsTenThousandQuietConnections(t *testing.T) {
 	}{
 		{"HTTP", nil, func(conn net.Conn) error { return askRoutes(conn, token) }},
 		{"frames", hello(token), pingOverFrames},
-		{"gRPC streams", openStream(token), pingOverGRPC},
+		{"gRPC streams", openStreams(1, token), pingOverGRPC},
 	} {
 		t.Run(kind.name, func(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), 2*harness.Timeout)
@@ -98,10 +96,4 @@ func pingOverGRPC(conn net.Conn) error {
 			return err
 		}
 	}
-}
-
-func openStream(token string) []byte {
-	wire := bytes.NewBuffer(calls(0, "", "", 0, nil))
-	_ = http2.NewFramer(wire, nil).WriteHeaders(newCallHeaders(token, pb.Homeport_Exchange_FullMethodName).frame(1))
-	return wire.Bytes()
 }

@@ -143,6 +143,17 @@ func calls(count int, token, method string, claimed int, message []byte) []byte 
 	return wire.Bytes()
 }
 
+// openStreams returns the bytes of an HTTP/2 connection that opens so many Exchange streams, each with some further headers.
+func openStreams(count uint32, token string, more ...[2]string) []byte {
+	wire := bytes.NewBuffer(calls(0, "", "", 0, nil))
+	framer, headers := http2.NewFramer(wire, nil), newCallHeaders(token, pb.Homeport_Exchange_FullMethodName)
+	headers.more = more
+	for i := range count {
+		_ = framer.WriteHeaders(headers.frame(2*i + 1))
+	}
+	return wire.Bytes()
+}
+
 func grpcMessage(claimed int, message []byte) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{0}, uint32(claimed)), message...)
 }
