@@ -26,10 +26,10 @@ type connection struct {
 
 // dial returns a connection that lasts until ctx ends, once the node has answered a ping on it. Calls wait for
 // that answer, so that those refused by a frozen node or for a bad token are known not to have been applied.
-func (r *region) dial(ctx context.Context, address string) (*connection, error) {
+func (r *region) dial(ctx context.Context, address string) (_ *connection, answer *pb.ResponseBatch, _ error) {
 	raw, err := r.cluster.config.Dial(ctx, r.name, address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = raw.Close() })
 	c := &connection{cork: &frames.Cork{Conn: raw}}
@@ -46,10 +46,10 @@ func (r *region) dial(ctx context.Context, address string) (*connection, error) 
 
 	header, ping := frames.Wrap([]byte(r.cluster.hello()), false), frames.Wrap(nil, false)
 	if _, err := fmt.Fprintf(c.secured, "%s%s%s", frames.Preface, header, ping); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	_, err = c.receive()
-	return c, err
+	answer, err = c.receive()
+	return c, answer, err
 }
 
 // send writes a batch that was built behind room for its header.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -38,10 +39,29 @@ func (n *node) health() health {
 	return answering
 }
 
+func (n *node) noteBehind(shards []uint32) {
+	if len(shards) > 0 {
+		n.behind.Store(new(shards))
+	} else if n.behind.Load() != nil {
+		n.behind.Store(nil)
+	}
+}
+
+// serves reports whether the node is answering, and would not pass a read of the shard on to another.
+func (n *node) serves(shard uint32) bool {
+	if behind := n.behind.Load(); behind != nil {
+		if _, found := slices.BinarySearch(*behind, shard); found {
+			return false
+		}
+	}
+	return n.health() == answering
+}
+
 // sweep runs once a tick: it probes a quiet node, and takes back the calls that should wait no longer.
 func (n *node) sweep(now time.Time) {
 	n.speed.fade()
-	if n.owed.Load() == 0 && n.quiet.Load() == 0 {
+	// A node that is behind may be sent no calls, so only a ping would show that it has caught up.
+	if n.owed.Load() == 0 && n.quiet.Load() == 0 && n.behind.Load() == nil {
 		return
 	}
 	quiet := int(n.quiet.Add(1))

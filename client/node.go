@@ -26,6 +26,7 @@ type node struct {
 	owed     atomic.Int32 // calls that are queued or sent
 	speed    speed
 	askedGap atomic.Int64             // between batches of reads
+	behind   atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
 	boarding atomic.Bool              // a batch is waiting to leave
 	reads    timetable                // also for the other copies of its shards, if it has the lowest address of them
 	quiet    atomic.Int32             // ticks since it was heard, while it owed something
@@ -92,6 +93,7 @@ func (n *node) release(k *call) {
 func (n *node) heard(batch *pb.ResponseBatch) {
 	n.quiet.Store(0)
 	n.askedGap.Store(int64(time.Duration(batch.ReadGapUs) * time.Microsecond))
+	n.noteBehind(batch.Behind)
 	responses := batch.Responses
 	calls := make([]*call, len(responses))
 	n.mu.Lock()

@@ -34,12 +34,13 @@ type routes struct {
 	shards [][]*node // the likely leader first; empty until a node has told
 }
 
-// replicas returns the nodes that hold a tenant, if they are known.
-func (r *routes) replicas(tenant string) []*node {
+// replicas returns the nodes that hold a tenant, if they are known, and its shard.
+func (r *routes) replicas(tenant string) (_ []*node, shard uint32) {
 	if tenant == "" || len(r.shards) == 0 {
-		return nil
+		return nil, 0
 	}
-	return r.shards[pb.ShardOf(tenant, len(r.shards))]
+	shard = pb.ShardOf(tenant, len(r.shards))
+	return r.shards[shard], shard
 }
 
 func newRegion(c *cluster, name pb.Region, seeds []string) *region {
@@ -52,7 +53,7 @@ func newRegion(c *cluster, name pb.Region, seeds []string) *region {
 // choose returns a node for the call's next attempt, no worse than the given health, or nil.
 func (r *region) choose(k *call, worst health) *node {
 	routes := r.routes.Load()
-	replicas := routes.replicas(k.tenant)
+	replicas, shard := routes.replicas(k.tenant)
 	if k.traits.writes {
 		for _, n := range replicas {
 			if n != k.node && n.health() <= worst {
@@ -60,7 +61,7 @@ func (r *region) choose(k *call, worst health) *node {
 			}
 		}
 	}
-	if n := reader(replicas, k.node); n != nil {
+	if n := reader(replicas, shard, k.node); n != nil {
 		return n
 	}
 	for _, nodes := range [...][]*node{replicas, routes.nodes} {

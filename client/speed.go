@@ -25,9 +25,9 @@ func (s *speed) observe(took time.Duration) {
 // fade runs once a tick, so that a node that is passed over is in time tried again.
 func (s *speed) fade() { s.mean.Add(-s.mean.Load() / 64) }
 
-func (n *node) keepsUpWith(replicas []*node) bool {
+func (n *node) keepsUpWith(replicas []*node, shard uint32) bool {
 	for _, other := range replicas {
-		if other.health() == answering &&
+		if other.serves(shard) &&
 			(n.owed.Load() > 2*other.owed.Load()+slackCalls || n.speed.get() > other.speed.get()*3/2+slackTime) {
 			return false
 		}
@@ -37,23 +37,23 @@ func (n *node) keepsUpWith(replicas []*node) bool {
 
 // reader returns the copy for a read. The leader has all the writes of its cell to see to, so it is
 // asked only when it is much quicker than both the others.
-func reader(replicas []*node, avoid *node) *node {
+func reader(replicas []*node, shard uint32, avoid *node) *node {
 	if len(replicas) == 0 {
 		return nil
 	}
-	if n := quickest(replicas[1:], replicas, avoid); n != nil {
+	if n := quickest(replicas[1:], replicas, shard, avoid); n != nil {
 		return n
 	}
-	return quickest(replicas[:1], replicas, avoid)
+	return quickest(replicas[:1], replicas, shard, avoid)
 }
 
 // quickest returns a candidate that keeps up with all the copies: the one whose batch is about to leave, or any.
-func quickest(candidates, replicas []*node, avoid *node) (chosen *node) {
+func quickest(candidates, replicas []*node, shard uint32, avoid *node) (chosen *node) {
 	first := rand.IntN(max(1, len(candidates)))
 	for i := range candidates {
 		n := candidates[(first+i)%len(candidates)]
 		boarding := n.boarding.Load()
-		if (chosen == nil || boarding) && n != avoid && n.health() == answering && n.keepsUpWith(replicas) {
+		if (chosen == nil || boarding) && n != avoid && n.serves(shard) && n.keepsUpWith(replicas, shard) {
 			chosen = n
 			if boarding {
 				break

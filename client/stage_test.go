@@ -28,6 +28,7 @@ type actor struct {
 	frozen  atomic.Bool // nothing that it writes arrives
 	// What its answers about routes say of its region.
 	catchingUp, leaseless atomic.Bool
+	behind                atomic.Bool // in the one shard
 
 	mu      sync.Mutex
 	script  func(*pb.Request) *pb.Response
@@ -62,6 +63,13 @@ func (a *actor) Soon(f func())                              { go f() }
 func (a *actor) Ready() bool                                { return true }
 func (a *actor) Avoided() bool                              { return false }
 func (a *actor) Credential([32]byte) (*pb.Credential, bool) { return nil, true }
+
+func (a *actor) Behind() []uint32 {
+	if a.behind.Load() {
+		return []uint32{0}
+	}
+	return nil
+}
 
 func (a *actor) Submit(_ string, requests []*pb.Request, reply func(*pb.Response)) {
 	a.mu.Lock()

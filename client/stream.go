@@ -73,13 +73,13 @@ func (n *node) connect(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 
 	impatience := time.AfterFunc(helloTimeout, hangUp)
-	c, err := n.region.dial(ctx, n.address)
+	c, answer, err := n.region.dial(ctx, n.address)
 	if !impatience.Stop() {
 		return fmt.Errorf("it did not answer within %v", helloTimeout)
 	} else if err != nil {
 		return err
 	}
-	n.quiet.Store(0)
+	n.heard(answer)
 	n.broke.Store(nil)
 	n.greeted.Store(true)
 	group.Go(func() error { return n.receive(c) })

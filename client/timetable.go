@@ -42,7 +42,8 @@ func (n *node) schedule(k *call) {
 	if !first && (n.writing || !k.traits.writes) && len(n.queue) != batchRequests {
 		return
 	}
-	now, replicas := clock(), n.region.routes.Load().replicas(k.tenant)
+	now := clock()
+	replicas, _ := n.region.routes.Load().replicas(k.tenant)
 	due := now
 	switch {
 	case n.alone(replicas):

@@ -151,6 +151,9 @@ func (c *Core) Ready() bool { return c.directory.KnowsPlace() && c.host.Ready() 
 // Avoided reports whether clients would do better in the other region. Safe from any goroutine.
 func (c *Core) Avoided() bool { return c.router.Avoided() }
 
+// Behind returns the shards whose reads are better sent to another of their replicas. Safe from any goroutine.
+func (c *Core) Behind() []uint32 { return c.router.Behind() }
+
 // Pressure says how the node's disk is coping. Safe from any goroutine.
 func (c *Core) Pressure() replica.Pressure { return c.host.Pressure() }
 

@@ -72,7 +72,10 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The node asks a busy client to leave this many microseconds between its batches of reads. It grows with the
 	// number of busy clients. It is advice: nothing is refused for ignoring it.
-	ReadGapUs     uint32 `protobuf:"varint,2,opt,name=read_gap_us,json=readGapUs,proto3" json:"read_gap_us,omitempty"`
+	ReadGapUs uint32 `protobuf:"varint,2,opt,name=read_gap_us,json=readGapUs,proto3" json:"read_gap_us,omitempty"`
+	// The shards, in ascending order, that this node holds but is behind in, as after a restart. It would pass their reads on
+	// to the leader, so a client does better to ask another replica. The answer to a ping has this too.
+	Behind        []uint32 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +122,13 @@ func (x *ResponseBatch) GetReadGapUs() uint32 {
 		return x.ReadGapUs
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetBehind() []uint32 {
+	if x != nil {
+		return x.Behind
+	}
+	return nil
 }
 
 type Request struct {
@@ -1145,10 +1155,11 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"d\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"|\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
-	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\"\xe9\x0f\n" +
+	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
+	"\x06behind\x18\x03 \x03(\rR\x06behind\"\xe9\x0f\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +

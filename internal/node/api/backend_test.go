@@ -32,9 +32,10 @@ type script struct {
 	avoided   atomic.Bool
 }
 
-func (s *script) Soon(f func()) { go f() }
-func (s *script) Ready() bool   { return true }
-func (s *script) Avoided() bool { return s.avoided.Load() }
+func (s *script) Soon(f func())    { go f() }
+func (s *script) Ready() bool      { return true }
+func (s *script) Behind() []uint32 { return nil }
+func (s *script) Avoided() bool    { return s.avoided.Load() }
 
 func (s *script) Credential(hash auth.Hash) (*pb.Credential, bool) {
 	if hash != auth.HashOf(tenantToken) || s.revoked.Load() {

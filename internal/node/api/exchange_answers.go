@@ -39,7 +39,7 @@ func (e *exchange) enqueue(a answer) {
 		queue = &e.bulky
 	}
 	if len(*queue) == 0 || a.size >= messageBytes || len((*queue)[len(*queue)-1].encoded) >= messageBytes {
-		*queue = append(*queue, newParcel(e.from).advise(e.server.activeStreams.readGap()))
+		*queue = append(*queue, e.newParcel())
 	}
 	(*queue)[len(*queue)-1].add(a)
 	e.queued++
@@ -51,6 +51,11 @@ func (e *exchange) enqueue(a answer) {
 	case e.queued == 1:
 		signal(e.wake)
 	}
+}
+
+// newParcel begins a message with the node's advice to its clients.
+func (e *exchange) newParcel() *parcel {
+	return newParcel(e.from).advise(e.server.activeStreams.readGap(), e.server.config.Backend.Behind())
 }
 
 // endRound notes that the backend has given all the answers that it had together.
@@ -218,7 +223,7 @@ func (e *exchange) take() (_ *parcel, answers int) {
 	switch {
 	case len(*queue) > 0:
 	case ponged:
-		return newParcel(e.from), 0
+		return e.newParcel(), 0
 	default:
 		return nil, 0
 	}

@@ -37,10 +37,14 @@ func newParcel(to *connection) *parcel {
 const (
 	responsesField = 1
 	readGapField   = 2
+	behindField    = 3
 )
 
-func (p *parcel) advise(readGap time.Duration) *parcel {
+func (p *parcel) advise(readGap time.Duration, behind []uint32) *parcel {
 	p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, readGapField, protowire.VarintType), uint64(readGap.Microseconds()))
+	for _, shard := range behind {
+		p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, behindField, protowire.VarintType), uint64(shard))
+	}
 	return p
 }
 

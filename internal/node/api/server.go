@@ -52,6 +52,8 @@ type Backend interface {
 	Ready() bool
 	// Avoided reports whether clients would do better in the other region.
 	Avoided() bool
+	// Behind returns the shards, in ascending order, whose reads are better sent to another of their replicas. It must not be changed.
+	Behind() []uint32
 	// Submit calls reply exactly once for each request, with its id, perhaps before it returns.
 	// A response lasts only until reply returns.
 	Submit(actor string, requests []*pb.Request, reply func(*pb.Response))

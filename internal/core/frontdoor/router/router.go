@@ -97,6 +97,7 @@ type Router struct {
 	surveys  surveys
 	reporter statusReporter
 	advice   advice
+	behind   behind
 }
 
 // New returns a router for a cluster of so many shards. Start completes it.
@@ -164,8 +165,12 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		local: &r.local, fence: &r.fence, surveys: &r.surveys,
 	}
 	r.advice = advice{m: m, region: r.region, lease: r.Lease, mirror: r.Mirror, local: &r.local, surveys: &r.surveys}
+	r.behind.start(m, r.Directory, &r.local)
 
-	machine.Every(m, advicePeriod, r.advice.reviewAdvice)
+	machine.Every(m, advicePeriod, func() {
+		r.advice.reviewAdvice()
+		r.behind.review()
+	})
 	r.Mirror.ServeRemote, r.Mirror.Reconciled = r.serveRemote, r.jobs.resume
 	return r
 }
