@@ -121,3 +121,33 @@ func TestAWaitingWriteEndsWithItsRefusal(t *testing.T) {
 		t.Errorf("a write that was waiting at Close gave %v", result)
 	}
 }
+
+// awaitReader repeats a read until one of the actors has seen it.
+func awaitReader(t *testing.T, c *client.Client, actors ...*actor) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); len(seen(actors...)) == 0; time.Sleep(time.Millisecond) {
+		if send(c, client.Call{Request: read("k")}); time.Now().After(deadline) {
+			t.Fatal("no read reached the node")
+		}
+	}
+}
+
+func TestReadsStayAwayFromAReplicaThatIsBehind(t *testing.T) {
+	t.Parallel()
+	east := stage(t, echo)
+	east[1].behind.Store(true)
+	c := connect(t, east, nil)
+	awaitReader(t, c, east[1]) // Its first answer tells the client.
+	spared := 0
+	for deadline := time.Now().Add(time.Minute); spared < 200 && time.Now().Before(deadline); spared++ {
+		// A stall of this machine can make the others seem silent, and then any replica will do.
+		if send(c, client.Call{Request: read("k")}); len(seen(east[1])) > 0 {
+			spared = 0
+		}
+	}
+	if spared < 200 {
+		t.Error("reads kept going to a replica that is behind")
+	}
+	east[1].behind.Store(false)
+	awaitReader(t, c, east[1])
+}

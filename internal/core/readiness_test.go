@@ -219,3 +219,25 @@ func TestANodeThatDiesAndReturnsLeavesTheOthersReady(t *testing.T) {
 	c.startNode(east, other, other.disk)
 	watch()
 }
+
+func TestANodeTellsClientsWhichShardsItIsBehindInUntilItHasCaughtUp(t *testing.T) {
+	c := newCluster(t)
+	leader, follower, other := c.withAFollower()
+	own := pb.ShardOf("acme", len(c.routes(east).Shards))
+	equal(c, "the shards that it is behind in at first", len(follower.core.Behind()), 0)
+
+	c.starve(follower, machine.TopicRaft, machine.TopicSnapshot)
+	c.doAt(leader, put("acme", "a", "2", ""))
+	c.Run(4 * time.Second)
+	equal(c, "its word after it has missed a write", slices.Contains(follower.core.Behind(), own), true)
+
+	c.restartNode(east, follower)
+	for range 40 {
+		equal(c, "its word after a restart", slices.Contains(follower.core.Behind(), own), true)
+		c.Run(50 * time.Millisecond)
+	}
+	equal(c, "the shards that the others are behind in", len(leader.core.Behind())+len(other.core.Behind()), 0)
+
+	c.heal()
+	c.eventually("it calls its clients back", func() bool { return len(follower.core.Behind()) == 0 })
+}
