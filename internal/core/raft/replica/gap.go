@@ -115,9 +115,10 @@ func (l *raftLog) load(applied *replicapb.Applied, older *fragment) (whole bool)
 		}
 	}
 	before, unapplied := all.split(applied.Index + 1)
-	l.recent, l.memberships, l.restarts, l.voids = nil, nil, nil, nil
+	l.setRecent(nil)
+	l.memberships, l.restarts, l.voids = nil, nil, nil
 	if pieces := before.readable(); len(pieces) > 0 && pieces[len(pieces)-1].last().index == applied.Index {
-		l.recent = slices.Clone(pieces[len(pieces)-1].entries)
+		l.setRecent(slices.Clone(pieces[len(pieces)-1].entries))
 	}
 	l.keepUnreadable(append([]*fragment{unapplied}, l.fragments...)...)
 	pieces, kept := unapplied.readable(), 0

@@ -26,6 +26,7 @@ type raftLog struct {
 
 	slots       []slot                  // one for each entry after the base
 	recent      []*raftpb.Entry         // the last entries, at least all that are not applied or not written
+	recentBytes int                     // of their data
 	memberships []*replicapb.Membership // in entries that are not applied
 	restarts    []loggedRestart         // likewise
 	voids       []void                  // likewise
@@ -72,7 +73,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 }
 
 func (l *raftLog) remember(entries []*raftpb.Entry) {
-	l.recent = append(l.recent, entries...)
+	l.recent, l.recentBytes = append(l.recent, entries...), l.recentBytes+dataBytes(entries)
 	for _, e := range entries {
 		if r := membershipIn(e); r != nil {
 			l.memberships = append(l.memberships, r)
@@ -90,7 +91,7 @@ func (l *raftLog) cut(index uint64) {
 		return
 	}
 	keep := index - l.head.BaseIndex - 1
-	l.recent = l.recent[:max(0, len(l.recent)-len(l.slots[keep:]))]
+	l.setRecent(l.recent[:max(0, len(l.recent)-len(l.slots[keep:]))])
 	l.slots = l.slots[:keep]
 	l.memberships = slices.DeleteFunc(l.memberships, func(r *replicapb.Membership) bool { return r.Index >= index })
 	l.restarts = slices.DeleteFunc(l.restarts, func(r loggedRestart) bool { return r.index >= index })
@@ -100,6 +101,7 @@ func (l *raftLog) cut(index uint64) {
 // release notes what is applied, and lets go of the memory of the entries up to unneeded that can be read back.
 func (l *raftLog) release(applied, unneeded uint64) {
 	for i := l.firstRecent(); i <= unneeded && l.store.readable(l.slot(i).at); i++ {
+		l.recentBytes -= len(l.recent[0].GetData())
 		l.recent[0], l.recent = nil, l.recent[1:]
 	}
 	l.memberships = slices.DeleteFunc(l.memberships, func(r *replicapb.Membership) bool { return r.Index <= applied })
@@ -108,11 +110,19 @@ func (l *raftLog) release(applied, unneeded uint64) {
 }
 
 // backlogOver reports whether the committed entries after applied hold more than so many bytes.
+//
+// It is asked for every append, so it must not visit the backlog itself. A follower with 8 MiB of small entries to apply
+// would spend more of its time on that than on applying them. It visits the few entries before and after the backlog instead.
 func (l *raftLog) backlogOver(applied uint64, bytes int) bool {
-	for i, first := applied+1, l.firstRecent(); i <= min(l.head.Commit, l.last().index) && bytes >= 0; i++ {
-		bytes -= len(l.recent[i-first].GetData())
+	first, committed := l.firstRecent(), min(l.head.Commit, l.last().index)
+	if l.recentBytes <= bytes || committed <= applied {
+		return false
 	}
-	return bytes < 0
+	return l.recentBytes-dataBytes(l.recent[:applied+1-first])-dataBytes(l.recent[committed+1-first:]) > bytes
+}
+
+func (l *raftLog) setRecent(entries []*raftpb.Entry) {
+	l.recent, l.recentBytes = entries, dataBytes(entries)
 }
 
 func (l *raftLog) firstRecent() uint64 { return l.last().index + 1 - uint64(len(l.recent)) }

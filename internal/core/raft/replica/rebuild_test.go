@@ -55,7 +55,7 @@ func TestAValueComesFromAnEntryThatIsDamagedInAnotherWrite(t *testing.T) {
 	e.damage(t, func(record []byte) { record[bytes.Index(record, []byte(e.values[0]))] ^= 1 })
 	for _, n := range c.nodes {
 		g := n.lists[0].group
-		n.m.Post(func() { g.log.recent = nil }) // as when memory is short
+		n.m.Post(func() { g.log.setRecent(nil) }) // as when memory is short
 		c.spoilValue(n, storeFolder, 0, slices.Index(c.history[0], e.values[1]))
 	}
 	c.mended()

@@ -138,6 +138,6 @@ func (l *raftLog) truncateThrough(through uint32) {
 	if last := l.lastIn(through); last > l.head.BaseIndex {
 		kept := slices.Clone(l.slots[last-l.head.BaseIndex:])
 		l.head.BaseIndex, l.head.BaseTerm, l.slots = last, l.slot(last).term, kept
-		l.recent = l.recent[max(0, len(l.recent)-len(l.slots)):]
+		l.setRecent(l.recent[max(0, len(l.recent)-len(l.slots)):])
 	}
 }
