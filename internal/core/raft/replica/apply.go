@@ -238,6 +238,9 @@ func (ap *applier) reportApplied() {
 	if ap.node != nil {
 		done = min(done, ap.node.BasicStatus().Applied) // It may have been restarted during the job, and have yet to offer them again.
 	}
+	if ap.replicator.keepsRecent() {
+		done = 0
+	}
 	ap.log.release(ap.applied.Index, done)
 }
 

@@ -79,6 +79,7 @@ type Host struct {
 	proposing  []*Group // in the next round
 	proposed   proposalCount
 	respite    respite
+	readBacks  readBackQueue
 
 	saving     bool
 	compacting bool

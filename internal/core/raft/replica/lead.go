@@ -61,7 +61,8 @@ type follower struct {
 type replicator struct {
 	*Group
 
-	readBacks []*readBack // for followers, while it leads
+	readBacks       []*readBack // for followers, while it leads
+	keepRecentUntil ticks       // or zero. See keepsRecent.
 }
 
 func (rep *replicator) beginLeadership() {

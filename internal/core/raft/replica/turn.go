@@ -57,6 +57,7 @@ func (h *Host) turn() {
 		p.flushWhenDue()
 	}
 	h.startApplying()
+	h.startReadBacks()
 
 	for _, g := range groups {
 		g.pipeline.finishTurn()
