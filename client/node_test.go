@@ -29,3 +29,24 @@ func TestCallsLeaveASilentNodeWithNoFurtherWait(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplicaThatIsBehindIsNotChosenBecauseTheOthersAreBusy(t *testing.T) {
+	r := newRegion(&cluster{}, pb.East, nil)
+	leader, behind, follower := newNode(r, "leader"), newNode(r, "behind"), newNode(r, "follower")
+	replicas := []*node{leader, behind, follower}
+	r.routes.Store(&routes{nodes: replicas, shards: [][]*node{replicas}})
+	behind.noteBehind([]uint32{0})
+	leader.owed.Store(1000)
+	follower.owed.Store(100)
+	follower.speed.observe(time.Second)
+	for range 100 {
+		if r.choose(&call{tenant: "acme"}, answering) == behind {
+			t.Fatal("a read went to the replica that is behind")
+		}
+	}
+	leader.noteBehind([]uint32{0})
+	follower.noteBehind([]uint32{0})
+	if r.choose(&call{tenant: "acme"}, answering) == nil {
+		t.Fatal("a read went nowhere, since all replicas are behind")
+	}
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -44,7 +45,11 @@ func reader(replicas []*node, shard uint32, avoid *node) *node {
 	if n := quickest(replicas[1:], replicas, shard, avoid); n != nil {
 		return n
 	}
-	return quickest(replicas[:1], replicas, shard, avoid)
+	if n := quickest(replicas[:1], replicas, shard, avoid); n != nil {
+		return n
+	}
+	// One may be the slower while the other owes more. A replica that is behind owes nothing, and is no better for that.
+	return lessBusy(slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return !n.serves(shard) }), avoid, answering)
 }
 
 // quickest returns a candidate that keeps up with all the copies: the one whose batch is about to leave, or any.
