@@ -2,11 +2,14 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
@@ -196,4 +199,78 @@ func transferIn(body []byte) *replicapb.Transfer {
 	t := &replicapb.Transfer{}
 	_ = t.UnmarshalVT(body)
 	return t
+}
+
+// missedByC returns a cluster in which c is down, and has missed so many bytes of the logs of eight groups.
+func missedByC(t *testing.T, bytes int) *cluster {
+	t.Parallel()
+	const groups, valueBytes = 8, 32 << 10
+	c := newCluster(t, 1, 3, groups)
+	c.memory = 1 << 30
+	c.start(c.nodes...)
+	for id := range GroupID(groups) {
+		c.place(id, "a", "b", "c")
+	}
+	c.settle()
+	c.killProcess(c.node("c")) // so that it can prove its disk current, and go on with only one other voter
+	for i := range bytes / valueBytes {
+		l, value := c.leader(GroupID(i%groups)), fmt.Sprint(i, strings.Repeat(".", valueBytes))
+		l.proposed[value] = l.group.Propose([]byte(value)) == nil
+		c.Run(5 * time.Millisecond)
+	}
+	c.Run(time.Second)
+	return c
+}
+
+// returnOfC starts c and lets it catch up. It returns how many bytes of Raft it was sent in the busiest 20 ms.
+func (c *cluster) returnOfC() (most int) {
+	sent := map[time.Duration]int{}
+	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if period := c.Now() / (20 * time.Millisecond); to.Address == "c" && topic == machine.TopicRaft {
+			sent[period] += len(body)
+			most = max(most, sent[period])
+		}
+	}
+	c.start(c.node("c"))
+	c.await("c to catch up", 10*time.Second, func() bool {
+		for id, history := range c.history {
+			if l := c.node("c").lists[GroupID(id)]; l == nil || l.length < len(history) {
+				return false
+			}
+		}
+		return true
+	})
+	return most
+}
+
+func TestAReturningFollowerIsSentWhatItMissedLittleByLittle(t *testing.T) {
+	if most := missedByC(t, 16<<20).returnOfC(); most > 1<<20 {
+		t.Fatalf("it was sent %d bytes in 20 ms", most)
+	}
+}
+
+func TestAFollowerThatWritesWaitForIsSentWhatItMissedAtOnce(t *testing.T) {
+	c := missedByC(t, 16<<20)
+	c.kill(c.node("b"))
+	if most := c.returnOfC(); most <= 2<<20 {
+		t.Fatalf("it was sent only %d bytes in 20 ms", most)
+	}
+}
+
+func TestABacklogIsTheCommittedEntriesThatAreNotApplied(t *testing.T) {
+	c := running(t, 3, 1)
+	c.write(20)
+	log := c.node("b").lists[0].group.log
+	if log.recentBytes != dataBytes(log.recent) {
+		t.Fatalf("it counts %d bytes in memory, and has %d", log.recentBytes, dataBytes(log.recent))
+	}
+	log = &raftLog{head: &replicapb.Head{BaseIndex: 10, Commit: 14}, slots: make([]slot, 5)}
+	for _, bytes := range []int{1, 2, 4, 8, 16} { // entries 11 to 15
+		log.remember([]*raftpb.Entry{{Data: make([]byte, bytes)}})
+	}
+	for applied, backlog := range map[uint64]int{10: 15, 12: 12, 13: 8} {
+		if log.backlogOver(applied, backlog) || !log.backlogOver(applied, backlog-1) {
+			t.Errorf("after entry %d the backlog is not %d bytes", applied, backlog)
+		}
+	}
 }
