@@ -3,39 +3,31 @@ package storage
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
-// ranges are in order, and none touches the next. They are replaced, never changed. A log that is
-// trimmed again and again makes one, so there are few.
+// ranges are in order, and none touches the next. They are replaced, never changed. A log that is trimmed
+// again and again makes one, so there are usually few. But every read asks, so many must not make that slow.
 type ranges []engine.Range
 
 // around returns the range that has a key, or nil.
 func (rs ranges) around(key []byte) *engine.Range {
-	for i := range rs {
-		if bytes.Compare(key, rs[i].Start) < 0 {
-			break
-		}
-		if bytes.Compare(key, rs[i].End) < 0 {
-			return &rs[i]
-		}
+	i := sort.Search(len(rs), func(i int) bool { return bytes.Compare(key, rs[i].End) < 0 })
+	if i < len(rs) && bytes.Compare(rs[i].Start, key) <= 0 {
+		return &rs[i]
 	}
 	return nil
 }
 
 func (rs ranges) with(start, end []byte) ranges {
-	var before, after ranges
-	for _, r := range rs {
-		switch {
-		case bytes.Compare(r.End, start) < 0:
-			before = append(before, r)
-		case bytes.Compare(end, r.Start) < 0:
-			after = append(after, r)
-		default:
-			start = slices.MinFunc([][]byte{start, r.Start}, bytes.Compare)
-			end = slices.MaxFunc([][]byte{end, r.End}, bytes.Compare)
-		}
+	// The new range swallows those from first up to last.
+	first := sort.Search(len(rs), func(i int) bool { return bytes.Compare(start, rs[i].End) <= 0 })
+	last := sort.Search(len(rs), func(i int) bool { return bytes.Compare(end, rs[i].Start) < 0 })
+	if first < last {
+		start = slices.MinFunc([][]byte{start, rs[first].Start}, bytes.Compare)
+		end = slices.MaxFunc([][]byte{end, rs[last-1].End}, bytes.Compare)
 	}
-	return slices.Concat(before, ranges{{Start: start, End: end}}, after)
+	return slices.Concat(rs[:first], ranges{{Start: start, End: end}}, rs[last:])
 }
