@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
 // A replay must not undo a later write. A later put shows in the record, which names the write that
@@ -208,25 +209,30 @@ func (l *ledger) endWatches(c *change) {
 		return
 	}
 	state.Watching, state.ReviewWatchesAt = false, nil
-	var ended, toClear []string
+	// Nearly every tenant that was taken over has a watch, and they end together. A deletion of a range slows reads until
+	// the next checkpoint, so there is one for each stretch of tenants between two open watches, and not one for each tenant.
+	var ended []string
+	var stretches []engine.Range
+	stretching := false
 	start, end := c.table(tableWatches)
 	c.scan(start, end, func(key, value []byte) bool {
 		var w shardpb.Watch
 		if c.check(w.UnmarshalVTUnsafe(value)); w.Open > 0 {
-			state.Watching = true
+			state.Watching, stretching = true, false
 			return true
 		}
-		ended = append(ended, string(c.rest(key)))
-		// Most watches kept nothing, and a deletion of a range slows every later scan until it is compacted.
-		if len(w.Forks) > 0 || len(w.Periods) == 0 || slices.ContainsFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Deletes > 0 }) {
-			toClear = append(toClear, string(c.rest(key)))
+		tenant := string(c.rest(key))
+		from, to := c.ofTenant(tableWatched, tenant)
+		if !stretching {
+			stretches, stretching = append(stretches, engine.Range{Start: from}), true
 		}
+		ended, stretches[len(stretches)-1].End = append(ended, tenant), to
 		return true
 	})
 	for _, tenant := range ended {
 		c.delete(c.named(tableWatches, tenant))
 	}
-	for _, tenant := range toClear {
-		c.deleteRange(c.ofTenant(tableWatched, tenant))
+	for _, stretch := range stretches {
+		c.deleteRange(stretch.Start, stretch.End)
 	}
 }

@@ -246,3 +246,25 @@ func TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps(t *testing.T) {
 		t.Fatalf("it ended with %d open, at %q, and its idempotency records aged by %d", state.StrandedOpen, state.MatchFrom, state.IdempotencyGeneration-generation)
 	}
 }
+
+func TestWatchesThatEndTogetherSpareAnOpenOneBetweenThem(t *testing.T) {
+	east, west := peerShards(t)
+	neighbours := []string{"a", "acm", "acme-2", "zenith"}
+	for _, name := range neighbours {
+		east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: name, Home: pb.East}}})
+	}
+	east.deliver(west, east.ShardState().Outbox.End)
+	east.put("a", "1")
+	west.takeOver()
+	for _, name := range append(neighbours, "acme") {
+		west.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: name, Ops: []*pb.Op{{Key: "a"}}}}})
+	}
+	east.rejoin(west)
+	west.deliver(east, west.ShardState().Outbox.End)
+	for _, l := range []*lone{east, west} {
+		if l.age(l.ShardState().Outbox.End); l.kept() != 2 {
+			t.Errorf("%s keeps %d keys, and not just the watch and the tombstone of acme", l.region.Name(), l.kept())
+		}
+	}
+	bothSay(t, east, west, conflictWritten)
+}
