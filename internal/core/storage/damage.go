@@ -13,6 +13,9 @@ import (
 // Damage lists what reads of the saved keys have failed on. It does not block.
 func (s *Space) Damage() []*engine.Damage { return s.saved.Damage() }
 
+// Scrub has the saved keys checked in the background, so that Damage comes to list all that cannot be read. It does not block.
+func (s *Space) Scrub() { s.saved.Scrub() }
+
 // Repair is the engine's. It changes no key, so the memtables need not know of it. It blocks.
 func (s *Space) Repair(damage []*engine.Damage, values [][]byte) error {
 	return s.saved.Repair(damage, values)

@@ -180,6 +180,9 @@ func (sn *snapshotter) sendChunk(f *follower, o *outgoing) {
 			f.sentWhole = chunk.Last
 			if chunk.Damaged != nil {
 				_, chunk.WrittenOff = sn.LostValue(chunk.Damaged.Key)
+				// The follower may refuse to go past this value until it is written off, a minute after it was found. Any damage
+				// beyond it must be found meanwhile, or the group would wait a minute for each value in turn.
+				sn.keys.Scrub()
 			}
 			o.to.transfer(&replicapb.Transfer{Group: uint32(sn.id), Id: o.id, Step: &replicapb.Transfer_Chunk{Chunk: chunk}})
 		}

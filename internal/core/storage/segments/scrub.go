@@ -9,6 +9,9 @@ import "hash/crc32"
 // scrubBytes is read in one call of Compact, and so in about a second.
 const scrubBytes = 32 << 20
 
+// Scrub has the space's segments checked again in the background, unless that is under way. It does not block.
+func (s *Space) Scrub() { s.unchecked.CompareAndSwap(0, s.lastSegment.Load()) }
+
 // scrub checks some segments, and reports whether any has failed.
 func (st *Store) scrub() (failed bool) {
 	budget := int64(scrubBytes)

@@ -477,3 +477,24 @@ func TestAListOpensNoPagesThatWereEmptiedLittleByLittle(t *testing.T) {
 		t.Errorf("it opened %d pages, and found the last key: %v", list.opened, found)
 	}
 }
+
+func TestAScrubFindsDamageThatCameAfterTheStart(t *testing.T) {
+	disk := memfs.New()
+	s := newSubject(t, 1, disk)
+	s.save(Edit{Pairs: map[string][]byte{"kesra": s.value(100), "kesrc": s.value(9000)}})
+	data, err := disk.UnsafeGetFileDataBuffer(s.space.segmentPath(1))
+	s.must(err)
+	data[50] ^= 1
+	for _, asked := range []bool{false, true} {
+		if asked {
+			s.space.Scrub()
+		}
+		for more := s.store.Stats().CompactionDue; more; {
+			more, err = s.store.Compact()
+			s.must(err)
+		}
+		if reported := len(s.space.Damage()) > 0; reported != asked {
+			t.Fatalf("with a scrub (%v), the damage was reported: %v", asked, reported)
+		}
+	}
+}
