@@ -119,6 +119,11 @@ func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 		}
 	case !r.MembershipAnnounced:
 		// The others may still need this replica, should the leader die now.
+	case vf.unplaced() && vf.log.last().index != 0 && !vf.historian.holdsRestartID(lastRestartID(r.Lineage)):
+		// Its log may have writes that the group went on without. They are rescued only once they have been given up,
+		// and the leader's report may come before those that compare needs to do that.
+		vf.historian.noteFork(r)
+		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
 	case vf.unplaced() && vf.logMender.rescued(from.name) && !r.Damaged:
 		vf.eraser.eraseKeysToo("it has moved away")
 	case vf.compared && r.Term >= vf.term() && r.Membership.GetIndex() >= vf.membership().GetIndex():
