@@ -33,9 +33,6 @@ func Compare(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.C
 // that are not given are moved to those that are, of which there must be at least one.
 func Arrange(nodes []Node, groups [][]string) [][]string {
 	r := newRegion(nodes)
-	if len(nodes)%pairSize == 0 {
-		return r.overPairs(len(groups))
-	}
 	shards := r.shards(groups)
 	// Cells are read from the placement, so an arrangement can reveal better cells than those that
 	// it was made from. Go on until it does not, which is nearly always at the second pass.
