@@ -3,6 +3,7 @@ package core_test
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -127,9 +128,8 @@ func TestEmptyDisksThatRepeatATermDoNotReplaceTheOnlyCopy(t *testing.T) {
 	}
 }
 
-// The write's very incarnation is forgotten, and the log never grows as far as its offset.
-func TestATokenThatOldDisksCannotPlaceIsLost(t *testing.T) {
-	c := newCluster(t, manualFailover)
+// loseAnIncarnation returns the token of a write whose very incarnation is forgotten. The log never grows as far as its offset.
+func (c *cluster) loseAnIncarnation() (lost string) {
 	c.create("acme", east)
 	old := c.disks(east)
 	c.cut()
@@ -138,17 +138,43 @@ func TestATokenThatOldDisksCannotPlaceIsLost(t *testing.T) {
 		c.restartNode(east, n)
 	}
 	c.Run(5 * time.Second)
-	var lost string
 	for range 10 {
 		lost = c.must(east, put("acme", "a", "1", "")).GetCommit().Token
 	}
 	c.restartWith(east, old)
 	c.heal()
 	c.converge()
+	return lost
+}
+
+func TestATokenThatOldDisksCannotPlaceIsLost(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	lost := c.loseAnIncarnation()
 	for _, region := range []pb.Region{east, west} {
 		for range c.nodes[region] {
 			c.expect(pb.Code_CODE_LOST, region, get("acme", "a", lost))
 		}
+	}
+}
+
+// Only East can tell that the token is lost, and West must find a node there that answers before the read's wait is over.
+func TestATokenIsCalledLostWhicheverNodeOfItsRegionIsDown(t *testing.T) {
+	for down := range 3 {
+		t.Run(strconv.Itoa(down), func(t *testing.T) {
+			c := newCluster(t, manualFailover)
+			lost, gone := c.loseAnIncarnation(), c.nodes[east][down].peer
+			c.sever() // A question that is lost makes each node turn from the directory's leader to a follower.
+			for _, n := range c.nodes[west] {
+				n.core.Submit("test", []*pb.Request{{Far: true, Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}}, func(*pb.Response) {})
+			}
+			c.Run(3 * time.Second)
+			c.Blocked = func(from, to machine.Peer) bool { return (from == gone) != (to == gone) }
+			c.Run(5 * time.Second)
+			for range c.nodes[west] {
+				// Unlike a get, this read is never passed on to East.
+				c.expect(pb.Code_CODE_LOST, west, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "acme", After: lost}}})
+			}
+		})
 	}
 }
 

@@ -21,6 +21,8 @@ through a minute's freeze, so a word now lasts 4 s. A write that was proposed in
 
 **A token from a forgotten incarnation** looks like one from the future. A heartbeat cannot settle it, since it may be a replaced leader's.
 The read now asks the leader in the token's region, which answers after a barrier, and only while the link flows. Other reads pay nothing.
+Seeds 61002598 and 61003938 still answered `not_caught_up` at rest. We suspected the old disks, but the question had gone to a machine that had been destroyed, and a node gives up on that after two seconds while a read waits for one.
+The next holder of the directory is now asked after 300 ms, and the first answer counts. Asking all three at once would triple what a made-up token costs the link.
 
 **One position, two writes.** With two disks lost, the third's uncommitted entry took an acknowledged write's token and ETag. Nothing can
 be done at recovery, where that entry looks like a committed one. So the histories are named as they part: an elected leader begins an

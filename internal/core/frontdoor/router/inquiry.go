@@ -24,7 +24,7 @@ func (r *reader) inquire(j *job, s *shard.Shard) {
 	}
 	switch leader, known := r.directory.Resolve(s.Status().Leader); {
 	case origin != r.region:
-		r.remoteView.askOtherRegion(j.Actor, probe, heed)
+		r.remoteView.askAboutToken(j.Actor, probe, heed)
 	case s.Status().Leading:
 		s.Barrier(func(err error) {
 			if _, strange := s.StrangeToken(request); err == nil && strange && r.mirror.Linked(s.ID) {
@@ -47,7 +47,7 @@ func (r *reader) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 	case origin != r.region && r.mirror.Lag(s.ID) > tokenWait(j.GetRequest()) && r.remote.passRemote(j, notYet):
 		// The key may be in the backlog, if the other region has restarted since this one last heard it.
 	case origin != r.region:
-		r.remoteView.askOtherRegion(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
+		r.remoteView.askAboutToken(j.Actor, probeOf(j.GetRequest()), func(response *pb.Response) {
 			if response.GetError().GetCode() != pb.Code_CODE_LOST {
 				response = notYet
 			}

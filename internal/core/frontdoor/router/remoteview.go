@@ -14,6 +14,9 @@ import (
 // remoteViewWait allows for a round trip and for two surveys that each wait out a dead node.
 const remoteViewWait = 2 * time.Second
 
+// nextNodeAfter is several round trips, and yet leaves time to ask three nodes within a read's default wait of a second.
+const nextNodeAfter = 300 * time.Millisecond
+
 // remoteView shows an operator the other region, and asks it about strange tokens. No order travels this
 // way: so a question that TCP delivers long after a cut does no harm, and needs no expiry.
 type remoteView struct {
@@ -29,6 +32,38 @@ type remoteView struct {
 }
 
 func (v *remoteView) askOtherRegion(actor string, request *pb.Request, reply func(*pb.Response)) {
+	v.ask(v.turn, actor, request, reply)
+}
+
+// askAboutToken replies with the first response of any node, or with the last failure. A read waits for less time than it takes to give
+// up on a node that is down, so each holder of the remote directory is asked as soon as the one before it is slow.
+func (v *remoteView) askAboutToken(actor string, probe *pb.Request, reply func(*pb.Response)) {
+	first, holders, failed, replied := v.turn, 1, 0, false
+	if topology := v.directory.Remote(); topology != nil {
+		holders = max(len(topology.Directory), 1)
+	}
+	var askFrom func(turn int)
+	askFrom = func(turn int) {
+		if replied || turn == first+holders {
+			return
+		}
+		v.ask(turn, actor, probe, func(response *pb.Response) {
+			if response.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
+				v.turn = max(v.turn, turn)
+			} else if failed++; failed < holders && v.lease.Standing().LinkUp {
+				return
+			}
+			if !replied {
+				replied = true
+				reply(response)
+			}
+		})
+		v.m.After(nextNodeAfter, func() { askFrom(turn + 1) })
+	}
+	askFrom(first)
+}
+
+func (v *remoteView) ask(turn int, actor string, request *pb.Request, reply func(*pb.Response)) {
 	there := v.region.Other().Name()
 	unreachable := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s does not answer over the link; ask one of its own nodes", there).Response()
 	topology := v.directory.Remote()
@@ -36,7 +71,6 @@ func (v *remoteView) askOtherRegion(actor string, request *pb.Request, reply fun
 		reply(unreachable)
 		return
 	}
-	turn := v.turn
 	to := topology.Members[topology.Directory[turn%len(topology.Directory)]]
 	q := &routerpb.Question{Actor: actor, Body: &routerpb.Question_Request{Request: request}}
 	v.line.AskInTurn(to.Peer, quota.AccountFor(actor, request), q, v.m.Now().Add(remoteViewWait), func(a *routerpb.Answer) {
