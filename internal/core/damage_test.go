@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -419,5 +420,38 @@ func (c *cluster) eachFileOfShardZero(region pb.Region, do func(n *node, path st
 				}
 			}
 		}
+	}
+}
+
+// Each document of one write is sound on one replica alone, and the Raft logs have none. Two have been overwritten, so they are
+// sound only inside different replicas' damaged runs, beside many documents that are not.
+func TestARunComesFromRecordsAndFromAnotherReplicasRemains(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	const documents, overwritten = 24, 2
+	commit := put("acme", "0", scrambled("0"), "")
+	for i := 1; i < documents; i++ {
+		commit.GetCommit().Ops = append(commit.GetCommit().Ops, &pb.Op{Key: strconv.Itoa(i), Value: []byte(scrambled(strconv.Itoa(i)))})
+	}
+	c.must(east, commit)
+	for i := range overwritten {
+		c.must(east, put("acme", strconv.Itoa(i), "1", ""))
+	}
+	c.checkpoint()
+	for i := range documents {
+		c.spoilLogs(strconv.Itoa(i), east)
+		c.spoil(c.nodes[east][(i+1)%3], strconv.Itoa(i))
+		c.spoil(c.nodes[east][(i+2)%3], strconv.Itoa(i))
+	}
+	for i := overwritten; i < documents; i++ {
+		c.readsEverywhere(east, strconv.Itoa(i), scrambled(strconv.Itoa(i)))
+	}
+	c.restartInTurn(east) // so that no node has the entry in memory
+	c.eventually("no damage is left", c.undamaged)
+	c.heal()
+	c.converge()
+	c.readsEverywhere(west, "2", scrambled("2"))
+	if takeovers := c.takeovers(west); len(takeovers) > 0 {
+		t.Fatalf("the run was given up, and the shard re-seeded: %v", takeovers)
 	}
 }

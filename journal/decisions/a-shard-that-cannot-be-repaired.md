@@ -118,6 +118,10 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
   - In 1061003835 the fault was wrong too. One old disk had 41 entries of a shard and the others had 8, and the faults ruined the first one's index and both its manifests. The shard stopped and kept all that it had, as it should.
     A ruined store is now never copied to an old disk without its neighbours, and no store is ruined while a region is catching up from old disks of different moments.
     That has a price: the kept seeds reached a reassembly by that broken promise, and we have not counted how many runs still reach one. The stories in `internal/core` remain its tests.
+- **Seed 1061013062 was a real loss, and we first suspected that new search,** since the seed passed without it. It had only changed the course. Two replicas had a run of the outbox, each damaged in several documents, and the third was empty.
+  Every document was sound in a record or in one of the two runs. But the search ranked copies by distance alone, and a bad copy of a sound document is as near as a sound copy of a bad one, so there were too many to combine.
+  The shard stayed held, was reassembled, and filed writes in part. Now a copy from a value or a proposal that passed its checksum is taken first, and only the bytes that are still disputed are combined (`restoreBytes` in `shard/rebuild.go`).
+  The seed keeps its course until that mend first repairs something, and needs no re-seed. Trying more combinations instead would have let a wrong value pass the checksum more often.
 - A lost outbox was dropped only at a tick, every ten seconds, while a shard that sends nothing changes its leader after eight. It is now dropped at once.
 - Seed 1022000826 needed no re-seed either. A rejoin had made new values on one replica, where they were damaged. The other two had every document, in the entries that they had yet to undo.
 
@@ -150,4 +154,5 @@ Any change gives a seed another course, so we put each mend on the commit at whi
   so it also counts a copy whose first bytes are gone, or one in a record that is about to be overwritten. A run could fail for those reasons, through no fault of the system.
 - The simulator does not ruin a store that has the only copy of some writes, since no system survives every such run. While it did, one of 2,000 harsh runs lost every copy of an idempotency key, and in one the shard stopped as described above.
 - A mirror adds to a value's remains only where the segment has zeros. Where the segment has other wrong bytes, or cannot be read, the mirror helps only if it has the whole value.
+- While one replica is empty, the simulator may damage a document on both of the others. If the record has been overwritten, only the disputed bytes can restore it, and more than ten of those in one value are too many. Such a run fails.
 - A zeroed record whose write had no idempotency key cannot be made again if its entry of the outbox is lost too, since nothing then says which offset and seq it had. If the other region lacks the write, its command is in the preserved logs.

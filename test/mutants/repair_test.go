@@ -143,6 +143,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestADocumentComesFromWhatIsLeftOfItsCommand"},
 	},
 	{
+		"repair: trust a sound copy of a document no more than one in a damaged run",
+		[]edit{{"shard/rebuild.go", "site.offer(compressed, !r.store.MetDamage)", "site.offer(compressed, false)"}},
+		catcher{"internal/core", "TestARunComesFromRecordsAndFromAnotherReplicasRemains"},
+	},
+	{
 		"repair: overlook what a log file's earlier use has left in it",
 		[]edit{{"raft/replica/salvage.go", "earlierSegments = 4096", "earlierSegments = 0"}},
 		catcher{"internal/core/raft/replica", "TestAValueComesFromAFileThatTheLogHasRetired"},

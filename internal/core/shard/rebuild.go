@@ -38,7 +38,7 @@ func Scavenge(id replica.GroupID, store storage.Reader, damage []*engine.Damage,
 }
 
 func rebuildFrom(id replica.GroupID, store storage.Reader, damage []*engine.Damage, sources iter.Seq[[]byte], offer func(*rebuilding, []byte)) [][]byte {
-	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: &storage.Remains{Reader: store}, bySize: map[int][]*documentSite{}}
+	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: &lastRead{storage.Remains{Reader: store}}, bySize: map[int][]*documentSite{}}
 	r.damage, r.places, r.whole = damage, map[string]int{}, make([][]byte, len(damage))
 	values, sites := make([][]byte, len(damage)), make([][]*documentSite, len(damage))
 	for i, d := range damage {
@@ -53,7 +53,7 @@ func rebuildFrom(id replica.GroupID, store storage.Reader, damage []*engine.Dama
 		offer(r, source)
 	}
 	for i, d := range damage {
-		if r.whole[i] == nil && restore(values[i], sites[i], d.Checksum) {
+		if r.whole[i] == nil && (restoreBytes(values[i], sites[i], d.Checksum) || restore(values[i], sites[i], d.Checksum)) {
 			r.whole[i] = values[i]
 		}
 	}
@@ -68,6 +68,8 @@ type documentSite struct {
 	compressed  []byte // part of the value
 	// nearest are the few other documents that differ from it in the fewest bits, nearest first. They may be damaged too.
 	nearest []candidate
+	// original is the nearest of the documents that came from a value or a proposal which passed its checksum. It may equal the site.
+	original candidate
 }
 
 type candidate struct {
@@ -79,13 +81,15 @@ type candidate struct {
 const (
 	// A site may be offered its document with the damage of either other replica, and whole.
 	candidatesASite = 3
-	// mostCombined bounds the tries at 1,024, each of which has one chance in four billion of passing the checksum by accident.
+	// mostCombined bounds the tries of one search at 1,024, each of which has one chance in four billion of passing the checksum by accident.
 	mostCombined = 10
+	// Two documents that differ in at most one bit of so many are taken for copies of one.
+	bitsADifference = 128
 )
 
 type rebuilding struct {
 	keys
-	store  storage.Reader  // A damaged run may have other documents whole, so this gives remains too.
+	store  *lastRead       // A damaged run may have other documents whole, so this gives remains too.
 	sites  []*documentSite // of the value that is being taken apart
 	bySize map[int][]*documentSite
 
@@ -93,6 +97,19 @@ type rebuilding struct {
 	damage []*engine.Damage
 	places map[string]int // in the damage, by portable key
 	whole  [][]byte
+}
+
+// lastRead gives the remains of damaged values. Its MetDamage speaks of the latest read alone.
+type lastRead struct{ storage.Remains }
+
+func (l *lastRead) Get(key []byte) ([]byte, error) {
+	l.MetDamage = false
+	return l.Remains.Get(key)
+}
+
+func (l *lastRead) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	l.MetDamage = false
+	return l.Remains.Scan(start, end, visit)
 }
 
 // findSites takes a damaged value apart as far as it can, and offers each site what the store has for it.
@@ -203,6 +220,7 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 	if command.UnmarshalVTUnsafe(proposal) != nil {
 		return
 	}
+	r.store.MetDamage = false // The proposal has passed its checksum.
 	r.offer("", "", command.GetDictionary())
 	r.offerOps(command.GetCommit().GetTenant(), command.GetCommit().GetOps())
 	r.remakeFromCommit(command.GetCommit())
@@ -232,7 +250,7 @@ func (r *rebuilding) offerFile(data []byte) {
 		_, data, found = bytes.Cut(data, []byte{documentTag})
 		compressed, _ := protowire.ConsumeBytes(data) // it is nil if the length makes no sense, and no site is empty
 		for _, site := range r.bySize[len(compressed)] {
-			site.offer(compressed)
+			site.offer(compressed, false)
 		}
 	}
 }
@@ -315,22 +333,56 @@ func (r *rebuilding) offerOps(tenant string, ops []*pb.Op) {
 func (r *rebuilding) offer(tenant, key string, compressed []byte) {
 	for _, site := range r.bySize[len(compressed)] {
 		if site.tenant == "" || site.tenant == tenant && site.key == key {
-			site.offer(compressed)
+			site.offer(compressed, !r.store.MetDamage)
 		}
 	}
 }
 
 // offer keeps a document of the site's size if it is among the nearest.
-func (site *documentSite) offer(compressed []byte) {
+func (site *documentSite) offer(compressed []byte, sound bool) {
 	c := candidate{site: site}
 	for i := range compressed {
 		c.distance += bits.OnesCount8(compressed[i] ^ site.compressed[i])
+	}
+	if sound && c.isCopy() && (site.original.site == nil || c.distance < site.original.distance) {
+		site.original = candidate{site, bytes.Clone(compressed), c.distance}
 	}
 	at, _ := slices.BinarySearchFunc(site.nearest, c, nearer)
 	if at < candidatesASite && c.distance > 0 && !slices.ContainsFunc(site.nearest, func(had candidate) bool { return bytes.Equal(had.compressed, compressed) }) {
 		c.compressed = bytes.Clone(compressed)
 		site.nearest = slices.Insert(site.nearest, at, c)[:min(len(site.nearest)+1, candidatesASite)]
 	}
+}
+
+func (c candidate) isCopy() bool { return c.distance*bitsADifference <= 8*len(c.site.compressed) }
+
+// restoreBytes is restore for a value in which many documents have a few bad bits. It leaves the value as it was if it fails.
+//
+// Another replica's remains may have the only sound copy of one document, and bad copies of twenty that are sound here. All are equally
+// near, and too many to combine. So each site that has a copy which is known to be sound takes that. At the other sites either copy
+// may be wrong, or both in different places, so each byte in which they differ becomes a site of its own.
+func restoreBytes(value []byte, sites []*documentSite, sum engine.Checksum) bool {
+	was := bytes.Clone(value)
+	var disputed []*documentSite
+	for _, site := range sites {
+		if site.original.site != nil {
+			copy(site.compressed, site.original.compressed)
+			continue
+		}
+		for _, c := range site.nearest {
+			for i := 0; c.isCopy() && i < len(c.compressed); i++ {
+				if c.compressed[i] != site.compressed[i] {
+					disputed = append(disputed, &documentSite{compressed: site.compressed[i : i+1]})
+					disputed[len(disputed)-1].offer(c.compressed[i:i+1], false)
+				}
+			}
+		}
+	}
+	if engine.ChecksumOf(value) == sum || restore(value, disputed, sum) {
+		return true
+	}
+	copy(value, was)
+	return false
 }
 
 // nearer orders candidates by their share of differing bits. Two versions of a tiny document may differ in a single bit.
