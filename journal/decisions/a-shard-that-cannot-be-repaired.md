@@ -118,7 +118,7 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
   - In 1061003835 the fault was wrong too. One old disk had 41 entries of a shard and the others had 8, and the faults ruined the first one's index and both its manifests. The shard stopped and kept all that it had, as it should.
     A ruined store is now never copied to an old disk without its neighbours, and no store is ruined while a region is catching up from old disks of different moments.
     That has a price: the kept seeds reached a reassembly by that broken promise, and we have not counted how many runs still reach one. The stories in `internal/core` remain its tests.
-- **Seed 1061013062 was a real loss, and we first suspected that new search,** since the seed passed without it. It had only changed the course. Two replicas had a run of the outbox, each damaged in several documents, and the third was empty.
+- **Seed 1061013062 was a real loss, and we first suspected `Scavenge`,** since the seed passed without it. It had only changed the course. Two replicas had a run of the outbox, each damaged in several documents, and the third was empty.
   Every document was sound in a record or in one of the two runs. But the search ranked copies by distance alone, and a bad copy of a sound document is as near as a sound copy of a bad one, so there were too many to combine.
   The shard stayed held, was reassembled, and filed writes in part. Now a copy from a value or a proposal that passed its checksum is taken first, and only the bytes that are still disputed are combined (`restoreBytes` in `shard/rebuild.go`).
   The seed keeps its course until that mend first repairs something, and needs no re-seed. Trying more combinations instead would have let a wrong value pass the checksum more often.
