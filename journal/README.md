@@ -36,6 +36,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Proving the link before a move](decisions/proving-the-link.md): one echoed clock, and the window that no design closes
 - [A region comes back](decisions/a-region-comes-back.md): reads that are passed on, the loops behind an outage, and a simulator that charges for work
 - [Ready means current](decisions/ready-means-current.md): one proof that expires, for probes, reads, lists and alarms
+- [A machine comes back](decisions/a-machine-comes-back.md): why its return cost more than its absence, a paced catch-up, and cells against shared followers
 - [A snapshot outruns the log](decisions/a-snapshot-outruns-the-log.md): catching up under load, a shard that does not fit twice, and deletes on a full disk
 - [No stream outlives a freeze](decisions/streams-and-freezes.md): the last place where a write could wait unseen
 - [Repair never destroys](decisions/repair-never-destroys.md): mending a value by its checksum, and what to do when no replica has it
