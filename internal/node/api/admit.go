@@ -35,7 +35,7 @@ var (
 	errFrozen   = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; open a new stream")
 )
 
-// now is read for every request, so it is Go's clock and not that of the leases, which costs a system call.
+// now is read for every request, so it is Go's clock and not that of the leases, which costs a system call on some processors.
 func (s *Server) now() machine.Instant { return machine.Instant(time.Since(s.started)) }
 
 // authenticate returns the token in an Authorization header, and whose it is.

@@ -1,19 +1,33 @@
 package threads
 
 import (
+	"runtime"
 	"testing"
 	"time"
 )
 
+type step struct {
+	what    string
+	periods int
+	cores   float64
+	delay   time.Duration
+	want    int
+}
+
+func follow(t *testing.T, g *governor, steps []step) {
+	t.Helper()
+	for _, step := range steps {
+		for range step.periods {
+			g.observe(step.cores, step.delay)
+		}
+		if got := g.wanted(); got != step.want {
+			t.Fatalf("after %s: %d threads, want %d", step.what, got, step.want)
+		}
+	}
+}
+
 func TestThreadsFollowTheLoad(t *testing.T) {
-	g := governor{most: 6, threads: 6}
-	for _, step := range []struct {
-		what    string
-		periods int
-		cores   float64
-		delay   time.Duration
-		want    int
-	}{
+	follow(t, newGovernor(1, 6, 6), []step{
 		{"a short lull", calmPeriods - 1, 0.1, 0, 6},
 		{"a long one", 1, 0.1, 0, 1},
 		{"a load that one thread holds", 3 * calmPeriods, 0.7, 0, 1},
@@ -22,13 +36,27 @@ func TestThreadsFollowTheLoad(t *testing.T) {
 		{"a steady load", 3 * calmPeriods, 1.5, 0, 3},
 		{"a light one", calmPeriods, 0.5, 0, 1},
 		{"a machine that gives it little", 1, 0.2, 2 * late, 2},
-	} {
-		got := 0
-		for range step.periods {
-			got = g.observe(step.cores, step.delay)
-		}
-		if got != step.want {
-			t.Fatalf("after %s: %d threads, want %d", step.what, got, step.want)
-		}
+	})
+}
+
+func TestTwoCoresHaveOneThreadOrThree(t *testing.T) {
+	follow(t, newGovernor(1, 2, 2), []step{
+		{"a light load", calmPeriods, 0.2, 0, 1},
+		{"one that would keep a lone thread busy", calmPeriods, 0.6, 0, 3},
+		{"a flood", 2, 2, 0, 3},
+		{"a light load again", 2 * calmPeriods, 0.2, 0, 1},
+		{"a burst", 1, 0.95, 0, 3},
+	})
+}
+
+func TestBackgroundWorkHasASecondThreadAtOnce(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	g := newGovernor(1, 6, 6)
+	follow(t, g, []step{{"a lull", calmPeriods, 0.1, 0, 1}})
+	running.Store(g)
+	defer running.Store(nil)
+	if Spare(); runtime.GOMAXPROCS(0) != 2 {
+		t.Fatalf("background work began on %d threads, want 2", runtime.GOMAXPROCS(0))
 	}
+	follow(t, g, []step{{"part of a period", 1, 0.1, 0, 2}, {"a whole one without it", 1, 0.1, 0, 1}})
 }
