@@ -19,33 +19,26 @@ const (
 	debtToHurry = 12
 )
 
-// Pacer paces the jobs of one store.
-type Pacer struct {
-	// Debt says how far behind the store is, from zero up. Jobs speed up as it grows.
-	Debt func() int
-	// Working is called when a job begins, and after each of its stints.
-	Working func()
-}
+// Debt says how far behind the store is, from zero up. Jobs speed up as it grows.
+type Debt func() int
 
 // share is the part of its time that a job may work.
-func (p Pacer) share() float64 {
+func (debt Debt) share() float64 {
 	least := min(1, float64(runtime.NumCPU())/leastShare)
 	if runtime.GOMAXPROCS(0) == 1 {
 		least = 1.0 / leastShare // nothing else runs meanwhile, whatever the machine has
 	}
-	return least + (1-least)*float64(min(p.Debt(), debtToHurry))/debtToHurry
+	return least + (1-least)*float64(min(debt(), debtToHurry))/debtToHurry
 }
 
 // NewJob returns what one job calls between small pieces of its work, to sleep when it has had its share.
-func (p Pacer) NewJob() (rest func()) {
-	p.Working()
+func (debt Debt) NewJob() (rest func()) {
 	rested := time.Now()
 	var owed time.Duration // negative after a sleep that took longer than was asked
 	return func() {
 		if worked := time.Since(rested); worked >= stint {
-			p.Working()
 			// A long gap was spent waiting for the disk or a core, not working.
-			owed += time.Duration(float64(min(worked, 2*stint)) * (1/p.share() - 1))
+			owed += time.Duration(float64(min(worked, 2*stint)) * (1/debt.share() - 1))
 			began := time.Now()
 			time.Sleep(owed)
 			rested = time.Now()

@@ -1,7 +1,6 @@
 package threads
 
 import (
-	"runtime"
 	"testing"
 	"time"
 )
@@ -17,10 +16,11 @@ type step struct {
 func follow(t *testing.T, g *governor, steps []step) {
 	t.Helper()
 	for _, step := range steps {
+		got := 0
 		for range step.periods {
-			g.observe(step.cores, step.delay)
+			got = g.observe(step.cores, step.delay)
 		}
-		if got := g.wanted(); got != step.want {
+		if got != step.want {
 			t.Fatalf("after %s: %d threads, want %d", step.what, got, step.want)
 		}
 	}
@@ -47,16 +47,4 @@ func TestTwoCoresHaveOneThreadOrThree(t *testing.T) {
 		{"a light load again", 2 * calmPeriods, 0.2, 0, 1},
 		{"a burst", 1, 0.95, 0, 3},
 	})
-}
-
-func TestBackgroundWorkHasASecondThreadAtOnce(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	g := newGovernor(1, 6, 6)
-	follow(t, g, []step{{"a lull", calmPeriods, 0.1, 0, 1}})
-	running.Store(g)
-	defer running.Store(nil)
-	if Spare(); runtime.GOMAXPROCS(0) != 2 {
-		t.Fatalf("background work began on %d threads, want 2", runtime.GOMAXPROCS(0))
-	}
-	follow(t, g, []step{{"part of a period", 1, 0.1, 0, 2}, {"a whole one without it", 1, 0.1, 0, 1}})
 }
