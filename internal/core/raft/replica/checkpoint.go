@@ -29,7 +29,13 @@ type checkpointer struct {
 }
 
 // unsavedShare is how much the replicas of a node may hold in memory before one is saved.
-func unsavedShare(memoryBytes int64) int { return int(min(memoryBytes/16, 64<<20)) }
+//
+// A checkpoint rewrites every page of the index that has changed, however little, so the larger they are the less is written
+// for each change. A small node needs its memory for the index. A larger one gives checkpoints a third of what it has
+// beyond that, up to about where cutting the log back would call for them anyway (retire.go).
+func unsavedShare(memoryBytes int64) int {
+	return int(min(max(memoryBytes/16, (memoryBytes-512<<20)/3), 160<<20))
+}
 
 // checkpoint is where a replica's last one was made.
 type checkpoint struct {
