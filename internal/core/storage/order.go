@@ -9,9 +9,6 @@ import (
 // sorted, which takes a few microseconds; to sort so many takes about a millisecond.
 const sortedAtOnce = 2048
 
-// searchedAtOnce is how many keys look for their places together.
-const searchedAtOnce = 32
-
 // order is a memtable's keys. A copy of it can be used without a lock.
 type order struct {
 	keys   arena
@@ -32,40 +29,16 @@ func (o *order) all() []ref {
 	fresh := slices.Clone(o.fresh)
 	slices.SortFunc(fresh, o.compare)
 	all, rest := make([]ref, 0, len(o.sorted)+len(fresh)), o.sorted
-	for some := range slices.Chunk(fresh, searchedAtOnce) {
-		taken := 0
-		places := o.places(rest, some, searchedAtOnce*(len(o.sorted)/len(fresh)+1))
-		for i, k := range some {
-			all, taken = append(append(all, rest[taken:places[i]]...), k), places[i]
+	for _, k := range fresh {
+		// Its place is probably near, and each key that is looked at is a miss of the processor's cache.
+		near := len(o.sorted)/len(fresh) + 1
+		for near < len(rest) && o.compare(rest[near], k) < 0 {
+			near *= 2
 		}
-		rest = rest[taken:]
+		before, _ := o.split(rest[:min(near, len(rest))], o.keys.bytes(k))
+		all, rest = append(append(all, before...), k), rest[len(before):]
 	}
 	return append(all, rest...)
-}
-
-// places returns how many of the sorted keys come before each of some others, which are in order too, and probably
-// belong among the first so many.
-//
-// Each key that a binary search looks at is a miss of the processor's cache, and decides which is next. So all the searches take
-// each step together, and fetch their keys in a loop that does nothing else, where the misses overlap.
-func (o *order) places(sorted, some []ref, near int) (places [searchedAtOnce]int) {
-	for near < len(sorted) && o.compare(sorted[near], some[len(some)-1]) < 0 {
-		near *= 2
-	}
-	var middles [searchedAtOnce][]byte
-	for size := min(near, len(sorted)); size > 0; size /= 2 {
-		// Each place is at most size further on.
-		half := (size + 1) / 2
-		for i := range some {
-			middles[i] = o.keys.bytes(sorted[places[i]+half-1])
-		}
-		for i, k := range some {
-			if bytes.Compare(middles[i], o.keys.bytes(k)) < 0 {
-				places[i] += half
-			}
-		}
-	}
-	return places
 }
 
 // within returns a cursor over the keys from start up to end.
