@@ -71,7 +71,7 @@ func Handovers(budget Bytes) Bytes { return budget / 6 }
 //
 // By default Go collects each time the live heap has doubled. That is too often for a small one, since
 // every collection shows in the slowest requests, and far too seldom for one that is mostly the store's index,
-// which costs a collection nothing. So the heap is given a room for garbage instead.
+// which costs a collection nothing. So the heap is given a fixed room for garbage instead.
 func Govern(ctx context.Context, budget Bytes) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(int64(budget - max(budget/16, programBytes)))
@@ -84,14 +84,11 @@ func LeaveRoom(ctx context.Context, room Bytes) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	var current, allocated, perSecond uint64
-	for {
-		metrics.Read(samples)
-		live, total := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		perSecond, allocated = (perSecond+total-allocated)/2, total
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for current := uint64(0); ; {
+		metrics.Read(live)
 		// A change stops the world, so it is made only when the room is far off.
-		percent := max(100*garbageRoom(8*uint64(room), live, perSecond)/max(live, 16<<20), 10)
+		percent := max(100*uint64(room)/max(live[0].Value.Uint64(), 16<<20), 10)
 		if percent > current+current/2 || percent < current-current/4 {
 			current = percent
 			debug.SetGCPercent(int(percent))
@@ -102,15 +99,4 @@ func LeaveRoom(ctx context.Context, room Bytes) {
 			return
 		}
 	}
-}
-
-// garbageRoom returns how much may be allocated between two collections.
-//
-// A collection takes both cores of a small machine for up to 70 ms. Once collections fill a hundredth of the time, the
-// requests that meet one decide the p99. A leader that drains a backlog allocates 175 MB a second, and with the usual room would
-// collect every three seconds. So the room grows to keep collections apart, into a third of what the budget has free.
-func garbageRoom(budget, live, allocatedPerSecond uint64) uint64 {
-	const secondsApart = 8
-	usual, free := min(budget/8, 512<<20), budget-min(live, budget)
-	return max(usual, min(secondsApart*allocatedPerSecond, free/3))
 }
