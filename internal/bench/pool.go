@@ -141,7 +141,8 @@ func (p *pool) serve() {
 	defer conn.Close()
 	p.change(func() { p.dialling = false })
 	c, inbox := &httpConnection{pool: p, conn: conn, reader: bufio.NewReaderSize(conn, 16<<10)}, make(chan httpCall, 1)
-	for lastUsed := time.Now(); ; {
+	// The gateway closes a connection that has sent nothing much sooner than one that is idle between requests.
+	for usableUntil := time.Now().Add(limits.HeaderTime / 2); ; {
 		call, open := p.next(inbox)
 		result, now := client.Result{Region: call.Prefer, Attempts: 1}, time.Now()
 		switch {
@@ -149,7 +150,7 @@ func (p *pool) serve() {
 			return
 		case call.deadline.Sub(now) < leastTimeLeft:
 			result.Err = errNoConnection
-		case now.Sub(lastUsed) > limits.IdleTime/2: // The gateway may be about to close it.
+		case now.After(usableUntil): // The gateway may be about to close it.
 			p.send(call)
 			return
 		default:
@@ -159,7 +160,7 @@ func (p *pool) serve() {
 				call.Done(result)
 				return
 			}
-			lastUsed = now
+			usableUntil = now.Add(limits.IdleTime / 2)
 		}
 		call.Done(result)
 	}
