@@ -43,7 +43,7 @@ And a dead gateway on a machine of its own fails many machines' callers. The sam
 
 We kept the three threads and the answers that leave with their round, and did not measure them apart. We left the gap toward the gateway at 2 ms, since a quiet process's writes leave at once in any case.
 
-## Plain HTTP collapsed three times, and still misses
+## Plain HTTP collapsed three times
 
 1. **With net/http's client** the generator fell behind, and took 31 cores where our own pool later took 9. The generator now writes each request itself, on a pooled connection. On one cell write p99 was then 31 ms.
 2. **That pool opened a connection for each request that found none free.** At full size a cold gateway's first tenth of a second started thousands. One machine opened 100,000 in ten seconds and spent 86% of its time in the kernel, and 57 to 81% of the requests
@@ -51,7 +51,7 @@ We kept the three threads and the answers that leave with their round, and did n
 3. **The gate of a node** halves its slots whenever its own watch is late, to keep a processor for the lease. A gateway shares its machine with applications, so it is always late, and came down to one slot. At full size 14% were missed.
    On four busy cores a gateway that was offered 18,000 reads a second served 11,100, with a second of queue; with more threads, 11,400; with fixed slots, all of them. A gateway has no lease, so its gate is now wide.
 
-**After all three it still misses at full size.** A request over plain HTTP takes some 115 µs of the generator and 60 to 80 µs of its gateway, on the same eight cores. The machine with the busiest tenant must send about 47,000 a second, and cannot.
+**After all three it still missed at full size.** A request over plain HTTP took some 115 µs of the generator and 60 to 80 µs of its gateway, on the same eight cores. The machine with the busiest tenant must send about 47,000 a second, and cannot.
 In the run that we looked into, that machine and several others fell behind at once, and 111 of the 192 processes missed nothing. A process that falls five seconds behind then times out on every connection, and gets next to nothing done.
 The nodes were not the limit. We did not find out how much of this is the gateway's doing and how much the generator's.
 
@@ -60,4 +60,44 @@ in an order, which is how somebody else's writes look. That set of runs was disc
 
 **Tenants' own tokens cost little.** With plain HTTP through 12 gateways a region, one token gave write p99 of 53 ms on 3.6 server cores, and 10,000 tenants' tokens 55 ms on 3.6. Both runs were short of processors on the load machines, and were made before the nodes had their gate.
 
-**Not tried:** a wider gap between a gateway's batches, and an HTTP server leaner than net/http, which with its system calls is most of what a gateway spends on a request.
+## A leaner path for plain HTTP
+
+**It is better, and it still misses.** A profile of a load machine had no hot function: the largest entries were the kernel's wake-ups and switches, of which there were 200,000 a second.
+
+- **In the product** (`a2845b9`, `6f8a072`). For each request net/http starts a goroutine that watches for a hang-up, and then interrupts it. Package [`lean`](../../internal/node/api/lean/lean.go) keeps a request on its connection's
+  goroutine, and watches only after 25 ms. It uses net/http's parser and the same handler, inside the same gate, and passes any unusual connection to net/http. A fuzz target compares the two servers' answers, and at once found
+  that net/http skips a blank line after a POST. The gateway also no longer copies each answer, and its connections to the nodes no longer wake Go's monitor thread.
+- **In the generator** (`6040e64`), which is no gain for any real caller. Its pacer sleeps in Go's poller, a quiet part takes two threads and collects garbage less often, and its pool reuses the connection that was used last.
+  It no longer sends a request whose time is nearly up, which used to time out and take its connection along.
+
+One eight-core machine ran the sixteen parts of the busiest machine, 48,000 requests a second, against one cell. Each figure is one run of ten seconds.
+
+| Generator | Gateway | Gateways' cores | Generators' cores | Write p99, ms |
+|---|---|---|---|---|
+| Old | Old | 2.9; 2.8 | 3.3; 3.2 | 61; 85 |
+| New, one thread a part | Old | 3.3 | 2.2 | 55 |
+| New, one thread a part | Lean | 2.5 | 1.9 | 31 |
+| New, five threads for the busiest part and two for the others | Lean | 2.3; 2.2 | 2.5; 2.5 | 30; 25 |
+| New, eight threads a part | Lean | 2.2; 2.1 | 2.8; 2.7 | 23; 17 |
+| New, one thread a part | Lean, one thread | 2.0 | 2.0 | 2,100, with 13% missed |
+
+So each side saves a fifth to a quarter of its processor time. We guessed that one thread would be best for both. It is cheapest, but the gateway collapsed on it and the busiest part was late, so a part's threads now follow its rate.
+We also tried pools of 512 for every part. Sixteen of those exceed the 6,000 connections that a gateway holds, so only a busy part has more than 256.
+
+At full size, with 200 records a tenant and 13 seconds a run, on hosts that at times took over two of a load machine's eight cores:
+
+| 192 processes over plain HTTP | Write p99, ms, run by run | Missed |
+|---|---|---|
+| Sixteen parts a machine, dealt in turn: 22,000 to 48,000 a second | 3,555; 881 | 5.5%; 0.04% |
+| The same with the gateways at `nice -10` | 101; 1,810 | 0.0001%; 1.6% |
+| Parts placed by their rates, 1 to 19 a machine: 27,000 a second on each | 43; 623; 3,424 | 0.0004%; 0.0001%; 0.6% |
+| The same with the gateways at `nice -10` | 52; 31; 365 | under 0.001% |
+
+From four Go processes it was 17, 45 and 35 ms between those runs, and 21 and 29 ms with the old generator. No run gave a wrong answer. The gateways took 23 to 25 cores and the generators 25 to 27, where those had taken 36.
+In the first two runs, nine or ten of the twelve machines had a p99 of 19 to 31 ms. The bad figures come from one to four machines a run: the busiest, or others in the runs in which hosts took most cores away.
+The higher priority seems to help, so the unit file has it, but so few runs do not prove that. With the old code and parts placed by rate, only 3 of the 192 parts finished in the 26 s that we allowed.
+
+**A mistake of ours.** Even the good runs failed a few requests in a million, all after the tenth second. A pool that prefers its latest connection can leave a new one unused, and a gateway closes that after ten seconds. The pool now drops it first. We did not measure again after that.
+
+**What is left.** An overloaded gateway costs more for each request, about 88 µs against 58, so a machine that falls behind stays there. Every request then starts its watch and the pools are at their largest, but we did not find which matters.
+A collection takes a busy gateway 7 to 30 ms about once a second, which is near the 99th percentile by itself. **Not tried:** refusing requests early in an overload, a wider gap between a gateway's batches, and an event loop with no goroutine for each connection.
