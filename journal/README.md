@@ -47,6 +47,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 
 - [One leader a cell](decisions/one-leader-a-cell.md): a third of the packets and syncs; BBR; and trying to give Go priorities (*partly superseded*)
 - [The cost of a packet](decisions/the-cost-of-a-packet.md): plain frames for the Go client, a cheaper clock, and a gap that the node asks for (*partly superseded*)
+- [One thread on two cores, and a cheaper clock](decisions/one-thread-and-a-cheaper-clock.md): the vDSO, threads by the load, and what saved nothing
 - [Imports, long pages and the loop](decisions/imports-and-the-loop.md): starved by admission; what left the loop; three loops for a cell (*partly superseded*)
 - [Handing over](decisions/handing-over.md): when one machine's link is bad, and where the half-second requests came from (*partly superseded*)
 - [Large far writes](decisions/large-far-writes.md): the body first, and waiting while the link answers

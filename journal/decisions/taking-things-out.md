@@ -46,7 +46,7 @@ So a wall clock that was set back could hide a suspension for up to a millisecon
 | The kernel each time | 72.6, 74.1, 74.0, 86.9 |
 
 A reading now takes about 0.3 µs, so the dozen that a leader makes for a write should cost about 4 µs. That is below what these runs can show, and three of the cached runs did not carry all their load.
-The clock had once been a tenth of a leader's profile on two-core machines, and we have not measured there again. If it shows up, read the clock less often; do not derive it from another.
+The clock had once been a tenth of a leader's profile on two-core machines, and we have not measured there again. If it shows up, read the clock less often; do not derive it from another. (It did show up, and is now [read through the vDSO](one-thread-and-a-cheaper-clock.md).)
 
 The old test ran on a fake kernel. The new one starts a process in a time namespace, in which the time since boot is 1,000 hours ahead and the other clocks are not, as after a suspension. It fails with `CLOCK_MONOTONIC`.
 

@@ -36,7 +36,7 @@ Longer gaps buy CPU with latency, which matters more.
 - [direct](../../internal/system/direct): a log write is one `O_DIRECT|O_DSYNC` request, whose end arrives as a packet would. The price is
   that entries for a follower that lags are read from the disk, on the loop, where they used to be in the kernel's cache.
 - [threads](../../internal/system/threads): one thread while a node uses less than a core, doubled within 50 ms when it is full. On
-  separate two-core machines one thread was worse ([the slowest percent](../findings/the-slowest-percent.md)), so those are left alone.
+  separate two-core machines one thread was worse ([the slowest percent](../findings/the-slowest-percent.md)), so those were left alone, [until later](one-thread-and-a-cheaper-clock.md).
 - A batch's keys go to the store in order and each once, and written records go into the cache until it first fills. Neither
   was timed alone.
 
