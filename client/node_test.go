@@ -35,7 +35,7 @@ func TestAReplicaThatIsBehindIsNotChosenBecauseTheOthersAreBusy(t *testing.T) {
 	leader, behind, follower := newNode(r, "leader"), newNode(r, "behind"), newNode(r, "follower")
 	replicas := []*node{leader, behind, follower}
 	r.routes.Store(&routes{nodes: replicas, shards: [][]*node{replicas}})
-	behind.noteBehind([]uint32{0})
+	behind.heard(&pb.ResponseBatch{Behind: []uint32{0}})
 	leader.owed.Store(1000)
 	follower.owed.Store(100)
 	follower.speed.observe(time.Second)
