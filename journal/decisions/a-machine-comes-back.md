@@ -45,6 +45,9 @@ No run missed a request, gave a wrong answer or lost a write. Times are in ms, r
 In the slow seconds of the runs that gave 43 and 91 ms, the leader's host took 0.4 to 0.9 of its two cores for other guests. A leader's death stops its cell's writes for
 0.4 to 0.75 s, and the writes that waited take about another second to clear. With one cell that is over 1% of the minute's writes, so it decides p99. We did not shorten it.
 
+At the steady peak, in alternate runs of 30 s, the cell took 3.68 and 3.74 cores before, and 3.68, 3.79 and 3.82 after. Write p99 was 25 and 16 ms before, and 18, 19 and 22 after.
+We take both differences for noise. A third run of the old code gave no result.
+
 ## Spreading the load (`8246914`)
 
 The other design joins cells in pairs: two leaders, whose shards use every two of four followers. A dead follower's reads then fall on three machines, and a dead leader's
