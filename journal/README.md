@@ -73,6 +73,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Waiting in front of Raft](decisions/admission.md): a lease lost to an overload; fairness between tenants; short pauses (*partly superseded*)
 - [Pacing catch-up](decisions/pacing-catch-up.md): fixed against adaptive (*superseded*)
 - [A share of each round](decisions/a-share-of-each-round.md): catching up with no pace and no deadline
+- [Larger checkpoints](decisions/larger-checkpoints.md): a cheaper drain that is no gentler, more room for garbage, and a very busy tenant
 - [Draining a backlog](decisions/draining-a-backlog.md): runs of entries, the shape of the store, and room on the disk (*partly superseded*)
 - [What a write overwrote](decisions/what-a-write-overwrote.md): before-images copied, referred to or left unread, against fetching them (*partly superseded*)
 - [Counting a tenant's size](decisions/counting-a-tenants-size.md): quotas, and why every write reads what it replaces after all
