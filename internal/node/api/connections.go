@@ -51,7 +51,8 @@ type owner struct {
 }
 
 // connectionBytes is what a quiet connection holds in any of the protocols: its buffers, its goroutines and TLS.
-const connectionBytes = 44 << 10
+// gRPC takes most: up to 46 KiB, depending on how far its goroutines' stacks have grown.
+const connectionBytes = 50 << 10
 
 // The strangers' pool is a quarter of the other, but not under strangersBytes unless the other is. The more strangers it holds, the
 // longer each can be given to answer while a flood of them waits in the lobby.
