@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/test/harness"
@@ -89,28 +90,51 @@ func (s *shelf) places(node, pattern, key string) (found []place) {
 	return found
 }
 
-// flip damages a record wherever some files of a node hold it.
+// flip damages a record wherever some files of a node hold it. The node must be dead or paused.
 func (s *shelf) flip(node, pattern, key string) {
 	s.t.Helper()
-	flipped := false
-	for search := true; search; {
-		search = false
-		for _, p := range s.places(node, pattern, key) {
-			file, err := os.OpenFile(p.path, os.O_WRONLY, 0)
-			if errors.Is(err, os.ErrNotExist) {
-				search = true // A compaction has just moved the record to another file.
-				continue
-			}
-			s.Must(err)
-			_, err = file.WriteAt([]byte{document(key)[10] ^ 1}, int64(p.offset))
-			s.Must(errors.Join(err, file.Close()))
-			flipped = true
-		}
-	}
-	if !flipped {
+	places := s.places(node, pattern, key)
+	if len(places) == 0 {
 		s.t.Fatalf("%s has record %s in no %s", node, key, pattern)
 	}
+	for _, p := range places {
+		file, err := os.OpenFile(p.path, os.O_WRONLY, 0)
+		s.Must(err)
+		_, err = file.WriteAt([]byte{document(key)[10] ^ 1}, int64(p.offset))
+		s.Must(errors.Join(err, file.Close()))
+	}
 }
+
+// pauseAtRest pauses nodes, so that none moves or repairs a record while it is being damaged. A compaction that was paused
+// halfway could still have an intact copy in memory, so it picks a moment when the shard's segments have stopped changing.
+func (s *shelf) pauseAtRest(nodes []string) (resume func()) {
+	s.t.Helper()
+	each := func(do func(node string) error) {
+		for _, node := range nodes {
+			s.Must(do(node))
+		}
+	}
+	segments := func() (paths []string) {
+		for _, node := range nodes {
+			paths = append(paths, files(s.Node(node).Data, "0-*.seg*")...)
+		}
+		return paths
+	}
+	harness.Eventually(s.t, "the stores come to rest", func() error {
+		before := segments()
+		time.Sleep(restTime)
+		each(s.Pause)
+		if !slices.Equal(before, segments()) {
+			each(s.Resume)
+			return errors.New("their segments still change")
+		}
+		return nil
+	})
+	return func() { each(s.Resume) }
+}
+
+// restTime is longer than a node takes to notice that a compaction is due.
+const restTime = 2 * time.Second
 
 // holds waits until each node answers with these records, and fails at once if one says that a record is something else.
 func (s *shelf) holds(nodes []string, keys ...string) {
@@ -142,9 +166,11 @@ func TestThreeReplicasWithThreeFlippedBitsLoseNothingInACut(t *testing.T) {
 	s := startShelf(t)
 	s.Must(s.Cut())
 	s.stock(eastNodes...)
+	resume := s.pauseAtRest(eastNodes)
 	for i, node := range eastNodes {
 		s.flip(node, "*.seg*", shelved[i])
 	}
+	resume()
 	s.holds(eastNodes, shelved...)
 	s.Must(s.Heal())
 	s.put("last", document("last"), "Homeport-Durability", "both")
@@ -212,9 +238,11 @@ func TestARecordThatIsDamagedEverywhereIsRefusedUntilItIsReplaced(t *testing.T) 
 	s := startShelf(t)
 	everyNode := slices.Concat(eastNodes, westNodes)
 	s.stock(everyNode...)
+	resume := s.pauseAtRest(everyNode)
 	for _, node := range everyNode {
 		s.flip(node, "*.seg*", "a")
 	}
+	resume()
 	for _, method := range []string{http.MethodPut, http.MethodGet} {
 		harness.Eventually(t, "a clear refusal", func() error {
 			answer := s.Do("east-1", method, recordPath("a"), map[string]string{http.MethodPut: "1"}[method], "If-Match", "*")
