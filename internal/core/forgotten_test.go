@@ -120,6 +120,29 @@ func TestAForgottenTakeoverThatComesBackGivesWay(t *testing.T) {
 	equal(c, "that the forgotten write is in the ledger", filed, true)
 }
 
+// West forgets its takeover, and makes another under the same term. East rejoins that one, and then the first comes back.
+func TestAForgottenTakeoverGivesWayThoughItsTermWasUsedAgain(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	before := c.disks(west)
+	forgotten := c.takeOverUnseen()
+	after := c.disks(west)
+	c.restartWith(west, before)
+	c.dropFrom(west, carriesEntries) // so that East's inbox does not tell the two takeovers apart
+	c.start(east)
+	c.demandHigherEpochs(east, forgotten)
+	token := c.must(east, put("acme", "b", "1", "")).GetCommit().Token
+	c.must(west, get("acme", "b", token))
+	c.freeze(east)
+	meanwhile := c.takeOverAfterAStall(west)
+	c.thaw(east)
+	c.Run(5 * time.Second)
+	c.restartWith(west, after)
+	c.heal()
+	c.converge()
+	c.must(west, get("acme", "b", token))
+	c.demandHigherEpochs(west, meanwhile)
+}
+
 // restartWestInDoubt restarts West on disks that it cannot prove, while East has no lease.
 func (c *cluster) restartWestInDoubt() {
 	c.kill(west)

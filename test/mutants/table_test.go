@@ -574,6 +574,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAForgottenTakeoverThatComesBackGivesWay"},
 	},
 	{
+		"let a forgotten takeover win because its term was used again",
+		[]edit{{"shard/ownership/reconcile.go", "!b.rejoined(a)", "b.Term != a.Term"}},
+		catcher{"internal/core", "TestAForgottenTakeoverGivesWayThoughItsTermWasUsedAgain"},
+	},
+	{
+		"let a restarted survivor give way to a shard that has rejoined it",
+		[]edit{{"shard/ownership/reconcile.go", " && !b.rejoined(a)", ""}},
+		catcher{"internal/core/shard/ownership", "TestARestartedSurvivorGivesWayOnlyToAPeerShardThatWentOnWithoutItsTakeover"},
+	},
+	{
 		"take over without a lease",
 		[]edit{{"region/failover/decide.go", "case due && !f.HoldsLease:", "case false:"}},
 		catcher{"internal/core", "TestASurvivorWithoutALeaseStrandsNothing"},

@@ -135,10 +135,16 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 //
 // It gives way too if it has restarted, and the peer shard has raised its epochs for a doubt that these disks never
 // saw. They were lost with their takeover and have been put back, and the peer shard has gone on under higher epochs.
-// A peer shard in the takeover's own term has not gone on without it: it has rejoined, and its raise has yet to arrive here.
+// A peer shard that has rejoined this very takeover has not gone on without it: its raise has yet to arrive here.
 func (a *ShardState) yieldsTo(b *ShardState) bool {
-	putBack := a.Waiting && b.Term != a.Term && b.Outbox.EpochBumps > a.Outbox.EpochBumps
+	putBack := a.Waiting && !b.rejoined(a) && b.Outbox.EpochBumps > a.Outbox.EpochBumps
 	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (b.trimmedPast(a) || putBack) && !a.trimmedPast(b)
+}
+
+// rejoined reports whether the shard has the entry with which the survivor took over. To be in its term is not enough,
+// because a region that has lost a takeover with its disks may make another under the same term.
+func (a *ShardState) rejoined(survivor *ShardState) bool {
+	return a.Term == survivor.Term && a.heardThisTerm() && survivor.Outbox.Extends(a.Inbox)
 }
 
 // trimmedPast reports whether a's records are the only copy of some entries, of either log. Say East writes, West

@@ -10,11 +10,27 @@ import (
 func TestARestartedSurvivorGivesWayOnlyToAPeerShardThatWentOnWithoutItsTakeover(t *testing.T) {
 	const before = FirstTerm
 	takeover := before.NextRound(pb.East)
-	east := &ShardState{Region: pb.East, Term: uint64(takeover), Waiting: true, Outbox: &Log{EpochBumps: 1}, Inbox: &Log{}}
-	for term, want := range map[Term]Verdict{before: Surrender, takeover: Confirm} {
-		west := &ShardState{Region: pb.West, Term: uint64(term), Outbox: &Log{EpochBumps: 2}, Inbox: &Log{}}
-		if got := east.Reconcile(west, true); got != want {
-			t.Errorf("with West in term %v the verdict is %v, and should be %v", term, got, want)
+	takenOverBy := func(incarnation uint64) *Log {
+		return &Log{End: 1, Spans: []*Span{{First: 1, Incarnation: incarnation, Term: uint64(takeover)}}}
+	}
+	east := &ShardState{Region: pb.East, Term: uint64(takeover), Waiting: true, Outbox: takenOverBy(1), Inbox: &Log{}}
+	for name, c := range map[string]struct {
+		term       Term
+		forkOffset uint64
+		inbox      *Log
+		want       Verdict
+	}{
+		"never rejoined":                               {before, 0, &Log{}, Surrender},
+		"rejoined this takeover":                       {takeover, 0, takenOverBy(1), Confirm},
+		"rejoined another of the same term":            {takeover, 1, takenOverBy(2), Surrender},
+		"rejoined one whose entry it has not received": {takeover, 1, &Log{}, Surrender},
+	} {
+		west := &ShardState{Region: pb.West, Term: uint64(c.term), ForkOffset: c.forkOffset, Outbox: &Log{EpochBumps: 2}, Inbox: c.inbox}
+		if got := east.Reconcile(west, true); got != c.want {
+			t.Errorf("if West has %s, East's verdict is %v, and should be %v", name, got, c.want)
+		}
+		if got := west.Reconcile(east, true); got != CarryOn {
+			t.Errorf("if West has %s, its own verdict is %v, and it should carry on", name, got)
 		}
 	}
 }
