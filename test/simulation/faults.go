@@ -60,7 +60,6 @@ func (r *run) planFaults() {
 	for _, region := range regions {
 		// The copies of one region's disks are from one moment, or each from its own.
 		at, spread := between(r.plan, 0, r.duration/2), pick(r.plan, 0, 3*time.Second)
-		r.staggered[region] = spread > 0
 		for _, p := range r.nodes[region] {
 			p.oldDisk = p.disk.synced()
 			r.later(at+between(r.plan, 0, spread), func() { r.copyDisk(region, p) })

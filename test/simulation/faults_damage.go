@@ -233,10 +233,10 @@ func (f *fault) mangle(p *process, path string) {
 }
 
 // ruinStore damages any of one node's files, mirrors and all. It relies on a quorum's having all that the node has.
-// Old disks of different moments break that rule, so it waits while a region is on those and has yet to catch up.
+// Old disks of different moments break that rule, so until the region has caught up it hits only a node with the oldest.
 func (f *fault) ruinStore() {
 	h := f.mayHarm()
-	if h == nil || len(h.records)+len(h.entries) > 0 || f.uneven[f.region] {
+	if h == nil || len(h.records)+len(h.entries) > 0 || cmp.Or(h.ruined, f.victim).newerDisk {
 		return
 	}
 	if h.ruined == nil {
@@ -260,15 +260,27 @@ func (r *run) copyDisk(region pb.Region, p *process) {
 		nodes = r.nodes[region]
 	}
 	for _, p := range nodes {
-		p.oldDisk = p.disk.synced()
+		p.oldDisk, p.oldDiskAt = p.disk.synced(), r.world.Now()
 	}
 }
 
-// awaitEvenDisks counts a region as uneven until all its nodes are ready, and so have all that the newest disk had.
-func (r *run) awaitEvenDisks(region pb.Region) {
-	r.uneven[region] = slices.ContainsFunc(r.nodes[region], func(p *process) bool { return p.core == nil || !p.core.Ready() })
-	if r.uneven[region] {
-		r.world.After(watchEvery, func() { r.awaitEvenDisks(region) })
+// noteNewerDisks marks the nodes that may have the only copy of a write, now that the region has its old disks or empty ones.
+func (f *fault) noteNewerDisks(empty bool) {
+	nodes := f.nodes[f.region]
+	for _, p := range nodes {
+		p.newerDisk = !empty && slices.ContainsFunc(nodes, func(other *process) bool { return other.oldDiskAt < p.oldDiskAt })
+	}
+	f.awaitEvenDisks(nodes)
+}
+
+// awaitEvenDisks takes those marks away once all the nodes are ready, and so have all that the newest disk had.
+func (r *run) awaitEvenDisks(nodes []*process) {
+	if slices.ContainsFunc(nodes, func(p *process) bool { return p.core == nil || !p.core.Ready() }) {
+		r.world.After(watchEvery, func() { r.awaitEvenDisks(nodes) })
+		return
+	}
+	for _, p := range nodes {
+		p.newerDisk = false
 	}
 }
 

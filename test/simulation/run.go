@@ -73,8 +73,6 @@ type run struct {
 	// diskLost says which regions have lost a disk. One more might take the last copy of a write.
 	diskLost map[pb.Region]bool
 	harm     map[pb.Region]*harm
-	// staggered says whose old disks are each of its own moment, and uneven which region is on those and has yet to catch up.
-	staggered, uneven map[pb.Region]bool
 	// destroyed is the machine that each region has lost for good, if any.
 	destroyed map[pb.Region]*process
 	// regionLost is the region that has lost all its disks, if one has.
@@ -145,7 +143,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 	r := &run{
 		seed: seed, world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
 		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
-		truth: newTruth(), harm: map[pb.Region]*harm{}, staggered: map[pb.Region]bool{}, uneven: map[pb.Region]bool{},
+		truth: newTruth(), harm: map[pb.Region]*harm{},
 		fences: fences{
 			oldLeaseExpired: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
 			tookOver: map[pb.Region][]leaseExpiry{}, absentIn: map[pb.Region]uint64{}, entered: map[shardTerm]time.Duration{},
