@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -62,6 +63,25 @@ func TestARegionIsServingUntilItLosesMostOfItsMachines(t *testing.T) {
 	others[1].machine.Pause()
 	c.Run(time.Second)
 	equal(c, "the state, with two machines lost", state(), "fenced")
+}
+
+// Each node's share of the lease ends at a slightly different time.
+func TestNoNodeSaysFencedWhileAnotherHoldsTheLease(t *testing.T) {
+	c := newCluster(t)
+	c.isolate(east)
+	holds := func(n *node) bool { return n.core.Vitals().HoldsLease }
+	for i := 0; slices.ContainsFunc(c.nodes[east], holds); i++ {
+		if i == 100_000 {
+			t.Fatal("the lease never ends")
+		}
+		for _, n := range c.nodes[east] {
+			if !holds(n) && c.doAt(n, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus().State == "fenced" {
+				equal(c, "that a node holds the lease of a fenced region", slices.ContainsFunc(c.nodes[east], holds), false)
+			}
+		}
+		c.Run(100 * time.Microsecond)
+	}
+	equal(c, "the state", c.status(east).State, "fenced")
 }
 
 // A region whose lease has lapsed raises the epochs of its own tenants too.

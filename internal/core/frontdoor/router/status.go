@@ -55,7 +55,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		}
 		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
 		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
-		status.State = r.state(standing, status, states)
+		status.State = r.state(standing, s, status, states)
 		status.Alarms = append(append(r.alarms(standing, status, states), status.Alarms...), s.alarms...)
 		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
 	})
@@ -105,15 +105,22 @@ func addShard(status *pb.StatusResponse, report *pb.ShardStatus, list bool) {
 }
 
 // state sums a region up in a word, from how many shards are in each state. No replica is ready of those with none.
-func (r *statusReporter) state(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) string {
+func (r *statusReporter) state(standing lease.Standing, s *survey, status *pb.StatusResponse, shards map[string]int) string {
 	switch {
 	case standing.Deposed == r.region && standing.LinkUp || shards["rejoining"]+shards["reseeding"] > 0:
 		return "rejoining"
-	case !r.lease.Holds(standing.Term) || shards["waiting"] > 0 || shards[""] == len(r.local.shards) || r.mostlyLost(status):
+	case !r.leased(standing, s) || shards["waiting"] > 0 || shards[""] == len(r.local.shards) || r.mostlyLost(status):
 		return "fenced"
 	default:
 		return "serving"
 	}
+}
+
+// leased reports whether any node of the region holds the lease. This node's own share does not tell: a share is shortened each
+// time that it is passed on, so the directory's leader goes on acknowledging writes for some milliseconds after the others have stopped.
+// A lease under another term does not count, since the rest of the status speaks of the term that this node knows.
+func (r *statusReporter) leased(standing lease.Standing, s *survey) bool {
+	return r.lease.Holds(standing.Term) || s.leaseTerm != 0 && s.leaseTerm == standing.Term && standing.Deposed != r.region
 }
 
 // mostlyLost reports whether the region has lost most of its machines, and its shards with them. Shards

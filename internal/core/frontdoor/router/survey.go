@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/router/routerpb"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard/mirror"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/machine"
@@ -28,6 +29,7 @@ type surveys struct {
 	region     pb.Region
 	host       *replica.Host
 	directory  *directory.Service
+	lease      lease.Holder
 	mirror     *mirror.Mirror
 	traffic    func() *pb.NodeTraffic
 	mismatches func() []string
@@ -47,6 +49,7 @@ type survey struct {
 	alarms         []string
 	replicasBehind uint32
 	rescuing       []uint32 // see routerpb.Answer
+	leaseTerm      uint64   // the same
 }
 
 // askAll puts a question to every node, or to those that are not known to be down.
@@ -78,6 +81,9 @@ func (v *surveys) askAll(q *routerpb.Question, evenDown bool, done func([]*route
 
 func (v *surveys) report() *routerpb.Answer {
 	a := &routerpb.Answer{Alarms: v.mirror.Alarms()}
+	if term := v.lease.Standing().Term; v.lease.Holds(term) {
+		a.LeaseTerm = term
+	}
 	for s := range v.local.all {
 		if s.Status().Ready {
 			a.Shards = append(a.Shards, v.mirror.Report(s))
@@ -168,7 +174,9 @@ func (v *surveys) surveyor() (machine.Peer, bool) {
 func (v *surveys) surveyFor(answer func(*routerpb.Answer)) {
 	v.surveyHere(func(s *survey) {
 		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
-		answer(&routerpb.Answer{Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind, Rescuing: s.rescuing})
+		answer(&routerpb.Answer{
+			Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind, Rescuing: s.rescuing, LeaseTerm: s.leaseTerm,
+		})
 	})
 }
 
@@ -211,6 +219,7 @@ func (s *survey) add(a *routerpb.Answer) {
 	s.traffic = append(s.traffic, a.GetTraffic()...)
 	s.replicasBehind += a.GetReplicasBehind()
 	s.rescuing = append(s.rescuing, a.GetRescuing()...)
+	s.leaseTerm = max(s.leaseTerm, a.GetLeaseTerm())
 	for _, alarm := range a.GetAlarms() {
 		if !slices.Contains(s.alarms, alarm) {
 			s.alarms = append(s.alarms, alarm)

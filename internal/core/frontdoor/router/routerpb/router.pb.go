@@ -330,6 +330,8 @@ type Answer struct {
 	ReplicasBehind uint32                    `protobuf:"varint,60,opt,name=replicas_behind,json=replicasBehind,proto3" json:"replicas_behind,omitempty"`
 	// The shards of which some replica has writes that are yet to be filed in the ledger.
 	Rescuing []uint32 `protobuf:"varint,61,rep,packed,name=rescuing,proto3" json:"rescuing,omitempty"`
+	// The highest failover term under which a node that was surveyed holds the lease, or zero if none does.
+	LeaseTerm uint64 `protobuf:"varint,62,opt,name=lease_term,json=leaseTerm,proto3" json:"lease_term,omitempty"`
 	// Of a read that showed all that was committed before it: an index that covers that.
 	Floor uint64 `protobuf:"varint,7,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The same in the other region's group, of a read that was passed on to it.
@@ -435,6 +437,13 @@ func (x *Answer) GetRescuing() []uint32 {
 	return nil
 }
 
+func (x *Answer) GetLeaseTerm() uint64 {
+	if x != nil {
+		return x.LeaseTerm
+	}
+	return 0
+}
+
 func (x *Answer) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
@@ -518,7 +527,7 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
 	"\n" +
-	"VouchDisks\"\x8c\x04\n" +
+	"VouchDisks\"\xab\x04\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -527,7 +536,9 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
 	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12'\n" +
 	"\x0freplicas_behind\x18< \x01(\rR\x0ereplicasBehind\x12\x1a\n" +
-	"\brescuing\x18= \x03(\rR\brescuing\x12\x14\n" +
+	"\brescuing\x18= \x03(\rR\brescuing\x12\x1d\n" +
+	"\n" +
+	"lease_term\x18> \x01(\x04R\tleaseTerm\x12\x14\n" +
 	"\x05floor\x18\a \x01(\x04R\x05floor\x12!\n" +
 	"\fremote_floor\x18\v \x01(\x04R\vremoteFloor\x12\x1b\n" +
 	"\tnot_owner\x18\n" +

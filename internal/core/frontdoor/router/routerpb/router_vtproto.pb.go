@@ -148,6 +148,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Declined = m.Declined
 	r.Tenants = m.Tenants
 	r.ReplicasBehind = m.ReplicasBehind
+	r.LeaseTerm = m.LeaseTerm
 	r.Floor = m.Floor
 	r.RemoteFloor = m.RemoteFloor
 	r.NotOwner = m.NotOwner
@@ -544,6 +545,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if len(m.Rescuing) > 0 {
 		var pksize2 int
@@ -961,6 +969,9 @@ func (m *Answer) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.LeaseTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LeaseTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2012,6 +2023,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Rescuing", wireType)
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseTerm", wireType)
+			}
+			m.LeaseTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
