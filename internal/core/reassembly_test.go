@@ -457,6 +457,28 @@ func TestTheLedgerIsNotCalledCompleteWhileAReplicaHasWritesToFile(t *testing.T) 
 	equal(c, "open items when the ledger was called complete", first.ItemsOpen(), c.status(east).ItemsOpen())
 }
 
+func TestNoPageOfTheLedgerIsCalledCompleteWhileAReplicaHasWritesToFile(t *testing.T) {
+	for name, tenant := range map[string]string{"of every tenant": "", "of one tenant": "acme"} {
+		t.Run(name, func(t *testing.T) {
+			c := givenUpByAnOperator(t)
+			c.heal()
+			page := func() *pb.ListStrandedResponse {
+				request := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant}}}
+				return c.doAt(c.next(east), request).GetListStranded()
+			}
+			first := page()
+			for tries := 0; !first.GetComplete(); tries++ {
+				if c.Run(time.Millisecond); tries == 100_000 {
+					c.Fatal("the ledger is never complete")
+				}
+				first = page()
+			}
+			c.healsItself()
+			equal(c, "the items on the page that was called complete", len(first.Items), len(page().GetItems()))
+		})
+	}
+}
+
 func givenUpByAnOperator(t *testing.T) *cluster {
 	c := stockedWithBadIndexes(t)
 	c.pushOutOfTheRaftLog()

@@ -149,6 +149,8 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 	switch {
 	case q.GetSurvey().GetRegion():
 		r.surveys.surveyFor(answer)
+	case q.GetSurvey().GetOnlyRescuing():
+		answer(r.surveys.reportRescuing())
 	case q.GetSurvey() != nil:
 		answer(r.surveys.report())
 	case q.GetReplaced() != "":

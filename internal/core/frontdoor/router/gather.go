@@ -185,12 +185,30 @@ func (g *gatherer) listTenants(actor string, q *pb.ListTenantsRequest, reply fun
 	}).start(q.Cursor, q.Limit)
 }
 
+// listStranded answers with a page of the ledger. The replica that is read cannot know that another has rescued writes to file,
+// so a page is called complete only after the replicas have been asked. It is then read again, because what a replica
+// had finished filing by the time that it was asked may have come after the first reading.
 func (g *gatherer) listStranded(actor string, q *pb.ListStrandedRequest, reply func(*pb.Response)) {
+	g.readLedger(actor, q, true, func(response *pb.Response) {
+		if !response.GetListStranded().GetComplete() {
+			reply(response)
+			return
+		}
+		readAgain := func(rescuing bool) { g.readLedger(actor, q, !rescuing, reply) }
+		if q.Tenant != "" {
+			g.surveys.rescuing(g.local.shardOf(q.Tenant), readAgain)
+		} else {
+			g.surveys.survey(func(s *survey) { readAgain(len(s.rescuing) > 0) })
+		}
+	})
+}
+
+func (g *gatherer) readLedger(actor string, q *pb.ListStrandedRequest, mayBeComplete bool, reply func(*pb.Response)) {
 	ask := func(cursor string, limit uint32) *pb.Request {
 		page := &pb.ListStrandedRequest{Tenant: q.Tenant, State: q.State, Kind: q.Kind, Cursor: cursor, Limit: limit}
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: page}}
 	}
-	complete := g.fence.ledgerSettled()
+	complete := mayBeComplete && g.fence.ledgerSettled()
 	if q.Tenant != "" {
 		g.jobs.askShard(actor, g.local.shardOf(q.Tenant), ask(q.Cursor, q.Limit), func(response *pb.Response) {
 			if page := response.GetListStranded(); page != nil {

@@ -62,6 +62,11 @@ func (v *surveys) askAll(q *routerpb.Question, evenDown bool, done func([]*route
 			}
 		}
 	}
+	v.askEach(peers, q, done)
+}
+
+// askEach gives nil for a node that does not answer. There must be at least one.
+func (v *surveys) askEach(peers []machine.Peer, q *routerpb.Question, done func([]*routerpb.Answer)) {
 	answers, left := make([]*routerpb.Answer, len(peers)), len(peers)
 	for i, peer := range peers {
 		answered := func(a *routerpb.Answer) {
@@ -79,8 +84,34 @@ func (v *surveys) askAll(q *routerpb.Question, evenDown bool, done func([]*route
 	}
 }
 
+// rescuing reports whether some replica of a shard has writes that are yet to be filed in the ledger. Any tenant can cause this
+// question, so it goes only to this node and to those on which the shard is placed, and they report nothing else.
+func (v *surveys) rescuing(id uint32, done func(bool)) {
+	peers := []machine.Peer{v.m.Self().Peer}
+	if topology := v.directory.Near(); topology != nil && int(id) < len(topology.Shards) {
+		for _, i := range topology.Shards[id] {
+			if m := topology.Members[i]; m.Name != v.m.Self().Name && !m.Down {
+				peers = append(peers, m.Peer)
+			}
+		}
+	}
+	q := &routerpb.Question{Body: &routerpb.Question_Survey{Survey: &routerpb.Survey{OnlyRescuing: true}}}
+	v.askEach(peers, q, func(answers []*routerpb.Answer) {
+		done(slices.ContainsFunc(answers, func(a *routerpb.Answer) bool { return slices.Contains(a.GetRescuing(), id) }))
+	})
+}
+
+func (v *surveys) reportRescuing() *routerpb.Answer {
+	a := &routerpb.Answer{}
+	for _, id := range v.host.Rescuing() {
+		a.Rescuing = append(a.Rescuing, uint32(id))
+	}
+	return a
+}
+
 func (v *surveys) report() *routerpb.Answer {
-	a := &routerpb.Answer{Alarms: v.mirror.Alarms()}
+	a := v.reportRescuing()
+	a.Alarms = v.mirror.Alarms()
 	if term := v.lease.Standing().Term; v.lease.Holds(term) {
 		a.LeaseTerm = term
 	}
@@ -92,9 +123,6 @@ func (v *surveys) report() *routerpb.Answer {
 	for _, c := range v.host.Replicas() {
 		if c.Behind {
 			a.ReplicasBehind++
-		}
-		if c.Rescuing {
-			a.Rescuing = append(a.Rescuing, uint32(c.ID))
 		}
 		a.Alarms = append(a.Alarms, v.damageAlarms(c)...)
 	}

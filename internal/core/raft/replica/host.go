@@ -190,8 +190,6 @@ type ReplicaReport struct {
 	Held    bool
 	// Lost are the values that no replica within reach has supplied.
 	Lost []*engine.Damage
-	// Rescuing says that it has given up entries whose writes it has yet to hand to the leader (rescue.go).
-	Rescuing bool
 }
 
 // Replicas describes this node's replicas, in order of ID.
@@ -204,11 +202,20 @@ func (h *Host) Replicas() []ReplicaReport {
 			reports = append(reports, ReplicaReport{
 				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.replicator.settled(),
 				Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned(), Lost: g.LostValues(),
-				Rescuing: len(keptFor(g.logMender.log.head.Kept, needRescue...)) > 0,
 			})
 		}
 	}
 	return reports
+}
+
+// Rescuing returns the groups whose replicas here have given up entries whose writes they have yet to hand to the leader (rescue.go).
+func (h *Host) Rescuing() (ids []GroupID) {
+	for _, g := range h.sorted {
+		if !g.eraser.erasing && len(keptFor(g.logMender.log.head.Kept, needRescue...)) > 0 {
+			ids = append(ids, g.id)
+		}
+	}
+	return ids
 }
 
 // Close tells the peers, so that they elect new leaders at once, and closes the store. Nothing may

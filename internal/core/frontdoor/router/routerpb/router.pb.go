@@ -238,7 +238,9 @@ func (*Question_Replaced) isQuestion_Body() {}
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the whole region, not only of the node that is asked.
-	Region        bool `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	Region bool `protobuf:"varint,1,opt,name=region,proto3" json:"region,omitempty"`
+	// The answer need have nothing but its field rescuing.
+	OnlyRescuing  bool `protobuf:"varint,2,opt,name=only_rescuing,json=onlyRescuing,proto3" json:"only_rescuing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (*Survey) Descriptor() ([]byte, []int) {
 func (x *Survey) GetRegion() bool {
 	if x != nil {
 		return x.Region
+	}
+	return false
+}
+
+func (x *Survey) GetOnlyRescuing() bool {
+	if x != nil {
+		return x.OnlyRescuing
 	}
 	return false
 }
@@ -523,9 +532,10 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\vvouch_disks\x18\a \x01(\v2\x1b.homeport.router.VouchDisksH\x00R\n" +
 	"vouchDisks\x12\x1c\n" +
 	"\breplaced\x18\x14 \x01(\tH\x00R\breplacedB\x06\n" +
-	"\x04body\" \n" +
+	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
-	"\x06region\x18\x01 \x01(\bR\x06region\"\f\n" +
+	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
+	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\f\n" +
 	"\n" +
 	"VouchDisks\"\xab\x04\n" +
 	"\x06Answer\x121\n" +

@@ -113,6 +113,7 @@ func (m *Survey) CloneVT() *Survey {
 	}
 	r := new(Survey)
 	r.Region = m.Region
+	r.OnlyRescuing = m.OnlyRescuing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -469,6 +470,16 @@ func (m *Survey) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnlyRescuing {
+		i--
+		if m.OnlyRescuing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.Region {
 		i--
@@ -868,6 +879,9 @@ func (m *Survey) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.Region {
+		n += 2
+	}
+	if m.OnlyRescuing {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1481,6 +1495,26 @@ func (m *Survey) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Region = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnlyRescuing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnlyRescuing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
