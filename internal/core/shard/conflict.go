@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -122,7 +121,7 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 		return noConflict
 	}
 	earlierInBranch := func(p itemPlace, branch []byte) bool {
-		return p.seq < w.Seq && (p.epoch == w.Epoch || bytes.Equal(branch, branchOf(j.item)))
+		return comesBefore(p.seq, w.Seq) && (p.epoch == w.Epoch || bytes.Equal(branch, branchOf(j.item)))
 	}
 	switch {
 	case lastSeq > j.fork && !j.remakes(w.Tenant, lastSeq, earlierInBranch):
@@ -144,7 +143,7 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 func (j judging) judgeOtherBranch(seq uint64, found record) pb.StrandedConflict {
 	w, byOperator := j.item.Write, false
 	for _, remade := range j.remadeBy(w.Tenant, seq) {
-		earlier := cmp.Or(cmp.Compare(remade.Write.Epoch, w.Epoch), cmp.Compare(remade.Write.Seq, w.Seq)) < 0
+		earlier := remade.Write.Epoch < w.Epoch || remade.Write.Epoch == w.Epoch && comesBefore(remade.Write.Seq, w.Seq)
 		if !earlier && (len(remade.ReplayOf) == 0 || bytes.Equal(branchOf(remade), branchOf(j.item))) {
 			return conflictWritten
 		}
@@ -159,6 +158,10 @@ func (j judging) judgeOtherBranch(seq uint64, found record) pb.StrandedConflict 
 		return noConflict
 	}
 }
+
+// comesBefore reports whether one item of a branch is known to precede another. A rescued item has no seq, and may stand for any
+// write: if it counted as the first, the retry of a later write would pass for that of an earlier one, and a replay could undo it.
+func comesBefore(seq, other uint64) bool { return seq != 0 && seq < other }
 
 // foundDocument reports whether an operation overwrote this document. It decompresses only if the two are stored differently.
 func (j judging) foundDocument(op int, compressed []byte) bool {

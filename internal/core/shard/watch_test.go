@@ -268,3 +268,19 @@ func TestWatchesThatEndTogetherSpareAnOpenOneBetweenThem(t *testing.T) {
 	}
 	bothSay(t, east, west, conflictWritten)
 }
+
+// The rescued write has no seq, so nothing says that it came before the stranded one.
+func TestTheRetryOfARescuedWriteDoesNotPassForThatOfAnEarlierOne(t *testing.T) {
+	east, west := peerShards(t)
+	commit := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "later", Ops: []*pb.Op{{Key: "a", Value: []byte("2")}}}
+	rescued := &shardpb.Item{Origin: pb.East, Offset: 1, Write: &shardpb.Entry{
+		Tenant: commit.Tenant, IdempotencyKey: commit.IdempotencyKey, Ops: commit.CloneVT().Ops, Fingerprint: fingerprint(commit.Ops),
+	}}
+	east.put("a", "1")
+	west.takeOver()
+	east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{rescued}}}})
+	east.rejoin(west)
+	west.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: commit}})
+	west.deliver(east, west.ShardState().Outbox.End)
+	bothSay(t, east, west, noConflict, conflictWritten)
+}
