@@ -207,7 +207,7 @@ func (k *call) abandoned() bool {
 func (k *call) answered(response *pb.Response) {
 	refusal := response.GetError()
 	if response.Unconfirmed {
-		k.region.doubtRoutes()
+		k.region.invalidateRoutes()
 	}
 	if !refusal.GetCode().Passing() {
 		k.leaveWord(true)

@@ -33,7 +33,7 @@ func TestConcurrentCallsShareBatchesAndGetTheirOwnAnswers(t *testing.T) {
 	batches := 0
 	for i, a := range east {
 		if len(seen(a)) == 0 {
-			t.Errorf("copy %d served no reads", i)
+			t.Errorf("replica %d served no reads", i)
 		}
 		a.mu.Lock()
 		batches += a.batches
@@ -75,7 +75,7 @@ func TestOutcomeIsUnknownIfThatOfAnyAttemptIs(t *testing.T) {
 	}
 	east[0].play(func(*pb.Request) *pb.Response { return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "on cue").Response() })
 	if _, err := c.Put(t.Context(), "acme", "k", []byte("1")); !errors.Is(err, client.ErrDiskFull) || !client.OutcomeUnknown(err) {
-		t.Errorf("a refusal after a doubt gave %v, unknown %t", err, client.OutcomeUnknown(err))
+		t.Errorf("a refusal after an attempt of unknown outcome gave %v, unknown %t", err, client.OutcomeUnknown(err))
 	}
 }
 

@@ -43,7 +43,7 @@ func (r *region) suits(k *call) bool {
 func (r *region) noteUnreachable() {
 	if r.condition() != unfit {
 		r.state.Store(int32(unfit))
-		r.doubtRoutes()
+		r.invalidateRoutes()
 	}
 }
 
@@ -67,7 +67,7 @@ func (r *region) followRoutes() {
 		}
 		sleep(ctx, routesGap)
 		if r.condition() == fit {
-			r.awaitDoubt(ctx)
+			r.awaitStaleRoutes(ctx)
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (c *cluster) borrow(token string) {
 	if token != "" && c.borrowed.Load() == nil && c.borrowed.CompareAndSwap(nil, new(token)) {
 		for _, r := range c.regions {
 			if r != nil {
-				r.doubtRoutes()
+				r.invalidateRoutes()
 			}
 		}
 	}

@@ -93,7 +93,7 @@ func (n *node) sweep(now time.Time) {
 	})
 }
 
-// timeout is the ticks of silence that a call sits through. Any copy serves a tenant's read, whereas
+// timeout returns how many ticks of silence a call sits through. Any replica serves a tenant's read, whereas
 // a write gains little by leaving before there is a new leader.
 func (k *call) timeout() int {
 	if k.tenant != "" && !k.traits.writes {

@@ -28,7 +28,7 @@ type node struct {
 	askedGap atomic.Int64             // between batches of reads
 	behind   atomic.Pointer[[]uint32] // the shards that it last said it is behind in, or nil
 	boarding atomic.Bool              // a batch is waiting to leave
-	reads    timetable                // also for the other copies of its shards, if it has the lowest address of them
+	reads    timetable                // also for the other replicas of its shards, if it has the lowest address of them
 	quiet    atomic.Int32             // ticks since it was heard, while it owed something
 	broke    atomic.Pointer[pb.Error] // why there is no connection, until there is one again
 	greeted  atomic.Bool              // there has been a connection

@@ -11,19 +11,19 @@ import (
 
 const (
 	routesAge = 3 * time.Second
-	routesGap = 250 * time.Millisecond // between fetches, however much is in doubt
+	routesGap = 250 * time.Millisecond // between fetches, however often they are invalidated
 )
 
 // region knows one region's nodes and which of them hold each shard. Any node passes a request on,
 // so stale routes cost time and nothing else.
 type region struct {
-	cluster *cluster
-	name    pb.Region
-	seeds   []string
-	routes  atomic.Pointer[routes]
-	doubted chan struct{}
-	state   atomic.Int32 // a condition
-	heard   atomic.Int64 // when a node last answered or hung up
+	cluster     *cluster
+	name        pb.Region
+	seeds       []string
+	routes      atomic.Pointer[routes]
+	invalidated chan struct{}
+	state       atomic.Int32 // a condition
+	heard       atomic.Int64 // when a node last answered or hung up
 }
 
 func (r *region) silence() time.Duration { return clock() - time.Duration(r.heard.Load()) }
@@ -44,7 +44,7 @@ func (r *routes) replicas(tenant string) (_ []*node, shard uint32) {
 }
 
 func newRegion(c *cluster, name pb.Region, seeds []string) *region {
-	r := &region{cluster: c, name: name, seeds: seeds, doubted: make(chan struct{}, 1)}
+	r := &region{cluster: c, name: name, seeds: seeds, invalidated: make(chan struct{}, 1)}
 	r.routes.Store(&routes{})
 	r.adopt(&pb.RoutesResponse{})
 	return r
@@ -108,19 +108,19 @@ func (r *region) whyUnreachable() *pb.Error {
 	return why
 }
 
-// doubtRoutes has the routes fetched again soon.
-func (r *region) doubtRoutes() {
+// invalidateRoutes has the routes fetched again soon. Calls use the old ones until then.
+func (r *region) invalidateRoutes() {
 	select {
-	case r.doubted <- struct{}{}:
+	case r.invalidated <- struct{}{}:
 	default:
 	}
 }
 
-// awaitDoubt returns once the routes are in doubt, or old.
-func (r *region) awaitDoubt(ctx context.Context) {
+// awaitStaleRoutes returns once the routes have been invalidated, or are old.
+func (r *region) awaitStaleRoutes(ctx context.Context) {
 	select {
 	case <-ctx.Done():
-	case <-r.doubted:
+	case <-r.invalidated:
 	case <-time.After(routesAge):
 	}
 }

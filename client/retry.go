@@ -17,7 +17,7 @@ type traits struct {
 	roams bool
 	// patient: it waits out a fence or a cut. An operator's order is refused at once instead.
 	patient bool
-	// prompt: a copy answers it at once, so its wait is a measure of the node.
+	// prompt: a replica answers it at once, so its wait is a measure of the node.
 	prompt bool
 }
 
@@ -67,7 +67,7 @@ func (k *call) mustWait(code pb.Code) bool {
 	if !k.traits.patient || code != pb.Code_CODE_FENCED && code != pb.Code_CODE_OWNER_UNREACHABLE {
 		return false
 	}
-	k.region.doubtRoutes()
+	k.region.invalidateRoutes()
 	other := k.elsewhere()
 	k.detoured = !k.detoured && other != nil && other.condition() != unfit
 	return !k.detoured
@@ -93,7 +93,7 @@ func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again boo
 	case pb.Code_CODE_OVERLOADED:
 		return jitter(max(pause, overloadedPause)), k.cluster.budget.spend()
 	case pb.Code_CODE_UNAVAILABLE:
-		k.region.doubtRoutes()
+		k.region.invalidateRoutes()
 		if k.misses == 0 {
 			pause = shortestPause // its age says only how long one node kept it, and there are others
 		}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A copy is passed over for reads while it takes half as long again as another, and this much more,
+// A replica is passed over for reads while it takes half as long again as another, and this much more,
 // or owes twice as many answers, and this many more.
 const (
 	slackTime  = 300 * time.Microsecond
@@ -36,7 +36,7 @@ func (n *node) keepsUpWith(replicas []*node, shard uint32) bool {
 	return true
 }
 
-// reader returns the copy for a read. The leader has all the writes of its cell to see to, so it is
+// reader returns the replica for a read. The leader has all the writes of its cell to see to, so it is
 // asked only when it is much quicker than both the others.
 func reader(replicas []*node, shard uint32, avoid *node) *node {
 	if len(replicas) == 0 {
@@ -52,7 +52,7 @@ func reader(replicas []*node, shard uint32, avoid *node) *node {
 	return lessBusy(slices.DeleteFunc(slices.Clone(replicas), func(n *node) bool { return !n.serves(shard) }), avoid, answering)
 }
 
-// quickest returns a candidate that keeps up with all the copies: the one whose batch is about to leave, or any.
+// quickest returns a candidate that keeps up with all the replicas: the one whose batch is about to leave, or any.
 func quickest(candidates, replicas []*node, shard uint32, avoid *node) (chosen *node) {
 	first := rand.IntN(max(1, len(candidates)))
 	for i := range candidates {

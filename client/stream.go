@@ -35,7 +35,7 @@ func (n *node) start() (stop func()) {
 			err := n.connect(ctx)
 			if n.broke.Load() == nil {
 				pause = shortestRedial
-				n.region.doubtRoutes()
+				n.region.invalidateRoutes()
 			}
 			// Set before the calls are taken back, so that none can join them unseen.
 			refusal := n.refusalOf(err)

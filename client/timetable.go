@@ -6,8 +6,8 @@ import (
 )
 
 // A packet costs a node far more than a request in it does, so a busy client sends batches to a
-// timetable. A write can only go to the leader. A read can go to any copy, so it boards whichever
-// batch is about to leave for one of them, and the copies share one timetable.
+// timetable. A write can only go to the leader. A read can go to any replica, so it boards whichever
+// batch is about to leave for one of them, and the replicas share one timetable.
 const (
 	usualGap = 2 * time.Millisecond
 	// The gap between reads widens as their answers slow down: the node is then short of CPU, and fewer packets save some.
@@ -65,7 +65,7 @@ func (n *node) readGap() time.Duration {
 	return max(min(max(usualGap, 2*n.speed.get()), widestGap), time.Duration(n.askedGap.Load()))
 }
 
-// alone reports whether the call is the only one under way to its copies. Nothing would join it.
+// alone reports whether the call is the only one under way to its replicas. Nothing would join it.
 func (n *node) alone(replicas []*node) bool {
 	owed := n.owed.Load()
 	for _, other := range replicas {
@@ -76,7 +76,7 @@ func (n *node) alone(replicas []*node) bool {
 	return owed <= 1
 }
 
-// firstOf returns the copy that keeps the timetable of reads for them all: the one with the lowest address.
+// firstOf returns the replica that keeps the timetable of reads for them all: the one with the lowest address.
 func (n *node) firstOf(replicas []*node) *node {
 	for _, other := range replicas {
 		if other.address < n.address {

@@ -24,7 +24,7 @@ func (r *run) ask(ctx context.Context, region pb.Region, timeout time.Duration, 
 	}
 }
 
-// insist repeats a call while it is refused for a reason that may pass, until its timeout.
+// insist repeats a call while it is refused for a reason that may pass, until its time runs out.
 func (r *run) insist(ctx context.Context, region pb.Region, request *pb.Request) (*pb.Response, error) {
 	for deadline := time.Now().Add(r.Timeout); ; {
 		result := r.ask(ctx, region, min(r.Timeout, 5*time.Minute), request)

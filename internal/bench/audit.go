@@ -105,7 +105,7 @@ func (r *run) agreedEnd(ctx context.Context, t *tenant) (oracle.Position, string
 	t.mu.Lock()
 	acknowledged := t.latest.at
 	t.mu.Unlock()
-	// Any copy may answer, and one that is behind would make writes look lost.
+	// Any replica may answer, and one that is behind would make writes look lost.
 	for deadline := time.Now().Add(min(answerTimeout, r.Timeout/4)); ; {
 		east, eastErr := r.newest(ctx, pb.East, t, "")
 		west, westErr := r.newest(ctx, pb.West, t, "")

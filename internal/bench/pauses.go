@@ -13,32 +13,32 @@ import (
 )
 
 // Most tenants write too seldom to show their pause in a move, so up to mostWatched of those
-// that move are written to every pulseGap until they have.
+// that move are written to every pauseProbeGap until they have.
 const (
-	mostWatched = 100
-	pulseGap    = 25 * time.Millisecond
+	mostWatched   = 100
+	pauseProbeGap = 25 * time.Millisecond
 )
 
-// watchPauses starts pulsing some of the named tenants. The function that it returns ends that.
+// watchPauses starts probing some of the named tenants. The function that it returns ends that.
 func (r *run) watchPauses(ctx context.Context, names []string, to pb.Region) func() results.Tally {
 	mine := map[string]*tenant{}
 	for _, t := range r.tenants {
 		mine[t.name] = t
 	}
-	var pulsing sync.WaitGroup
+	var probing sync.WaitGroup
 	over, end := context.WithCancel(ctx)
 	pauses := make(chan time.Duration, mostWatched)
 	watched := 0
 	for _, name := range names {
 		if t := mine[name]; t != nil && watched < mostWatched {
 			watched++
-			pulsing.Go(func() { r.pulse(ctx, over, t, to, pauses) })
+			probing.Go(func() { r.probePause(ctx, over, t, to, pauses) })
 		}
 	}
-	clock.Sleep(ctx, 4*pulseGap) // for a first write under the old owner
+	clock.Sleep(ctx, 4*pauseProbeGap) // for a first write under the old owner
 	return func() results.Tally {
 		end()
-		pulsing.Wait()
+		probing.Wait()
 		close(pauses)
 		h := results.NewHistogram()
 		for pause := range pauses {
@@ -48,11 +48,11 @@ func (r *run) watchPauses(ctx context.Context, names []string, to pb.Region) fun
 	}
 }
 
-// pulse writes to a tenant in its old region until the new owner answers, and sends the time since
-// the old one last did. That is the pause as a buyer sees it, with up to a pulseGap more.
-func (r *run) pulse(ctx, over context.Context, t *tenant, to pb.Region, pauses chan<- time.Duration) {
+// probePause writes to a tenant in its old region until the new owner answers, and sends the time since
+// the old one last did. That is the pause as a buyer sees it, with up to a pauseProbeGap more.
+func (r *run) probePause(ctx, over context.Context, t *tenant, to pb.Region, pauses chan<- time.Duration) {
 	random := rand.New(rand.NewPCG(uint64(r.id), t.seal))
-	for last, final := r.now(), false; !final; clock.Sleep(ctx, pulseGap) {
+	for last, final := r.now(), false; !final; clock.Sleep(ctx, pauseProbeGap) {
 		final = over.Err() != nil
 		w := &write{sendings: 1}
 		t.mu.Lock()

@@ -8,7 +8,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-func TestATokenReadThatEndsInTheOtherRegionIsFarOnlyIfItsOwnerIsDown(t *testing.T) {
+func TestATokenReadThatEndsInTheOtherRegionIsRemoteOnlyIfItsOwnerIsDown(t *testing.T) {
 	serving := &pb.StatusResponse{State: "serving"}
 	for name, c := range map[string]struct {
 		east, west *pb.StatusResponse

@@ -15,15 +15,15 @@ func (r *run) note(change func(*results.Verdict)) {
 
 // wrong counts a wrong answer about a tenant.
 func (r *run) wrong(t *tenant, format string, args ...any) {
-	r.accuse(&r.raw.Verdict.WrongAnswers, t, format, args...)
+	r.noteViolation(&r.raw.Verdict.WrongAnswers, t, format, args...)
 }
 
 // lost counts a lost write of a tenant.
 func (r *run) lost(t *tenant, format string, args ...any) {
-	r.accuse(&r.raw.Verdict.LostWrites, t, format, args...)
+	r.noteViolation(&r.raw.Verdict.LostWrites, t, format, args...)
 }
 
-func (r *run) accuse(count *uint64, t *tenant, format string, args ...any) {
+func (r *run) noteViolation(count *uint64, t *tenant, format string, args ...any) {
 	const mostEvidence = 20
 	r.note(func(v *results.Verdict) {
 		*count++

@@ -160,10 +160,10 @@ func TestADocumentComesFromWhatIsLeftOfItsCommand(t *testing.T) {
 	c.must(east, put("acme", "x", scrambled("x"), ""))
 	c.checkpoint()
 	c.spoilStores("x", east)
-	const lengthAndMarkBytes, startBytes = 3, 24
+	const lengthAndTagBytes, startBytes = 3, 24
 	for _, n := range c.nodes[east] {
 		c.spoilIn(n, logFolder, "x", func(before []byte) bool {
-			clear(before[len(before)-lengthAndMarkBytes-startBytes : len(before)-lengthAndMarkBytes])
+			clear(before[len(before)-lengthAndTagBytes-startBytes : len(before)-lengthAndTagBytes])
 			return false
 		})
 	}

@@ -192,7 +192,7 @@ func TestNoEpochFallsThoughAnEpochBumpIsForgottenWithItsTakeover(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	c.restartWestInDoubt()
 	hasEpochBump := func(n *node) bool { return n.core.Vitals().Standing.EpochBumps > 0 }
-	equal(c, "that West counts a doubt", c.RunUntil(20*time.Second, func() bool { return slices.ContainsFunc(c.nodes[west], hasEpochBump) }), true)
+	equal(c, "that West counts an epoch bump", c.RunUntil(20*time.Second, func() bool { return slices.ContainsFunc(c.nodes[west], hasEpochBump) }), true)
 	for _, n := range c.nodes[east] {
 		n.crash() // before it has heard of the new failover term
 	}

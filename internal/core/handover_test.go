@@ -27,9 +27,9 @@ func (c *cluster) trade(bytes int, lasts time.Duration) slowest {
 	for i, end := 0, c.Now()+lasts; c.Now() < end; i++ {
 		for _, owner := range []pb.Region{east, west} {
 			here, there := c.nodes[owner][i%3], c.nodes[owner.Other()][i%3]
-			timed("a far write", there, put(owner.Name(), "far", "1", ""), func(*pb.Response) {})
+			timed("a remote write", there, put(owner.Name(), "far", "1", ""), func(*pb.Response) {})
 			timed("a write", here, put(owner.Name(), "near", noise(i, bytes), ""), func(r *pb.Response) {
-				timed("a far read of it", there, get(owner.Name(), "near", r.GetCommit().GetToken()), func(*pb.Response) {})
+				timed("a remote read of it", there, get(owner.Name(), "near", r.GetCommit().GetToken()), func(*pb.Response) {})
 			})
 		}
 		c.Run(2 * time.Millisecond)
@@ -88,7 +88,7 @@ func (c *cluster) handOverAndBack(bytes int) {
 		before := c.leader(east, 0)
 		worst := c.trade(bytes, 3*time.Second)
 		equal(c, "that the leader changed", c.leader(east, 0) != before, true)
-		for kind, extra := range (slowest{"a write": election, "a far write": election + roundTrip, "a far read of it": election + roundTrip}) {
+		for kind, extra := range (slowest{"a write": election, "a remote write": election + roundTrip, "a remote read of it": election + roundTrip}) {
 			if worst[kind] > usual[kind]+extra {
 				c.Errorf("%s took %v, and usually at most %v", kind, worst[kind], usual[kind])
 			}

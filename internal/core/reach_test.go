@@ -110,7 +110,7 @@ func TestWhatHindersAllReplicasAlikeMovesNoLeader(t *testing.T) {
 			c.keepsItsLeaders(c.heal)
 		})
 	}
-	for name, dead := range map[string]int{"a far shard with no leader": 2, "a dead region": 3} {
+	for name, dead := range map[string]int{"a remote shard with no leader": 2, "a dead region": 3} {
 		t.Run(name, func(t *testing.T) {
 			c := newSteadyCluster(t)
 			for _, n := range c.nodes[west][:dead] {
@@ -133,7 +133,7 @@ func (c *cluster) loseLarge(on func(from, to machine.Peer) bool) {
 func TestAShardThatStaysStalledTriesOtherLeaders(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(c *cluster, leader, peerShard machine.Peer){
-		"every node misses one far node": func(c *cluster, _, _ machine.Peer) {
+		"every node misses one remote node": func(c *cluster, _, _ machine.Peer) {
 			c.Blocked = func(from, to machine.Peer) bool { return from.Site != to.Site && from.Address[4:] == to.Address[4:] }
 		},
 		"the leader cannot send what is large": func(c *cluster, leader, _ machine.Peer) {

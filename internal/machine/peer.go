@@ -58,7 +58,7 @@ const (
 	TopicRemoteWrite Topic = 11 // writes forwarded over the link
 	TopicSeed        Topic = 12 // a shard's snapshot on the link
 	TopicRemoteView  Topic = 13 // an operator's questions to the other region
-	TopicLagProbes   Topic = 14 // what a shard's copies know of its lag
+	TopicLagProbes   Topic = 14 // what a shard's replicas know of its lag
 	TopicRollCall    Topic = 15 // a leader's question whether it is still followed
 	TopicRemoteBody  Topic = 16 // the requests of large remote writes, ahead of their orders
 	TopicRemoteRead  Topic = 20 // reads passed on over the link

@@ -50,11 +50,11 @@ func TestDocumentsCompressNoBetterThanThreeToOne(t *testing.T) {
 		for key := uint32(0); len(docs) < 1<<20; key++ {
 			docs = append(docs, Document(random, sizes.Draw(random), Seal("shop"), key, Stamp{})...)
 		}
-		packed := 0
+		compressed := 0
 		for block := range 32 {
-			packed += len(encoder.EncodeAll(docs[block<<15:][:1<<15], nil))
+			compressed += len(encoder.EncodeAll(docs[block<<15:][:1<<15], nil))
 		}
-		ratio := float64(1<<20) / float64(packed)
+		ratio := float64(1<<20) / float64(compressed)
 		t.Logf("a median of %d bytes compresses %.2f to 1", median, ratio)
 		if ratio > 3 || ratio < 2.5 {
 			t.Errorf("that is not from 2.5 to 3")

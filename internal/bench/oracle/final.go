@@ -34,7 +34,7 @@ func (o *Order) ConditionFailed(w *Write) {
 //
 // The run's first token came from a read, which gives the tenant's epoch, and that may be later than the epoch of the
 // token's write. Say write 5 was made under epoch 1, and East has since raised the tenant to 1,000,001. Until West hears
-// of the raise, it rightly shows epoch 1 seq 5. So would a copy that wrongly served a stranded write 5, but not with
+// of the raise, it rightly shows epoch 1 seq 5. So would a replica that wrongly served a stranded write 5, but not with
 // the same token. Every other token came from an acknowledgement, whose epoch is the write's own.
 func (o *Order) Honoured(token, shown Position, sameWrite bool) {
 	switch {

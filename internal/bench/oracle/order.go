@@ -147,7 +147,7 @@ func (o *Order) End(w *Write) {
 		o.place(o.acks[0].what)
 		o.acks[0], o.acks = waiting[ack]{}, o.acks[1:]
 	}
-	for len(o.sights) > 0 && o.ripe(o.sights[0]) {
+	for len(o.sights) > 0 && o.settled(o.sights[0]) {
 		o.judge(o.sights[0].what)
 		o.sights = o.sights[1:]
 	}
@@ -158,7 +158,7 @@ func (o *Order) Saw(s Sight) {
 	switch w := (waiting[Sight]{s, o.begun}); {
 	case s.At.Epoch == 0:
 		o.complain("a read of %s did not say which prefix it showed", KeyName(s.Key))
-	case o.ripe(w):
+	case o.settled(w):
 		o.judge(s)
 	case len(o.sights) < mostWaitingSights:
 		o.sights = append(o.sights, w)
@@ -172,8 +172,8 @@ func (o *Order) isNext(at Position) bool {
 	return s != nil && at.Seq == s.last()+1
 }
 
-// ripe reports whether all that will ever be known of a sight's prefix is.
-func (o *Order) ripe(w waiting[Sight]) bool {
+// settled reports whether all that will ever be known of a sight's prefix is.
+func (o *Order) settled(w waiting[Sight]) bool {
 	if s := o.stretch(w.what.At.Epoch); s != nil && w.what.At.Seq <= s.last() {
 		return true
 	}

@@ -175,8 +175,8 @@ func (r *Raw) Save(path string) error {
 	if !strings.HasSuffix(path, ".gz") {
 		return errors.Join(json.NewEncoder(file).Encode(r), file.Close())
 	}
-	packer := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(packer).Encode(r), packer.Close(), file.Close())
+	compressor := gzip.NewWriter(file)
+	return errors.Join(json.NewEncoder(compressor).Encode(r), compressor.Close(), file.Close())
 }
 
 // Load reads what Save wrote.

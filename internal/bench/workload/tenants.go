@@ -9,7 +9,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// TenantName names the tenant of a Zipf rank. The name includes a mark of everything that decides
+// TenantName names the tenant of a Zipf rank. The name includes a hash of everything that decides
 // its data, so workloads with the same data set share one load, and others never meet.
 func (w *Workload) TenantName(rank int) string {
 	data := fmt.Append(nil, w.Seed, w.RecordsPerTenant, w.EastHomeShare, w.ValueBytes)

@@ -23,7 +23,7 @@ type Until func() machine.Instant
 // By returns an Until that never changes.
 func By(deadline machine.Instant) Until { return func() machine.Instant { return deadline } }
 
-// waiter is a quota account's wish to send something.
+// waiter is a message that waits for its quota account's turn to be sent.
 type waiter struct {
 	turn    func(room bool)
 	timeout timeout

@@ -34,7 +34,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 
 // describeOps adds a write's documents, beside its records as they were and as they are now.
 //
-// Its own are always shown: they are within the limits of a commit, and the ledger has the only replica.
+// Its own are always shown: they are within the limits of a commit, and the ledger has the only copy.
 // The others need a bound, since a thousand small operations may have had a megabyte put under each
 // key since. The current documents are the first to go, as they can be read from their records.
 func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {

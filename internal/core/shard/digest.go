@@ -45,7 +45,7 @@ const digestPageTenants = 1000
 
 // digest scans what is stored, and trusts nothing that is kept in memory.
 func (r *reading) digest(byTenant bool) *pb.Response {
-	r.doubt()
+	r.preferLeader()
 	var all sum
 	digest := &pb.DigestResponse{}
 	r.eachTenantDigest(func(name string, t *tenantDigest) {
@@ -69,7 +69,7 @@ func (r *reading) digest(byTenant bool) *pb.Response {
 // eachTenantDigest visits the tenants in order, as they are at one moment.
 func (r *reading) eachTenantDigest(visit func(name string, t *tenantDigest)) {
 	r.atOneMoment(func() {
-		// The uncreated tenants's row is stored only once it has been handed over.
+		// The row of the uncreated tenants is stored only once it has been handed over.
 		tenants := map[string]*tenantDigest{uncreated: {row: firstUncreated(r.shard.ID)}}
 		for from := ""; ; clear(tenants) {
 			from = r.digestPage(tenants, from)

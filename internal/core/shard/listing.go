@@ -20,7 +20,7 @@ const (
 )
 
 func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
-	r.doubt()
+	r.preferLeader()
 	list, p := &pb.ListTenantsResponse{}, newPage(q.Limit)
 	_, end := r.table(tableTenants)
 	r.scan(r.named(tableTenants, q.Cursor), end, func(key, value []byte) bool {
@@ -38,7 +38,7 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 }
 
 func (r *reading) listStranded(q *pb.ListStrandedRequest) *pb.Response {
-	r.doubt()
+	r.preferLeader()
 	start, end := r.table(tableLedger)
 	if q.Tenant != "" {
 		start, end = r.ofTenant(tableLedger, q.Tenant)
@@ -127,7 +127,7 @@ func BadCursor() *pb.Error {
 }
 
 func (r *reading) listTakeovers() *pb.Response {
-	r.doubt()
+	r.preferLeader()
 	list := &pb.ListTakeoversResponse{}
 	for _, t := range r.view.takeovers {
 		term := ownership.Term(t.Term)

@@ -164,7 +164,7 @@ func openLosses(records []*shardpb.LossRecord) (n uint64) {
 
 // listLosses names the shard's tenants in its first item only, since they are the same for all.
 func (r *reading) listLosses() *pb.Response {
-	r.doubt()
+	r.preferLeader()
 	list := &pb.ListLossesResponse{}
 	for _, record := range r.view.losses {
 		list.Items = append(list.Items, record.Loss.CloneVT())

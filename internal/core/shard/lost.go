@@ -39,7 +39,7 @@ func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecor
 
 // documentBytes returns the length of a record's document, given its start and its stored size, or zero if too little is left.
 func documentBytes(start []byte, storedBytes uint32) uint32 {
-	if len(parseRecord(start).compressed) < 1+binary.MaxVarintLen32 { // a compressed document begins with a mark and its length
+	if len(parseRecord(start).compressed) < 1+binary.MaxVarintLen32 { // a compressed document begins with a tag and its length
 		return 0
 	}
 	stored := make([]byte, storedBytes)

@@ -66,7 +66,7 @@ func NewBatch(a *ownership.ShardState, first uint64, entries [][]byte) *shardpb.
 	return &shardpb.Batch{Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries}
 }
 
-// deliver raises the undo floor to what the other region has: no cut can fall below that. The state
+// deliver raises the undo floor to what the other region has: no fork offset can fall below that. The state
 // is not stored for this alone, since it happens a hundred times a second.
 func (ul *undoLog) deliver(c *change, term, offset uint64) {
 	if a := c.shardState; term == a.Term && a.Readable() && offset > a.UndoFloor {

@@ -67,7 +67,7 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 	}
 	r.remote = reached.owner != r.view.Region
 	if !reached.exists() {
-		r.doubt()
+		r.preferLeader()
 		return nil, nil, noSuchTenant(name)
 	}
 	return t, reached, nil
@@ -81,7 +81,8 @@ func (r *reading) regaining(from pb.Region) *pb.Error {
 	return e
 }
 
-func (r *reading) doubt() {
+// preferLeader notes that a follower's answer should be used only if the leader cannot be asked.
+func (r *reading) preferLeader() {
 	if !r.view.leading {
 		r.answer = Doubtful
 	}
@@ -263,7 +264,7 @@ func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {
 	if e != nil {
 		return e.Response()
 	}
-	r.doubt() // so that whoever has just moved or written the tenant sees it
+	r.preferLeader() // so that whoever has just moved or written the tenant sees it
 	t := r.shard.describeTenant(q.Tenant, reached)
 	t.History = r.history(q.Tenant)
 	return &pb.Response{Body: &pb.Response_Tenant{Tenant: t}}

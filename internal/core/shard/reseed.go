@@ -200,8 +200,8 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 		t.Loss = &pb.LossWindow{Log: pb.LogName(s.Origin, c.shard.ID), AfterOffset: s.First - 1}
 		rc.losses.noteReseedLoss(c, t.Loss)
 	}
-	// The ledger has changed by no entry of this log. Without a mark, neither disks from before nor a
-	// cut below this point would show that the regions differ.
+	// The ledger has changed by no entry of this log. Without a salvage entry, neither disks from before nor a
+	// fork offset below this point would show that the regions differ.
 	if news {
 		a.SalvagedAt = rc.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_SALVAGE})
 	}
@@ -214,7 +214,7 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 func (rc *recovery) keepSalvaged(c *change, e *shardpb.Entry) {
 	head := c.shardState.Inbox.Head()
 	if e.Term >= c.shardState.Term {
-		e.Term = head.Term // it is of a rejoin that came too late, and must not close the cut
+		e.Term = head.Term // it is of a rejoin that came too late, and must not close the fork
 	}
 	if e.Incarnation == head.Incarnation && e.Term == head.Term {
 		e.Incarnation, e.Term, e.TokenKey = 0, 0, nil // it begins no span

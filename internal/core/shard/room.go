@@ -11,8 +11,8 @@ import (
 // is applied in one batch. So a shard may have only as many tenants as a node can hand over at once.
 //
 // None can be deleted. So a credential may create them only until it has made as much as is still free, and whoever
-// comes next finds room. What it has made is counted in the shard, and so outlasts a leader. Only the region that owns
-// the uncreated tenants creates tenants, and each region counts its own creations: after a takeover a credential gets one more share.
+// comes next finds room. What it has made is counted in the shard, and so outlasts a leader. Only one region at a time
+// may create tenants, and each region counts its own creations: after a takeover a credential gets one more share.
 
 // mostRoomBytes keeps the entry that hands over a full shard well within limits.MessageBytes.
 const mostRoomBytes = 128 << 20

@@ -43,7 +43,7 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 		}
 	default:
 		// West files East's stranded write, and is then restored from disks that are older than that.
-		// Its snapshot lacks the write, and to switch would delete the only replica. So East salvages again.
+		// Its snapshot lacks the write, and to switch would delete the only copy. So East salvages again.
 		rc.banks.dropStaged(c)
 		rc.beginReseed(c, s.State.ShardState)
 	}

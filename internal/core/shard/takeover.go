@@ -63,7 +63,7 @@ func (rc *recovery) confirm(c *change) {
 	a.Waiting, a.Proved, a.Hollow, a.MayHaveShown, c.restated = false, false, false, 0, true
 }
 
-// Judge returns what a shard must do on meeting its peer shard.
+// Judge returns what a shard must do when it reconciles with its peer shard.
 func Judge(a *ownership.ShardState, m *shardpb.Reconcile) ownership.Verdict {
 	if m.UndoLost {
 		return a.ReconcileWithoutUndo(m.PeerShard, m.Echo == a.Incarnation)
@@ -122,7 +122,7 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	rc.takeOver(c, term, t.Reason, loss)
 }
 
-// takeOver claims every tenant of the other region in one entry. The cut is wherever the inbox is
+// takeOver claims every tenant of the other region in one entry. The fork offset is wherever the inbox is
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
 func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow) {
 	a := c.shardState

@@ -36,7 +36,7 @@ type unsentEntries struct {
 	entrusted    []byte
 }
 
-// Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. The shard states are their summaries.
+// Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. Each summary is the shard state of one checkpoint.
 func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownership.ShardState) replica.Checklist {
 	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[table]*offsetRange{}, dictionaries: map[compression.ID]bool{}}
 	u.summaries, u.entrusted = summaries, codec.Encode(ownership.Entrust(peer, summaries))

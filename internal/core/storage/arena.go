@@ -3,7 +3,7 @@ package storage
 import "encoding/binary"
 
 const (
-	// Chunks start small, since a node may have thousands of copies that hardly change.
+	// Chunks start small, since a node may have thousands of replicas that hardly change.
 	firstChunkBytes = 256
 	chunkBytes      = 1 << 16
 	// An item is its link (4), its length (4) and its bytes.

@@ -1,4 +1,4 @@
-// Package storage holds the keys of one copy of a state machine: its recent changes in memory, and
+// Package storage holds the keys of one replica of a state machine: its recent changes in memory, and
 // the rest in an engine.
 //
 // It takes the place of a memtable. That is usually a skip list, which keeps every key in order at

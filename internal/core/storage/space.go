@@ -17,7 +17,7 @@ type Reader interface {
 	Scan(start, end []byte, visit func(key, value []byte) bool) error
 }
 
-// Space is one copy's part of a store. It has one writer, and is read from any goroutine.
+// Space is one replica's part of a store. It has one writer, and is read from any goroutine.
 type Space struct {
 	store *Store
 	saved *segments.Space

@@ -160,7 +160,7 @@ func TestIdleRoutesAreClosedAndComeBack(t *testing.T) {
 
 func TestAMirrorsPartnerIsConnectedBeforeAClientNeedsIt(t *testing.T) {
 	a, b := start(t, "east-0", machine.East), start(t, "west-0", machine.West)
-	eventually(t, "heartbeats open the lane of far writes", func() bool {
+	eventually(t, "heartbeats open the lane of remote writes", func() bool {
 		a.send(b.self.Peer, machine.TopicMirrorBeat, "")
 		return b.route(routeKey{a.self.Peer, machine.TopicRemoteWrite.Lane()}).current() != nil
 	})

@@ -19,8 +19,8 @@ import (
 // What gRPC holds for a message, beyond its own bytes.
 const (
 	messageHeaderBytes = 5
-	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for a tiny frame: a frame of
-	// under tinyFrameBytes. A message of 1 MiB in frames of one byte would take 64.
+	// gRPC keeps each frame of a message apart, at this much a frame. That matters only for frames of
+	// under tinyFrameBytes. A message of 1 MiB in frames of one byte would take 64 MiB.
 	frameOverheadBytes = 64
 	tinyFrameBytes     = 4 * frameOverheadBytes
 )

@@ -70,7 +70,7 @@ func TestRefusalsThatNeedARareState(t *testing.T) {
 	}
 }
 
-func TestOnlyQuestionsThatWaitForNothingGoFar(t *testing.T) {
+func TestOnlyQuestionsThatWaitForNothingGoToTheOtherRegion(t *testing.T) {
 	s, _ := start(t, answering(func(r *pb.Request) *pb.Response {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "far is %v", r.Far).Response()
 	}))
@@ -82,7 +82,7 @@ func TestOnlyQuestionsThatWaitForNothingGoFar(t *testing.T) {
 	if w := serveHTTP(s, r); w.Code != http.StatusBadRequest {
 		t.Errorf("with a token: %s", w.Body)
 	}
-	// The router serves a get from its own copy before it looks at the flag.
+	// The router serves a get from its own replica before it looks at the flag.
 	read := get(1, "acme")
 	read.Far = true
 	if validate.Request(read) == nil {

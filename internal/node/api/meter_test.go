@@ -27,13 +27,13 @@ func TestTheP99LeavesOutWhatWaitedForTheOtherRegion(t *testing.T) {
 		response *pb.Response
 		counted  bool
 	}{
-		"own write":            {write(false), wrote(east), true},
-		"forwarded write":      {write(false), wrote(west), false},
-		"both write":           {write(true), wrote(east), false},
-		"refused write":        {write(false), pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "changed").Response(), false},
-		"own token":            {get("token"), got(east), true},
-		"far token":            {get("token"), got(west), false},
-		"far tenant, no token": {get(""), got(west), true},
+		"own write":               {write(false), wrote(east), true},
+		"forwarded write":         {write(false), wrote(west), false},
+		"both write":              {write(true), wrote(east), false},
+		"refused write":           {write(false), pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "changed").Response(), false},
+		"own token":               {get("token"), got(east), true},
+		"remote token":            {get("token"), got(west), false},
+		"remote tenant, no token": {get(""), got(west), true},
 	} {
 		s, _ := start(t, &script{})
 		s.config.Region = pb.East

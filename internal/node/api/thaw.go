@@ -12,7 +12,7 @@ import (
 
 const (
 	alivePeriod = 200 * time.Millisecond
-	// A process that has not run for frozenAfter doubts its callers for thawLasts.
+	// A process that has not run for frozenAfter first checks, for thawLasts, that each caller is still there.
 	frozenAfter = time.Second
 	thawLasts   = 2 * time.Second
 	// hangUpWait is long enough to read on, from a request to the end of its connection.
@@ -32,7 +32,7 @@ type thaw struct {
 	unfrozenPeriod atomic.Pointer[unfrozenPeriod]
 }
 
-// unfrozenPeriod is a time for which the process has run without a freeze. It is cancelled after the next.
+// unfrozenPeriod is a time for which the process has run without a freeze. Its context is cancelled after the next freeze.
 type unfrozenPeriod struct {
 	context.Context
 	end context.CancelFunc

@@ -88,7 +88,7 @@ func (r *Reader) Including(ctx context.Context, t *pb.Tenant) (*Snapshot, error)
 		case s.Epoch > t.Epoch || s.Epoch == t.Epoch && s.Seq >= t.Seq:
 			return s, nil
 		}
-		time.Sleep(pause) // the copy that answered is a moment behind
+		time.Sleep(pause) // the replica that answered is a moment behind
 	}
 	return nil, fmt.Errorf("read tenant %s: its write %d of epoch %d does not show", t.Name, t.Seq, t.Epoch)
 }

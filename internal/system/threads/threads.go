@@ -22,7 +22,7 @@ const (
 	late = 8 * time.Millisecond
 	// Threads are given up only after so many periods, down to where they would be this busy.
 	calmPeriods = 20
-	comfortable = 0.6
+	targetLoad  = 0.6
 )
 
 // Govern sets GOMAXPROCS until ctx ends, never above what it was but on a two-core machine.
@@ -80,7 +80,7 @@ func (g *governor) observe(cores float64, delay time.Duration) int {
 	case mean < g.light:
 		g.threads = 1 // which will need up to a third less, with nobody to wake
 	default:
-		g.threads = max(g.several, min(g.threads, int(math.Ceil(mean/comfortable))))
+		g.threads = max(g.several, min(g.threads, int(math.Ceil(mean/targetLoad))))
 	}
 	g.periods, g.cores, g.threads = 0, 0, max(g.threads, g.least)
 	return g.threads

@@ -9,8 +9,8 @@
 //   - A [Backlog], to tell a burst that is worth waiting out from an overload that is not.
 //   - [Usage.Charge] once the work is done, for the time that it really took.
 //
-// Memory and Usage keep nothing for each quota account, so a caller who names a million tenants costs them nothing.
-// They count in a fixed table, where a quota account has two cells and is judged by the lesser. A quota account is taken
+// Memory and Usage keep nothing for each account, so a caller who names a million tenants costs them nothing.
+// They count in a fixed table, where an account has two cells and is judged by the lesser. An account is taken
 // for another only if it shares both cells with it, which happens to one pair in sixteen million.
 //
 // Nothing here bears on what is right, only on whether and when it happens.
@@ -34,10 +34,10 @@ func AccountOf(credential, tenant string) Account {
 	return Account{hash, xxh3.HashStringSeed(tenant, hash)}
 }
 
-// AccountFor returns the quota account of a request. Each kind of request that names no tenant is a quota account of its
+// AccountFor returns the quota account of a request. Each kind of request that names no tenant has an account of its
 // own, so that a credential's flood of one kind leaves room for its requests of the others.
 //
-// So are creations, since each names another tenant. Each would otherwise be a quota account that has used nothing.
+// So are creations, since each names another tenant. Each would otherwise have an account that has used nothing.
 func AccountFor(credential string, request *pb.Request) Account {
 	if tenant := request.Tenant(); tenant != "" && request.GetCreateTenant() == nil || request.Body == nil {
 		return AccountOf(credential, tenant)
@@ -45,7 +45,7 @@ func AccountFor(credential string, request *pb.Request) Account {
 	return AccountOf(credential, reflect.TypeOf(request.Body).String())
 }
 
-// Part returns a quota account of its own for one part of a quota account's work, such as one of its connections.
+// Part returns a separate account for one part of an account's work, such as one of its connections.
 func (p Account) Part(number uint64) Account {
 	const odd = 0x9e3779b97f4a7c15 // spreads consecutive numbers over both halves of the hash
 	return Account{p.credential, p.tenant + (number+1)*odd}

@@ -19,8 +19,8 @@ const (
 // It sets no rate and refuses nothing. It only says who goes first when work has to wait, so a quota account may have all
 // of a node that nobody else wants. For the same reason it needs no clock, and forgets as further work is done.
 //
-// A quota account's rank is the reading that the work counter will have when the quota account's use has been forgotten. A rank
-// therefore changes only when its quota account is charged, and a [Queue] can keep its quota accounts in a heap.
+// An account's rank is the reading that the work counter will have when its use has been forgotten. A rank
+// therefore changes only when its account is charged, and a [Queue] can keep its accounts in a heap.
 type Usage struct {
 	mu                   sync.Mutex
 	work                 float64 // all that was ever charged, in half-lives
@@ -53,7 +53,7 @@ func (u *Usage) Less(a, b Account) bool {
 	return max(rankA.tenant, rankA.unused) < max(rankB.tenant, rankA.unused)
 }
 
-// ranks has a quota account's two ranks, and the rank of a quota account that has used nothing.
+// ranks has an account's two ranks, and the rank of an account that has used nothing.
 type ranks struct{ credential, tenant, unused float64 }
 
 // rank finds all quota accounts equal if no usage is recorded.

@@ -41,7 +41,7 @@ func (r *reader) await(j *job, s *shard.Shard, until machine.Instant) {
 	r.early[s.ID] = append(r.early[s.ID], p)
 	p.timeout = r.deadlines.At(until, func() {
 		if p.job != nil {
-			p.job = nil // wake drops it; a search here would make a crowd's waits cost its square
+			p.job = nil // wake drops it; a search here would make many waits cost the square of their number
 			r.jobs.inTurn(j, r.stopWaiting)
 		}
 		for len(r.early[s.ID]) > 0 && r.early[s.ID][0].job == nil {

@@ -10,7 +10,7 @@ import (
 const retryPause = 10 * time.Millisecond
 
 // pause is the jobs of one group that cannot go on just now. Most often they wait for a leader to take
-// office or to meet its peer shard, and either ends the pause at once.
+// office or to reconcile with its peer shard, and either ends the pause at once.
 type pause struct{ jobs []*job }
 
 // later looks again after a pause, and gives the reason if time runs out first.

@@ -17,7 +17,7 @@ import (
 // The answer is then the other region's own, and says so.
 
 const (
-	// remoteTimeout is how long one replica of the other region is given.
+	// remoteTimeout is how long one replica in the other region is given.
 	remoteTimeout = 500 * time.Millisecond
 	// remoteAttempts is enough to find the leader among three replicas after a follower has declined.
 	remoteAttempts = 4

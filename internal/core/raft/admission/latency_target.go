@@ -11,7 +11,7 @@ const (
 	tail = 0.05
 	// tolerance is how much slower than usual clients may be made, for the sake of other work.
 	tolerance = 1.4
-	// unnoticed is a latency that is comfortable whatever is usual.
+	// unnoticed is a latency that is within the target whatever is usual.
 	unnoticed = 3 * time.Millisecond
 
 	// What one review may multiply the pace by.

@@ -92,7 +92,7 @@ func (vf *verifier) quorumOf(nodes []string) (present []string, enough bool) {
 
 // waitsInVain reports whether a voter that answered has since died, and the group may go on without it.
 //
-// Say c reported the longest log and was then destroyed. Its report would keep the floor above a and b
+// Say c reported the longest log and was then destroyed. Its report would keep the best log ahead of a and b
 // for ever, and neither could lead. So they must compare afresh, without it.
 func (vf *verifier) waitsInVain(voters []string) bool {
 	return slices.ContainsFunc(voters, func(node string) bool {

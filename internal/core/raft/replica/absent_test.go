@@ -408,7 +408,7 @@ func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
 	c.Run(time.Second)
 	c.killProcess(c.nodes[1:]...)
 	c.start(c.nodes...)
-	c.await("a's doubt", time.Second, func() bool {
+	c.await("a's suspected loss", time.Second, func() bool {
 		l := a.lists[0]
 		return l != nil && l.group.log.head.Forked && l.group.verifier.suspectedLoss.lossy
 	})

@@ -22,7 +22,7 @@ type comparison struct {
 	bestLog       position      // the best log that any voter reported
 	suspectedLoss suspectedLoss // its own
 	sound         bool
-	// suspectedRestartID is the group's last restart ID when the replica raised its suspected loss. See rival.go.
+	// suspectedRestartID is the group's last restart ID when the replica began to suspect a loss. See rival.go.
 	suspectedRestartID uint32
 
 	leftOutOf *replicapb.RecoveryGeneration // a later recovery generation that began without it
@@ -31,7 +31,7 @@ type comparison struct {
 }
 
 // suspectedLoss says that the group may have forgotten entries. It lasts until a Restart of at least its term
-// is applied. The zero value is no suspected loss.
+// is applied. The zero value means that no loss is suspected.
 type suspectedLoss struct {
 	term  uint64
 	whole bool
@@ -51,14 +51,14 @@ func (vf *verifier) suspect() {
 	vf.stopRaft()
 	vf.comparison = comparison{nonce: vf.host.m.Random() | 1, suspectSince: vf.host.now, reports: map[string]*replicapb.Report{}}
 	vf.holder.firstTime, vf.holder.promised = false, position{}
-	vf.snapshotter.seededIn, vf.holder.shown = 0, 0 // its floor will cover whatever it has shown
+	vf.snapshotter.seededIn, vf.holder.shown = 0, 0 // its best log will cover whatever it has shown
 	vf.prover.currentUntil.Store(0)
 	vf.host.readyUntil.Store(0)
 	vf.wake()
 }
 
 // compare ends the replica's suspicion if it has heard enough. It runs again while the replica is below
-// its floor with no leader, because the log that set the floor may itself have been lost since.
+// the best log with no leader, because that log may itself have been lost since.
 func (vf *verifier) compare() {
 	if vf.snapshotter.installing || vf.compared && vf.leader != nil {
 		return
@@ -136,11 +136,11 @@ func (vf *verifier) conclude(p picture, others []string) {
 	}
 	vf.bestLog, vf.unheard = bestLog, without(without(p.voters, vf.host.name), others...)
 	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked
-	doubtful := vf.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
-	if vf.compared && !doubtful {
+	suspectsLoss := vf.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
+	if vf.compared && !suspectsLoss {
 		return
 	}
-	if doubtful {
+	if suspectsLoss {
 		term++ // ends any leadership that could go on without a Restart
 		if lossy && len(vf.unheard) > 0 {
 			term += vf.unheardTerms(others)
@@ -148,7 +148,7 @@ func (vf *verifier) conclude(p picture, others []string) {
 		vf.suspectedLoss, vf.suspectedRestartID = suspectedLoss{term: term, whole: sound == 0, lossy: lossy}, p.restartID
 		vf.owe(vf.suspectedLoss)
 	}
-	vf.logger().Debug("compared logs", "term", term, "floor", bestLog.index, "last", vf.log.last().index, "doubt", doubtful)
+	vf.logger().Debug("compared logs", "term", term, "best", bestLog.index, "last", vf.log.last().index, "suspects_loss", suspectsLoss)
 	vf.stopRaft()
 	vf.compared = true
 	vf.log.adoptTerm(term)

@@ -61,7 +61,7 @@ func (n *node) files(t *testing.T, folder, part string) (paths []string) {
 	return paths
 }
 
-func TestDamageIsHealedFromOtherCopies(t *testing.T) {
+func TestDamageIsHealedFromOtherReplicas(t *testing.T) {
 	for _, kind := range [][2]string{{storeFolder, ".seg"}, {storeFolder, "MANIFEST-"}, {logFolder, ".log"}} {
 		t.Run(kind[1], func(t *testing.T) {
 			for seed := range uint64(12) {

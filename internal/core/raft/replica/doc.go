@@ -39,12 +39,12 @@
 //   - Suspect, from its opening. It takes no part in Raft.
 //   - Compared, once every other voter has reported its term and log, or all but one that can be
 //     spared (absent.go). It adopts the highest term, as if it had voted in it, and takes the best
-//     log as its floor: it helps to elect no one, itself included, whose log is worse. Whatever it
+//     log as a lower bound: it helps to elect no one, itself included, whose log is worse. Whatever it
 //     once promised or acknowledged is thereby honoured, whether it remembers or not.
-//   - Sound, once it has applied up to its floor. Only now does it answer clients.
+//   - Sound, once it has applied up to the end of that best log. Only now does it answer clients.
 //
-// If some other voter was not sound either, two may have forgotten the same entry. The replica is
-// then in doubt: it forces a new term, whose leader commits a Restart before anything else. A
+// If some other voter was not sound either, two may have forgotten the same entry. The replica
+// then suspects a loss: it forces a new term, whose leader commits a Restart before anything else. A
 // disk that turns up later with the forgotten entries is erased (lineage.go, rival.go), as is one that the
 // group went on without, on an operator's word (recovery_generation.go). The Restart says whether entries can really
 // have been lost, which is ruled out if the disks were proved current (watermark.go). If only a replica

@@ -239,7 +239,7 @@ func TestRandomLostEntries(t *testing.T) {
 	}
 }
 
-// loseEntry flips the same bit in every replica of one of a node's last entries, and notes the value that it hit.
+// loseEntry flips the same bit in every copy of one of a node's last entries, and notes the value that it hit.
 func (s *storm) loseEntry(n *node, damaged map[string]bool) {
 	l := n.lists[GroupID(s.Rand.IntN(len(s.placements)))]
 	if l == nil || len(l.group.log.slots) == 0 {

@@ -84,7 +84,7 @@ func (pl *pipeline) submitProposals() {
 // proposeRestart runs before a new leader can be Leading, so nothing of its own precedes the Restart.
 func (pl *pipeline) proposeRestart() {
 	if pl.lead != nil && pl.verifier.owed.term > pl.term() {
-		// No Restart of this term would settle the suspected loss. Its owner would end this term by answering
+		// No Restart of this term would settle the suspected loss. The replica that suspects it would end this term by answering
 		// a heartbeat, but it may have died, and the group would then never be led.
 		pl.replicator.yieldToTerm(pl.verifier.owed.term)
 		return

@@ -48,7 +48,7 @@ func (hs *historian) followRecoveryGeneration(recoveryGeneration *replicapb.Reco
 	i := slices.Index(recoveryGeneration.Heirs, hs.host.name)
 	if i >= 0 && i < len(recoveryGeneration.HeirNonces) && recoveryGeneration.Number == hs.recoveryGeneration()+1 {
 		vouched := recoveryGeneration.HeirNonces[i] == hs.verifier.nonce
-		if hs.verifier.compared && hs.log.last().before(hs.verifier.bestLog) { // its floor may be the log of a voter that is now left out
+		if hs.verifier.compared && hs.log.last().before(hs.verifier.bestLog) { // the best log may be that of a voter that is now left out
 			hs.verifier.suspect()
 			hs.publish()
 		}
@@ -72,11 +72,11 @@ func (hs *historian) followRecoveryGeneration(recoveryGeneration *replicapb.Reco
 //
 //  1. b is slow, so a write is acknowledged by a and c alone. All three lose power, and a stays down.
 //  2. b begins a recovery generation with c, and c's disk dies before b has been sent the write.
-//  3. a returns with the only replica.
+//  3. a returns with the only copy of the write.
 //
-// So it stays out of Raft, and keeps what it has, until the heirs have committed the recovery generation's Restart. Two of them then
+// So it stays out of Raft, and keeps what it has, until the heirs have committed the generation's Restart. Two of them then
 // hold all that any of them had. If they cannot get that far, they have written nothing that its log could contradict,
-// and it joins the recovery generation as it is.
+// and it joins the generation as it is.
 func (hs *historian) judgeLeftOut() {
 	lacks := func(lineage []uint32) bool { return !hs.holdsRestartID(lastRestartID(lineage)) }
 	for _, node := range slices.Sorted(maps.Keys(hs.verifier.reports)) {

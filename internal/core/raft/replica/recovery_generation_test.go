@@ -131,7 +131,7 @@ func TestALeftOutReplicaGivesWayToTheLastHeirOfANewHistory(t *testing.T) {
 	c.settle()
 }
 
-// b has compared logs with a, which has the longest, when the third goes on without a. Neither heir could ever reach b's floor.
+// b has compared logs with a, which has the longest, when the third goes on without a. Neither heir could ever reach b's best log.
 func TestAnHeirForgetsTheFloorThatALeftOutReplicaSet(t *testing.T) {
 	c, a, b, third := armed(t, 0)
 	c.isolate(third)

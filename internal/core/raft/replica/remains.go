@@ -31,7 +31,7 @@ func hasChecksum(sum engine.Checksum) func([]byte) bool {
 	return func(value []byte) bool { return engine.ChecksumOf(value) == sum }
 }
 
-// combine returns the sound value that some damaged replicas of one length make together, or nil.
+// combine returns the sound value that some damaged copies of one length make together, or nil.
 func combine(replicas [][]byte, sound func([]byte) bool) []byte {
 	for i, a := range replicas {
 		for j, b := range replicas[:i] {
@@ -59,7 +59,7 @@ const startBytes = 64
 // witness: two such replicas would outvote the one real one, and make one damaged disk pass for three.
 func blank(remains []byte) bool { return len(bytes.TrimLeft(remains, "\x00")) == 0 }
 
-// agreedStart returns the longest start, up to startBytes, that two damaged replicas have in common.
+// agreedStart returns the longest start, up to startBytes, that two damaged copies have in common.
 func agreedStart(replicas [][]byte) (start []byte) {
 	for i, a := range replicas {
 		for _, b := range replicas[:i] {
@@ -78,7 +78,7 @@ func agreedStart(replicas [][]byte) (start []byte) {
 // mostSplices bounds the tries at 64, each of which has one chance in four billion of passing the checksum by accident.
 const mostSplices = 6
 
-// splice cuts two replicas into stretches, at the widest gaps between the bytes in which they differ, and tries
+// splice cuts two copies of a value into stretches, at the widest gaps between the bytes in which they differ, and tries
 // every way of taking each stretch from one or the other.
 func splice(a, b []byte, sound func([]byte) bool) []byte {
 	type cut struct{ at, gap int }
@@ -111,7 +111,7 @@ var errMayHold = errors.New("it lacks a value that this replica may still be abl
 //
 // The replica is about to give up all that it has. Its remains may yet make the value whole, or an entry of its log may
 // write it. So unless it is empty, it refuses the snapshot until the sender has written the value off. It refuses even
-// then while its disk will not read the place where the value would be: that may be the only sound replica, on a disk that recovers.
+// then while its disk will not read the place where the value would be: that may be the only sound copy, on a disk that recovers.
 func (in *incoming) fillIn(g *Group, chunk *replicapb.Chunk) ([]byte, error) {
 	key, sum := chunk.Damaged.Key, checksumOf(chunk.Damaged)
 	if value := g.repairer.recall(key, sum); value != nil {

@@ -44,7 +44,7 @@ const (
 	// replaceAfter is how long a replica that can still apply waits for values before it takes a snapshot.
 	replaceAfter = 30 * second
 	// writeOffAfter is how long a lost value is waited for before a write may replace it unseen, unless it fails
-	// its checksum on every replica of the region. A disk that refuses reads, or a node that is down, may be back by then.
+	// its checksum on every replica in the region. A disk that refuses reads, or a node that is down, may be back by then.
 	writeOffAfter = 60 * second
 )
 

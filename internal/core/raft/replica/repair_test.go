@@ -654,7 +654,7 @@ func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
 				n.spoil(folder, value)
 			}
 		case folder == storeFolder && n.logs(id, value):
-			// The spared node is behind and has never had the value, so this log may have the last sound replica. A log is trimmed in
+			// The spared node is behind and has never had the value, so this log may have the last sound copy. A log is trimmed in
 			// time, and no system could save a value from damage that nobody has noticed by then. So the node reads it now.
 			n.spoil(folder, value)
 			_, _ = n.lists[id].group.keys.Get(n.lists[id].key(place))

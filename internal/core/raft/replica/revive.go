@@ -8,7 +8,7 @@ import (
 
 // During a move, one replica holds the group and has no vote: the learner before it joins, and the old voter after it leaves.
 // If every voter loses its disk just then, nobody can be elected, and the group cannot be founded afresh either, since that
-// replica says that it exists. It has the only replica, so it is not erased to make way. It makes itself a voter instead.
+// replica says that it exists. It has the only copy of the data, so it is not erased to make way. It makes itself a voter instead.
 //
 // Two such replicas may both do so, since neither need know of the other. Each then needs most of the same empty voters,
 // so only one history is committed. The other is erased when it meets that, and the loss is reported.

@@ -21,7 +21,7 @@ func (hs *historian) noteFork(winner *replicapb.Report) {
 	}
 }
 
-// reportFork keeps a voter that is Forked in doubt until a Lossy Restart follows. The suspected loss that it raised on comparing
+// reportFork has a voter that is Forked suspect a loss until a Lossy Restart follows. The suspicion that it raised on comparing
 // logs is not always enough: the others may commit a Restart of their own in that term, before they hear of it.
 // And a replica that came back as a learner has compared no logs.
 func (hs *historian) reportFork() {

@@ -12,7 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
-// An entry holds a whole round's proposals, and damage to one must not cost the others, even if it hits every replica. So:
+// An entry holds a whole round's proposals, and damage to one must not cost the others, even if it hits every copy. So:
 //
 //	A stretch of the log that cannot be read is kept (kept.go), and the rescue searches its bytes for proposals.
 //

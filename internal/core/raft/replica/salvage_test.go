@@ -39,7 +39,7 @@ func (c *cluster) writeSharedEntry(middle string) sharedEntry {
 	return e
 }
 
-// damage gives hit each replica of the record, with all that follows it in its file.
+// damage gives hit each copy of the record, with all that follows it in its file.
 func (e sharedEntry) damage(t *testing.T, hit func(record []byte)) {
 	for n, at := range e.records {
 		hit(n.file(t, e.path(at.segment))[at.offset:])

@@ -98,8 +98,8 @@ func (c *bootstrapper) invites(name string, t *directorypb.Tell) bool {
 	return slices.Contains(t.Voters, c.name) && slices.Contains(t.Voters, name)
 }
 
-// invitation returns the voters of a replica that needs this node to find a leader, or nil. The replica may be a
-// stale replica of a directory that has moved on, which this node's vote would revive. So all that answer are
+// invitation returns the voters of a replica that needs this node to find a leader, or nil. The replica may be
+// left over from a directory that has moved on, which this node's vote would revive. So all that answer are
 // heard first, and it must be one that their latest cluster map names, or have that cluster map itself.
 func (c *bootstrapper) invitation() (voters []string) {
 	if !c.heardAll() {

@@ -24,15 +24,15 @@ type census struct {
 	over bool
 }
 
-// doubting reports whether the directory has yet to confirm a placement.
-func (st *controller) doubting() bool {
+// placementUnsure reports whether the directory has yet to confirm a placement.
+func (st *controller) placementUnsure() bool {
 	groups := st.clusterMap().Groups
 	return len(groups) == 0 || slices.ContainsFunc(groups, func(g *group) bool { return g.Unsure })
 }
 
 // outrun reports whether a node remembers a later cluster map than the directory, and if so asks for it.
 func (st *controller) outrun(from machine.Sender, version uint64) bool {
-	if version <= st.clusterMap().Version || !st.doubting() {
+	if version <= st.clusterMap().Version || !st.placementUnsure() {
 		return false
 	}
 	now := st.m.Now()
@@ -54,7 +54,7 @@ func (st *controller) recall(c *clusterMap) {
 
 // takeCensus reports whether the count is still going on, in which case nothing else may be planned.
 func (st *controller) takeCensus() (change *clusterMap, counting bool) {
-	if !st.doubting() {
+	if !st.placementUnsure() {
 		return nil, false
 	}
 	c, now := st.clusterMap(), st.m.Now()
@@ -138,14 +138,14 @@ func (st *controller) vouchedFor(voters []string) bool {
 // confirmGroups makes sure of each group whose whereabouts have become clear.
 func (st *controller) confirmGroups() *clusterMap {
 	c, change := st.clusterMap(), &clusterMap{}
-	complete := st.doubting() && len(st.unreported()) == 0
+	complete := st.placementUnsure() && len(st.unreported()) == 0
 	for _, g := range c.Groups {
 		if !g.Unsure {
 			continue
 		}
 		s := st.sighting(g.Id)
 		nodes, voters := g.Nodes, s.replica.GetVoters()
-		// Without a leader, a lone replica may be the stale replica of a group that has moved on to nodes now
+		// Without a leader, a lone replica may be left over from a group that has moved on to nodes now
 		// silent. Placing it with empty companions would revive it as a second group.
 		if !complete && !s.replica.GetLeading() && 2*s.replicas <= len(voters) && !st.vouchedFor(voters) {
 			continue

@@ -41,7 +41,7 @@ func newController(s *Service) *controller {
 	st := &controller{Service: s, began: s.m.Now(), called: s.m.Now(), contacts: map[string]*contact{}, stale: true, unplanned: true}
 	s.noticeFreeze()
 	st.grantor.until = machine.Instant(s.credentialLeaseUntil.Load())
-	if own := s.near.clusterMap; st.doubting() {
+	if own := s.near.clusterMap; st.placementUnsure() {
 		st.census = census{recalled: own, remembered: own.Version, rememberedAt: st.began}
 	}
 	return st

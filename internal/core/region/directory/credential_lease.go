@@ -28,7 +28,7 @@ type grantor struct {
 	renewal        cooldown
 	catchUp        *catchUp // nil unless the credential lease has lapsed
 	spreading      []spreading
-	// forgotten is when the credential leases run out of the nodes that are no members and have stopped calling.
+	// forgotten is when the last credential lease ends among the nodes that are not members and have stopped calling.
 	forgotten machine.Instant
 }
 

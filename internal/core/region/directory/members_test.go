@@ -61,9 +61,9 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 	refused(change("remove", "east-1"), pb.Code_CODE_CONFLICT, "drain it first")
 	refused(change("drain", "east-9"), pb.Code_CODE_NOT_FOUND, "not a member")
 	refused(change("add", "east-9"), pb.Code_CODE_INVALID, "start it first")
-	twin := change("add", "east-9")
-	twin.GetChangeNode().Peer = "east-1:1"
-	refused(twin, pb.Code_CODE_CONFLICT, "is the address of east-1")
+	duplicate := change("add", "east-9")
+	duplicate.GetChangeNode().Peer = "east-1:1"
+	refused(duplicate, pb.Code_CODE_CONFLICT, "is the address of east-1")
 
 	added := r.grow("...")
 	r.settle()

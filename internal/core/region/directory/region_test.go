@@ -235,7 +235,7 @@ func (r *region) settle() {
 
 func (r *region) settled() error {
 	leader := r.findLeader()
-	if leader == nil || leader.controller.doubting() || len(leader.controller.goal.groups) == 0 || leader.near.clusterMap.Version != leader.state.clusterMap.Version {
+	if leader == nil || leader.controller.placementUnsure() || len(leader.controller.goal.groups) == 0 || leader.near.clusterMap.Version != leader.state.clusterMap.Version {
 		return unless(false, "no controller is sure of the placement")
 	}
 	held := map[uint32][]string{}

@@ -119,18 +119,18 @@ func (s *state) execute(b storage.Batch, c *directorypb.Command) error {
 	return nil
 }
 
-// restart doubts every placement, since the entries that changed them last may have been forgotten.
+// restart marks every placement unsure, since the entries that changed them last may have been forgotten.
 func (s *state) restart(b storage.Batch, r replica.Restart) {
 	if r.Whole && r.Lossy {
 		s.counters.RestartNonce = r.Nonce
 	}
-	doubt := &clusterMap{}
+	unsure := &clusterMap{}
 	for _, g := range s.clusterMap.Groups {
-		doubt.Groups = append(doubt.Groups, &group{Id: g.Id, Nodes: g.Nodes, Unsure: true})
+		unsure.Groups = append(unsure.Groups, &group{Id: g.Id, Nodes: g.Nodes, Unsure: true})
 	}
 	// The version stays, so that a node that knows of a later one can still tell.
-	doubt.Version = s.clusterMap.Version
-	s.amend(b, doubt)
+	unsure.Version = s.clusterMap.Version
+	s.amend(b, unsure)
 }
 
 func (s *state) amend(b storage.Batch, change *clusterMap) {

@@ -2,7 +2,7 @@
 // whether to take over, rejoin or wait. The rest is the driver, which runs at the directory's leader and sees through
 // moves, failbacks and takeovers, and the reinstatement that ends a takeover.
 //
-// The driver is not trusted with safety. Package lease decides who rules, and each shard judges an
+// The driver is not trusted with safety. Package lease decides which region is the survivor, and each shard judges an
 // order where it applies it. The driver only sees that what was begun is finished, and says how far
 // it has got.
 //

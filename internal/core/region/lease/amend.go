@@ -55,10 +55,10 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return &amendment{leaseRecord: c, what: "an operator vouched for the region", vouch: true, word: true}
 	case c.GetReservation().Lacks(k.remoteReservation):
 		c.Reservation = c.GetReservation().Hearing(k.remoteReservation)
-		return &amendment{leaseRecord: c, what: "took a step towards agreeing a doubt"}
+		return &amendment{leaseRecord: c, what: "took a step towards agreeing an epoch bump"}
 	case k.mustPropose() && now.Sub(k.awake) >= listen:
 		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextEpochBumps()})
-		return &amendment{leaseRecord: c, what: "proposed a doubt, since a takeover may have been forgotten", proposes: true}
+		return &amendment{leaseRecord: c, what: "proposed an epoch bump, since a takeover may have been forgotten", proposes: true}
 	case k.waiting():
 		return k.endWait(now, c)
 	case !k.current():
@@ -66,8 +66,8 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return &amendment{leaseRecord: c, what: "learned of a later failover term"}
 	case c.GetEpochBumpOwed() && k.epochBumpAgreed():
 		k.countEpochBump(c)
-		return &amendment{leaseRecord: c, what: "agreed a doubt that a vouch had put off"}
-	case k.rules() && k.settled == c.GetFailoverTerm().GetTerm():
+		return &amendment{leaseRecord: c, what: "agreed an epoch bump that a vouch had put off"}
+	case k.isSurvivor() && k.settled == c.GetFailoverTerm().GetTerm():
 		c.FailoverTerm.Reinstated, c.Voted, c.Alone = true, false, false
 		c.Attempt++
 		return &amendment{leaseRecord: c, what: "reinstated the other region"}
@@ -124,7 +124,7 @@ func (k *keeper) adopt(c *leasepb.LeaseRecord) {
 // the witness as proof that it was not taken over, so the witness must have recorded the order, or be stopped.
 func (k *keeper) overridden(now machine.Instant) bool {
 	switch {
-	case k.order == nil || k.order.word == NoWord || k.rules():
+	case k.order == nil || k.order.word == NoWord || k.isSurvivor():
 		return false
 	case k.config.Witness == "" || k.hasVote():
 		return true
@@ -169,7 +169,7 @@ func (k *keeper) passShards(r *leasepb.FailoverTerm) {
 func (k *keeper) mustRetake(now machine.Instant) bool {
 	silent := now.Sub(max(k.awake, k.remoteHeard, k.outrankedSince))
 	term := k.leaseRecord.GetFailoverTerm().GetTerm()
-	return k.rules() && k.share.present(now) && now < k.share.expires &&
+	return k.isSurvivor() && k.share.present(now) && now < k.share.expires &&
 		(k.miscounted == term || k.outranked == term && k.remoteLength.Lost(silent, now.Sub(k.link.probed)))
 }
 
@@ -201,7 +201,7 @@ func leaveOut(r *leasepb.FailoverTerm, terms uint64) {
 	}
 }
 
-// tidy makes the changes that decide nothing about who rules.
+// tidy makes the changes that decide nothing about which region is the survivor.
 func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	w := k.witness
 	switch {
@@ -215,12 +215,12 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	case k.registered() && w.GetAttempt() > c.GetAttempt():
 		c.Attempt = w.GetAttempt() + 1
 		return &amendment{leaseRecord: c, what: "caught up with attempts that the directory had forgotten"}
-	case !k.rules() && (k.hasVote() || k.voteRequested != 0 && now.Sub(k.voteRequested) >= k.config.Length.lasts()):
+	case !k.isSurvivor() && (k.hasVote() || k.voteRequested != 0 && now.Sub(k.voteRequested) >= k.config.Length.lasts()):
 		// A vote fences the other region wherever it depends on the witness. Give up one that is no
 		// longer wanted, or that may have been cast without its answer getting here.
 		c.Attempt++
 		return &amendment{leaseRecord: c}
-	case k.rules() && !c.GetVoted() && k.elected():
+	case k.isSurvivor() && !c.GetVoted() && k.elected():
 		c.Voted, c.Alone = true, false
 		return &amendment{leaseRecord: c, what: "the witness now holds this region's vote"}
 	case c.GetLingering() && now >= k.outstanding:

@@ -85,7 +85,7 @@ func TestEveryNodeSeesACutWithinTwoSeconds(t *testing.T) {
 	})
 }
 
-func TestARegionThatHasNeverRunIsNotAccused(t *testing.T) {
+func TestNoVoteIsRequestedAgainstARegionThatHasNeverRun(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 1, withWitness)
 	c.start(c.region(pb.East)...)

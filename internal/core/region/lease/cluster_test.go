@@ -165,7 +165,7 @@ func (c *cluster) resume(nodes ...*node) {
 	}
 }
 
-// backUp copies the region's disks, and returns a function that kills it and puts the replicas back.
+// backUp copies the region's disks, and returns a function that kills it and puts the copies back.
 func (c *cluster) backUp(r pb.Region) (restore func()) {
 	var copies []*memfs.FS
 	for _, n := range c.region(r) {

@@ -30,7 +30,7 @@ type keeper struct {
 	founding bool
 
 	// outstanding is when the other region's leases will surely be over, as far as this region's own
-	// grants go and, once it rules, as far as the witness's go.
+	// grants go and, once it is the survivor, as far as the witness's go.
 	outstanding machine.Instant
 	// witnessOutstanding is the same for the witness's grants, as of its latest answer.
 	witnessOutstanding machine.Instant
@@ -89,7 +89,7 @@ func (k *keeper) current() bool {
 	return !k.waiting() && !k.share.failoverTerm.Outranks(k.leaseRecord.GetFailoverTerm())
 }
 
-func (k *keeper) rules() bool { return k.leaseRecord.GetFailoverTerm().IsSurvivor(k.region) }
+func (k *keeper) isSurvivor() bool { return k.leaseRecord.GetFailoverTerm().IsSurvivor(k.region) }
 
 // beat runs after a quorum read begun at asked. It extends the lease if the region may do so by itself,
 // and returns what to ask of the other region and of the witness.
@@ -122,7 +122,7 @@ func (k *keeper) grantsItself(now machine.Instant) bool {
 	switch {
 	case !k.current() || !k.share.present(now):
 		return false
-	case k.rules() && k.leaseRecord.GetVoted():
+	case k.isSurvivor() && k.leaseRecord.GetVoted():
 		return now.Sub(k.awake) >= listen // the witness holds the vote, so it gives none to the other region
 	default:
 		// Either there is no witness, or the other region has been down and so cannot ask for its vote.
@@ -132,12 +132,12 @@ func (k *keeper) grantsItself(now machine.Instant) bool {
 
 func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
 	switch {
-	case !k.current() || k.rules() || k.config.Witness == "":
+	case !k.current() || k.isSurvivor() || k.config.Witness == "":
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE
 	case k.order != nil && k.order.word != NoWord:
 		return leasepb.VoteRequest_VOTE_REQUEST_CONFIRMED
 	case !k.share.present(now):
-		return leasepb.VoteRequest_VOTE_REQUEST_NONE // the other region may be silent and yet rule, on an operator's word
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE // the other region may be silent and yet be the survivor, on an operator's word
 	case k.order != nil:
 		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
 	case k.config.ManualFailover || k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
@@ -227,7 +227,7 @@ func (k *keeper) witnessUp(now machine.Instant) bool {
 
 func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 	return &leasepb.Bulletin{
-		OldLeaseExpired: k.current() && k.rules() && now >= k.outstanding,
+		OldLeaseExpired: k.current() && k.isSurvivor() && now >= k.outstanding,
 		Waiting:         k.waiting(),
 		Vouched:         !k.waiting() && k.leaseRecord.GetVouched(),
 		WitnessUp:       k.witnessUp(now),

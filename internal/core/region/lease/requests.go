@@ -64,7 +64,7 @@ func (s *Service) Vouch(done func(*pb.Error)) {
 	}
 }
 
-// Reinstate says that every shard has settled under the term. If this region still rules in that
+// Reinstate says that every shard has settled under the term. If this region is still the survivor in that
 // term, the other may have leases again. It does nothing except at the directory's leader.
 func (s *Service) Reinstate(term uint64) {
 	if l := s.leadership(); l != nil {
@@ -77,7 +77,7 @@ func (s *Service) Reinstate(term uint64) {
 // leader whenever it asks for its share of the lease. Call it on the loop.
 func (s *Service) ShardAt(term uint64) { s.view.share.learnShardsTerm(term) }
 
-// Outranked says that some shard cannot take over in the term, since its own is as high. If this region still rules
+// Outranked says that some shard cannot take over in the term, since its own is as high. If this region is still the survivor
 // in that term, and the other stays silent, it takes over again. It does nothing except at the directory's leader.
 func (s *Service) Outranked(term uint64) {
 	if l := s.leadership(); l != nil && l.keeper.outranked != term {
@@ -85,7 +85,7 @@ func (s *Service) Outranked(term uint64) {
 	}
 }
 
-// Miscounted says that some shard below the term refuses its takeover, as Skip explains. If this region still rules
+// Miscounted says that some shard below the term refuses its takeover, as Skip explains. If this region is still the survivor
 // in that term, it takes over again. It does nothing except at the directory's leader.
 func (s *Service) Miscounted(term uint64) {
 	if l := s.leadership(); l != nil {
@@ -99,7 +99,7 @@ func (l *leadership) answerOrder() {
 	k := l.keeper
 	switch {
 	case k.order == nil:
-	case k.current() && k.rules():
+	case k.current() && k.isSurvivor():
 		l.endOrder(nil)
 	case l.swapping || k.order.word == WitnessStoppedToo || k.overridden(l.s.m.Now()):
 	case k.config.Witness == "":
@@ -121,7 +121,7 @@ func (l *leadership) dropStaleWords(now machine.Instant) {
 	stale := func() *pb.Error {
 		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the directory could not record it in time; look at the status, and send it again")
 	}
-	if k := l.keeper; k.order != nil && !k.rules() && now.Sub(k.order.given) >= WordLasts {
+	if k := l.keeper; k.order != nil && !k.isSurvivor() && now.Sub(k.order.given) >= WordLasts {
 		l.endOrder(stale())
 	}
 	if l.keeper.vouch && now.Sub(l.vouchGiven) >= WordLasts {

@@ -34,7 +34,7 @@ func (b backlog) fresh(now machine.Instant) *uint64 {
 func (k *keeper) linkCut(now machine.Instant) bool {
 	silentSince := max(k.awake, k.remoteHeard)
 	switch {
-	case now.Sub(silentSince) < sightingLasts || k.rules():
+	case now.Sub(silentSince) < sightingLasts || k.isSurvivor():
 		return false
 	case !k.witnessUp(now):
 		return true

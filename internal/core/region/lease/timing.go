@@ -86,18 +86,18 @@ func stretch(d time.Duration) time.Duration { return d + d/20 }
 // that may be 1% slow. Safety rests on it too. All that follows decides only how soon things happen.
 func discount(remaining time.Duration) time.Duration { return remaining - remaining/50 }
 
-// Silence is how long both the vote requester and the witness must have missed every node of a region before it is
+// Silence is how long both the other region and the witness must have missed every node of a region before it is
 // taken over unasked. It exceeds WaitOut, so that region has stopped writing by then anyway.
 func (l Length) Silence() time.Duration { return l.lasts() + l.lasts()/5 }
 
 // Lost reports whether a region is to be taken over unasked, given how long ago its directory was heard, and how long ago
 // any of its nodes was. While some node still runs, the directory has probably only stalled, and gets as long as it
-// would with the longest lease. The vote requester and the witness each apply this rule to what they have heard.
+// would with the longest lease. The region that asks for the vote and the witness each apply this rule to what they have heard.
 func (l Length) Lost(directorySilent, nodesSilent time.Duration) bool {
 	return min(directorySilent, nodesSilent) >= l.Silence() || directorySilent >= Longest.Silence()
 }
 
-// Steady is how long the witness must have heard a vote requester without a break before it agrees unasked.
+// Steady is how long the witness must have heard the region that asks for its vote, without a break, before it agrees unasked.
 // Otherwise it may itself have been away, and the suspect region has yet to be heard again.
 func (l Length) Steady() time.Duration { return l.Silence() / 2 }
 

@@ -13,9 +13,9 @@ import (
 //  2. An operator truthfully confirms that East is down. West takes over, and writes.
 //  3. East thaws, and renews its own lease. Both write.
 //
-// So to grant its own lease, or to ask for a vote, a region needs continuous uptime. That is proof that it has not been down
-// since it last knew that it was not taken over. A directory's leader extends its own region's continuous uptime at every beat,
-// but never one that has run out. A region whose continuous uptime has run out is absent, until one of three things happens:
+// So to grant its own lease, or to ask for a vote, a region needs proof of continuous uptime: that it has not been down
+// since it last knew that it was not taken over. The proof expires. A directory's leader extends it at every beat,
+// but never once it has expired. A region whose proof has expired is absent, until one of three things happens:
 //
 //   - The other region concedes, that is, shows by a quorum read that it has not taken over.
 //   - The witness grants a lease. No takeover passes a running witness unseen: an operator's word goes ahead only once
@@ -42,5 +42,5 @@ func (s *share) extendUptime(from machine.Instant, lasts time.Duration) {
 // have run out, since the survivor may be a rival that has already done its waiting. One that owes an epoch bump
 // may have taken over and forgotten it.
 func (k *keeper) concedes() bool {
-	return k.current() && !k.rules() && !k.leaseRecord.GetLingering() && !k.leaseRecord.GetEpochBumpOwed()
+	return k.current() && !k.isSurvivor() && !k.leaseRecord.GetLingering() && !k.leaseRecord.GetEpochBumpOwed()
 }

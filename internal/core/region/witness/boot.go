@@ -7,7 +7,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// boot is the rules, and all that the witness knows. It does no I/O.
+// boot is one run of the witness: its rules, and all that it knows. It does no I/O.
 type boot struct {
 	id           uint64
 	failoverTerm *leasepb.FailoverTerm

@@ -48,7 +48,7 @@ func (s *stream) release() {
 }
 
 // stalledAfter is how long a stream may deliver nothing before clients stop waiting for it. They are first held a second
-// into a stall, so this is within their timeout.
+// into a stall, so this ends before their requests time out.
 const stalledAfter = 3 * time.Second
 
 // counted is the stream's writes that count as undelivered in admission, which holds a flood back by them.

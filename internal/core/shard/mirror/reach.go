@@ -31,7 +31,7 @@ func replicasOf(topology *directory.Topology, id replica.GroupID) []int {
 	return nil
 }
 
-// sharers returns the members of a topology, near or far, that hold any of the groups.
+// sharers returns the members of a topology, local or remote, that hold any of the groups.
 func sharers(topology *directory.Topology, groups []replica.GroupID) (peers []machine.Peer) {
 	var members []int
 	for _, id := range groups {

@@ -12,7 +12,7 @@ const (
 	// heldBytes is more than a sender that keeps to its window can have waiting here.
 	heldBytes = 2 * windowBytes
 	mostFresh = 1 << 14
-	// recordBytes is about what a packed record takes. It tells a bulk commit without decoding it.
+	// recordBytes is about what a compressed record takes. It tells a bulk commit without decoding it.
 	recordBytes = 320
 )
 

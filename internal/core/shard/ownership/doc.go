@@ -3,7 +3,7 @@
 //
 // An epoch belongs to a tenant and counts its owners. A term belongs to a shard and counts
 // takeovers. A position names one entry of one log for ever, and a token is a position that a client
-// holds. An ShardState is all that one region's shard needs to know of the other's, and Reconcile is the one
+// holds. A ShardState is all that one region's shard needs to know of the other's, and Reconcile is the one
 // place where two shard states are compared.
 package ownership
 

@@ -133,7 +133,7 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 // trimmed entries that never came here, or that were lost with this region's disks. So its records
 // are the only copy of those writes, while all that this one would give up can still go to the ledger.
 //
-// It gives way too if it has restarted, and the peer shard has raised its epochs for a doubt that these disks never
+// It gives way too if it has restarted, and the peer shard has raised its epochs for an epoch bump that these disks never
 // saw. They were lost with their takeover and have been put back, and the peer shard has gone on under higher epochs.
 // A peer shard that has rejoined this very takeover has not gone on without it: its raise has yet to arrive here.
 func (a *ShardState) yieldsTo(b *ShardState) bool {

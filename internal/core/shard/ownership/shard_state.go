@@ -6,7 +6,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// NewShardState returns the shard state of a shard that has formed from nothing.
+// NewShardState returns the state of a shard that has formed from nothing.
 func NewShardState(region pb.Region) *ShardState {
 	return &ShardState{Region: region, Term: uint64(FirstTerm), Waiting: true, Hollow: true, Outbox: &Log{}, Inbox: &Log{}}
 }

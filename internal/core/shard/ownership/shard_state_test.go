@@ -13,7 +13,7 @@ func sound(region pb.Region, outbox, inbox entries) *ShardState {
 }
 
 // Any replica answers for a token, however far it lags, so only NotYet may ever be taken back.
-func TestALaggingCopyNeverMisjudgesAToken(t *testing.T) {
+func TestALaggingReplicaNeverMisjudgesAToken(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		was, is := forks(t)
 		applied := rapid.IntRange(0, len(is)).Draw(t, "applied")

@@ -142,13 +142,13 @@ func compare(b *testing.B, name string, documents [][]byte, compress func([]byte
 	for _, document := range documents {
 		compressed = append(compressed, compress(document))
 	}
-	b.Run(name+"/pack", func(b *testing.B) {
+	b.Run(name+"/compress", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			compress(documents[i%len(documents)])
 		}
 		b.ReportMetric(float64(len(slices.Concat(documents...)))/float64(len(slices.Concat(compressed...))), "ratio")
 	})
-	b.Run(name+"/unpack", func(b *testing.B) {
+	b.Run(name+"/decompress", func(b *testing.B) {
 		for i := 0; b.Loop(); i++ {
 			if _, err := decompress(compressed[i%len(compressed)]); err != nil {
 				b.Fatal(err)

@@ -1,6 +1,6 @@
 // Package segments stores replicas' keys as an ordered index over files that are written once.
 //
-// It lies beneath the layers of package storage, so it needs no log and no memtable of its own: it is given changes
+// It lies beneath the memtables of package storage, so it needs no log and no buffer of its own: it is given changes
 // sorted and in bulk, seconds apart, and Raft's log has whatever it was not given yet. It starts no work of its own.
 // Its methods block, and are safe from any goroutine, unless they say otherwise.
 //

@@ -355,7 +355,7 @@ func TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing
 }
 
 // The disk has lost the write of one manifest, which is therefore whole but old.
-func TestAnOldManifestGivesWayToItsCurrentTwin(t *testing.T) {
+func TestAnOldManifestGivesWayToItsCurrentCopy(t *testing.T) {
 	for i := range 2 {
 		disk := memfs.New()
 		s := newSubject(t, 1, disk)

@@ -2,7 +2,7 @@
 //
 // There are a few slots, one fewer than the node has processors, and all work for callers is done in a [Turn] that
 // holds one. However many callers come, Go's scheduler then has only a few goroutines to run besides the core's.
-// A turn is timed and charged to its quota account, and a free slot goes to the quota account that has lately used least. Nobody
+// A turn is timed and charged to its quota account, and a free slot goes to the account that has lately used least. Nobody
 // waits while there is a slot for them, and nothing has a price: whatever runs in a turn is paid for.
 //
 // CockroachDB's admission control is the model, both for the slots and for adding to them while processors are idle.

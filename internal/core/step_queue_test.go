@@ -7,7 +7,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// The loop takes callers' events in the order in which they came. Only the router's intake lets a later caller pass a flood.
+// The loop takes callers' events in the order in which they came. Only the router's step queue lets a later caller pass a flood.
 func TestARequestDoesNotWaitBehindAnotherCallersFlood(t *testing.T) {
 	c := newCluster(t)
 	n := c.next(east)
