@@ -415,7 +415,7 @@ var mutants = []mutant{
 	},
 	{
 		"take over on a word that a running witness has missed",
-		[]edit{{"region/lease/amend.go", "k.order.word == WitnessStoppedToo && ", ""}},
+		[]edit{{"region/lease/takeover.go", "k.order.word == WitnessStoppedToo && ", ""}},
 		catcher{"internal/core/region/lease", "TestARegionThatWasDownGetsNoLeaseFromAWitnessThatMissedTheTakeover"},
 	},
 	{
@@ -475,7 +475,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave no more terms out for having been down",
-		[]edit{{"region/lease/amend.go", "missed = skippedIfAbsent", "missed = 1"}},
+		[]edit{{"region/lease/takeover.go", "missed = skippedIfAbsent", "missed = 1"}},
 		catcher{"internal/core/region/lease", "TestOfTwoTrueRivalsTheLaterWins"},
 	},
 	{
@@ -485,7 +485,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a forgotten takeover for a new one of the same term",
-		[]edit{{"region/lease/amend.go", "k.incarnation + r.Term", "r.Term"}},
+		[]edit{{"region/lease/takeover.go", "k.incarnation + r.Term", "r.Term"}},
 		catcher{"internal/core", "TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm"},
 	},
 	{
@@ -505,7 +505,7 @@ var mutants = []mutant{
 	},
 	{
 		"take over again without a lease",
-		[]edit{{"region/lease/amend.go", " && k.share.present(now) && now < k.share.expires &&", " &&"}},
+		[]edit{{"region/lease/takeover.go", " && k.share.present(now) && now < k.share.expires &&", " &&"}},
 		catcher{"internal/core/region/lease", "TestASurvivorThatWasDownDoesNotTakeOverAgain"},
 	},
 	{
@@ -520,7 +520,7 @@ var mutants = []mutant{
 	},
 	{
 		"take over below an epoch bump that the other region may be using",
-		[]edit{{"region/lease/amend.go", "EpochBumps:          k.takeoverEpochBumps(now),", "EpochBumps:     c.GetFailoverTerm().GetEpochBumps(),"}},
+		[]edit{{"region/lease/takeover.go", "EpochBumps:          k.takeoverEpochBumps(now),", "EpochBumps:     c.GetFailoverTerm().GetEpochBumps(),"}},
 		catcher{"internal/core", "TestATakeoverIncludesAnEpochBumpThatItsRegionHadOnlyReserved"},
 	},
 	{

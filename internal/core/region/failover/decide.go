@@ -43,8 +43,8 @@ const (
 
 // Decide says whether a shard takes over, goes on with its rejoin, or resumes alone. It is a pure function.
 //
-// Two decisions come before it. Package lease decides that the region takes over, and says so in the standing. A rejoin
-// begins when the shard hears of the takeover from its peer shard, which package ownership judges.
+// Two decisions come before it. Package lease decides that the region takes over (lease/takeover.go), and says so in the standing.
+// A rejoin begins when the shard hears of the takeover from its peer shard, which package ownership judges.
 func Decide(f Facts) Decision {
 	a, due := f.Shard, f.takeoverDue()
 	switch {

@@ -22,8 +22,8 @@ const cutSurveyEvery = 2 * time.Second
 // reseedHint ends the detail of a takeover that cannot finish without an operator.
 const reseedHint = "; waiting for shards that the other region was re-seeding: if it will not return, see `homeport vouch disks`"
 
-// watch is what a leader knows of takeovers. Package lease decides them and each shard commits its
-// own, so there is only their progress to record and their end to notice.
+// watch is what a leader knows of takeovers. Package lease decides them (lease/takeover.go) and each shard commits its
+// own (decide.go), so there is only their progress to record and their end to notice.
 type watch struct {
 	// takeover is the latest operation of that kind.
 	takeover *job

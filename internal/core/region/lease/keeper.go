@@ -130,25 +130,6 @@ func (k *keeper) grantsItself(now machine.Instant) bool {
 	}
 }
 
-func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
-	switch {
-	case !k.current() || k.isSurvivor() || k.config.Witness == "":
-		return leasepb.VoteRequest_VOTE_REQUEST_NONE
-	case k.order != nil && k.order.word != NoWord:
-		return leasepb.VoteRequest_VOTE_REQUEST_CONFIRMED
-	case !k.share.present(now):
-		return leasepb.VoteRequest_VOTE_REQUEST_NONE // the other region may be silent and yet be the survivor, on an operator's word
-	case k.order != nil:
-		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
-	case k.config.ManualFailover || k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
-		return leasepb.VoteRequest_VOTE_REQUEST_NONE
-	case k.remoteLength.Lost(now.Sub(max(k.awake, k.remoteHeard)), now.Sub(k.link.probed)):
-		return leasepb.VoteRequest_VOTE_REQUEST_SILENT
-	default:
-		return leasepb.VoteRequest_VOTE_REQUEST_NONE
-	}
-}
-
 // answer runs after a quorum read begun after the other region's ask arrived.
 func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAnswer {
 	theirs := ask.GetLeaseRecord().GetFailoverTerm()

@@ -15,6 +15,7 @@
 //   - Every message carries the sender's failover term, and nothing is granted to one that is behind.
 //
 // The rules are in share, link and keeper, which do no I/O. Service and leadership are their shell.
+// The decision to take over is in takeover.go. The check that stops a stale region's writes is in frontdoor/router/fence.go.
 package lease
 
 import (

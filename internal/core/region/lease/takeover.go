@@ -1,0 +1,119 @@
+package lease
+
+import (
+	"fmt"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// This file has the region's decision to take over:
+//
+//  1. voteRequest has the directory's leader ask for the witness's vote, once the other region has been silent for long enough
+//     or an operator has ordered a takeover.
+//  2. With that vote, or with an operator's word in its place (overridden), amend calls decide. That begins a failover term
+//     in the lease record, after which this region grants the other no lease.
+//  3. Once the other region's last lease has run out, the standing says OldLeaseExpired. Only then does each shard take
+//     over (failover/decide.go).
+
+// voteRequest returns the grounds, if any, on which the region asks for the witness's vote.
+func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
+	switch {
+	case !k.current() || k.isSurvivor() || k.config.Witness == "":
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE
+	case k.order != nil && k.order.word != NoWord:
+		return leasepb.VoteRequest_VOTE_REQUEST_CONFIRMED
+	case !k.share.present(now):
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE // the other region may be silent and yet be the survivor, on an operator's word
+	case k.order != nil:
+		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
+	case k.config.ManualFailover || k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE
+	case k.remoteLength.Lost(now.Sub(max(k.awake, k.remoteHeard)), now.Sub(k.link.probed)):
+		return leasepb.VoteRequest_VOTE_REQUEST_SILENT
+	default:
+		return leasepb.VoteRequest_VOTE_REQUEST_NONE
+	}
+}
+
+// overridden reports whether an order may go ahead on the operator's word. The other region will take any grant from
+// the witness as proof that it was not taken over, so the witness must have recorded the order, or be stopped.
+func (k *keeper) overridden(now machine.Instant) bool {
+	switch {
+	case k.order == nil || k.order.word == NoWord || k.isSurvivor():
+		return false
+	case k.config.Witness == "" || k.hasVote():
+		return true
+	default:
+		// If the witness answers after all, its vote is safer than the word.
+		return k.order.word == WitnessStoppedToo && (!k.witnessUp(now) || now.Sub(k.order.given) >= limits.VoteWait)
+	}
+}
+
+// decide begins this region's failover term.
+func (k *keeper) decide(now machine.Instant, c *leasepb.LeaseRecord) {
+	reason := fmt.Sprintf("neither %s nor the witness heard from %s for %v",
+		k.region.Name(), k.region.Other().Name(), k.remoteLength.Silence())
+	if k.order != nil {
+		reason = k.order.reason
+	}
+	c.FailoverTerm = &leasepb.FailoverTerm{
+		Term:                c.GetFailoverTerm().GetTerm(),
+		Survivor:            k.region,
+		Reason:              reason,
+		SurvivorLastDeposed: k.share.lastDeposedTerm,
+		EpochBumps:          k.takeoverEpochBumps(now),
+	}
+	k.passShards(c.FailoverTerm)
+}
+
+// passShards gives a failover term the next term. Shards take over only for a term above their own, and theirs may be above
+// the directory's: it may have come back from old disks, or never have heard of a takeover that they rejoined under.
+func (k *keeper) passShards(r *leasepb.FailoverTerm) {
+	r.Term = max(r.Term, k.share.shardsTerm) + 1
+	r.TakeoverId = k.incarnation + r.Term // a directory repeats a term only in another incarnation
+	leaveOut(r, r.Skipped)
+}
+
+// mustRetake reports whether a survivor needs a higher term, because a shard that it could not see as it decided is at or
+// past its own. That shard cannot just take over in a later round of the term it has. The other region's nodes are fenced
+// by the failover term's term, so one of them could then acknowledge a write that the shard had stranded.
+//
+// The shard may also have its term from a rival that is alive, and has won. So the survivor needs its lease, and the
+// other region must stay silent from the report on, for as long as for any takeover. A shard that only refuses
+// the count is below this failover term, so it tells of no winner, and would otherwise wait for as long as the other region answers.
+func (k *keeper) mustRetake(now machine.Instant) bool {
+	silent := now.Sub(max(k.awake, k.remoteHeard, k.outrankedSince))
+	term := k.leaseRecord.GetFailoverTerm().GetTerm()
+	return k.isSurvivor() && k.share.present(now) && now < k.share.expires &&
+		(k.miscounted == term || k.outranked == term && k.remoteLength.Lost(silent, now.Sub(k.link.probed)))
+}
+
+// supposeDeposed leaves out the terms in which the other region may have taken over before it went
+// down, since with no vote nobody can say. So nothing is acknowledged until the shards have taken over,
+// they raise the epochs of their own tenants too, and this failover term outranks that one.
+//
+// A region whose lease has lapsed may have been taken over with the vote, in the next term. That holds
+// even if it knows that it is deposed: it may have been reinstated unawares, and deposed again. One that is
+// absent may also have been taken over on a word, by a region whose lease had lapsed and which therefore left
+// a term out itself, perhaps more than once. Each term is worth an epoch, and a move may have taken one more, so it
+// leaves out many. Of two true rivals the later then wins, unless the earlier had been down too.
+func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.LeaseRecord) {
+	var missed uint64
+	switch {
+	case !k.share.present(now):
+		missed = skippedIfAbsent
+	case now >= k.share.expires:
+		missed = 1
+	}
+	leaveOut(c.FailoverTerm, missed)
+}
+
+// leaveOut raises a failover term's term past that many in which its survivor may have been deposed.
+func leaveOut(r *leasepb.FailoverTerm, terms uint64) {
+	if terms > 0 {
+		r.Term += terms
+		r.Skipped, r.SurvivorLastDeposed = terms, r.Term-1
+	}
+}
