@@ -16,8 +16,8 @@ import (
 // A record is lost when it is damaged and no replica within reach can supply it. It still exists, and reads of it fail.
 // A write reads what it replaces, so no replica could apply one to such a record. The leader therefore refuses a
 // write with a condition on it, and once the record is written off names it in any other, by its checksum.
-// Every replica then takes it for a stand-in,
-// whether or not that replica can read it. So a put or a delete is the way forward, and all replicas apply it alike.
+// Every replica then treats it as a stand-in, whether or not it can read the record.
+// So a put or a delete is the way forward, and all replicas apply it alike.
 
 // lostRecords returns those of a commit's records that are lost, or why the commit cannot be judged. It runs on the loop.
 func (s *Shard) lostRecords(commit *pb.CommitRequest) (lost []*shardpb.LostRecord, _ *pb.Error) {

@@ -92,7 +92,7 @@ func (f *fence) errFenced() *pb.Error {
 
 func (f *fence) unconfirmed() bool { return !f.lease.Holds(f.lease.Standing().Term) }
 
-// soonConfirmed reports whether a shard is only waiting for a word that is on its way.
+// soonConfirmed reports whether a shard is only waiting for a confirmation that is on its way.
 func (f *fence) soonConfirmed(s *shard.Shard) bool {
 	standing := f.lease.Standing()
 	return s.ShardState().Waiting && standing.Deposed != f.region && (standing.LinkUp || standing.Term == 0)

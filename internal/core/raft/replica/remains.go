@@ -56,7 +56,7 @@ func combine(replicas [][]byte, sound func([]byte) bool) []byte {
 const startBytes = 64
 
 // blank reports whether remains are all zeros, as a snapshot leaves them for a value that its sender could not read. They are no
-// witness: two such replicas would outvote the one real one, and make one damaged disk pass for three.
+// evidence: two such copies would outvote the one real one, and make one damaged disk pass for three.
 func blank(remains []byte) bool { return len(bytes.TrimLeft(remains, "\x00")) == 0 }
 
 // agreedStart returns the longest start, up to startBytes, that two damaged copies have in common.
