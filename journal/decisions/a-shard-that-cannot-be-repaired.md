@@ -59,6 +59,23 @@ A write whose entry of the outbox was lost could still be destroyed although its
 We built only the last (`shard/preserve.go`). It applies to an incomplete salvage and to an outbox that is dropped. The state names the file, so a replica that was away makes its copy when it loads a snapshot.
 From then on a re-seed keeps the shard's dictionaries, which the commands need. `go test ./internal/core -run PreservesIts` tells three stories, and each has a planted bug that it catches.
 
+## A re-seed keeps what its sender has lost
+
+A review found that a stand-in could replace a record which was intact on all three of the receiver's replicas. West wrote the record off during a cut, and when the link healed its snapshot came before its next round of repair.
+That happened at four of eight moments of healing, half a second apart. If a stranded write had overwritten the record in East, it happened at all eight, because no search looked in the undo.
+
+| Way | Why not, or why |
+|---|---|
+| The sender does without a value only once the other region has been asked for it in vain | It is the least code. But the region that deletes would rely on another's memory of its answers, and a stand-in that is sent back later would still replace a record that had been found |
+| Each receiving replica compares its own record as it applies the piece | One whose copy is damaged could not apply the entry, and three such replicas would stop the shard |
+| **The sender names each lost value by its checksum. The receiving leader runs a round of repair for it, and adds what it finds to the piece** | The region that deletes is the one that checks, and it uses every search that repair has. All its replicas apply the same bytes |
+
+We built only the last (`Seek` in `replica/repair.go`, `fillIn` in `shard/mirror/reseed.go`). It covers records and items of the ledger, and the search now reads the undo. A stand-in keeps its record's checksum, so it is named
+again in any later snapshot. The price is a wait: if the leader is damaged too and a replica of its region does not answer, the shard's re-seed stops until that one returns or is replaced.
+
+Our first stories passed without the mend. West sometimes won the race and repaired itself, and East's reads of its stand-in were then answered by West. They now hold back West's requests for repair, and compare the regions' digests.
+`go test ./internal/core -run 'AReseed(Keeps|Waits)'` tells three, which all failed before.
+
 ## The exact merge
 
 | Way to make it exact | Why not, or why |
@@ -156,6 +173,7 @@ Any change gives a seed another course, so we put each mend on the commit at whi
   and a node whose disk has no room for it stops until it is given some.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
 - A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
+- A run of a log that the sender of a re-seed has lost is not looked for at the receiver, whose log then begins after it. A lost item of the ledger is kept only if the receiver has it in the same state.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.
 - Each search for a value that stays lost reads all the log's files twice, on every replica of the shard. The pause between searches grows to a minute. We have not timed one at full size.

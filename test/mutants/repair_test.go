@@ -124,8 +124,18 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: say that a record is missing which was lost before a re-seed",
-		[]edit{{"shard/snapshot.go", "return standIn(n.lost[string(d.Key)])", "return nil"}},
+		[]edit{{"shard/snapshot.go", "return standIn(n.lost[string(d.Key)], d.Checksum)", "return nil"}},
 		catcher{"internal/core", "TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed"},
+	},
+	{
+		"repair: let a re-seed replace a sound record with a stand-in",
+		[]edit{{"shard/snapshot.go", "nameLost(portable, standsInFor(value))", "_ = value"}},
+		catcher{"internal/core", "TestAReseedKeepsARecordThatTheSenderHasWrittenOff"},
+	},
+	{
+		"repair: finish a re-seed while the only node that may have a record is down",
+		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}},
+		catcher{"internal/core", "TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord"},
 	},
 	{
 		"repair: store zeros in place of a lost value's remains",

@@ -89,8 +89,17 @@ func (s *Shard) Describe(d *engine.Damage) string {
 
 // standIn is what a lost record counts as, in its tenant's size. Only the leader judges that, so that all replicas count alike.
 // A re-seed stores it in the lost record's place, so that the other region does not say that the record is missing.
-func standIn(documentBytes uint32) []byte {
-	return record{compressed: bytes.Repeat([]byte("0"), int(max(documentBytes, 1)))}.appendTo(nil)
+//
+// It has the lost record's checksum where a record has its offset. The region that lost the record may find it
+// again, and must not then give it up when it is re-seeded in turn, and is sent its own stand-in back.
+func standIn(documentBytes uint32, of engine.Checksum) []byte {
+	return record{offset: uint64(of.Size)<<32 | uint64(of.CRC), compressed: bytes.Repeat([]byte("0"), int(max(documentBytes, 1)))}.appendTo(nil)
+}
+
+// standsInFor returns the checksum that a stand-in has.
+func standsInFor(stored []byte) engine.Checksum {
+	sum := parseRecord(stored).offset
+	return engine.Checksum{Size: uint32(sum >> 32), CRC: uint32(sum)}
 }
 
 // isStandIn goes by the origin, which every real record has.
@@ -120,7 +129,7 @@ func (cm *committer) replaced(c *change, key []byte, op int, lost []*shardpb.Los
 			sum = d.Checksum
 		}
 		if sum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
-			return standIn(l.DocumentBytes)
+			return standIn(l.DocumentBytes, sum)
 		}
 	}
 	if stored := c.get(key); !c.inHole(key, stored) {
@@ -146,6 +155,18 @@ func (s *Shard) WrittenOff() LostValues {
 		}
 	}
 	return lost
+}
+
+// Seek looks in every replica for values that the sender of a snapshot has lost. See replica.Group.Seek.
+func (s *Shard) Seek(lost []*shardpb.LostValue, done func(found [][]byte, conclusive bool)) {
+	values := make([]*engine.Damage, len(lost))
+	for i, l := range lost {
+		values[i] = &engine.Damage{Checksum: engine.Checksum{Size: l.Size, CRC: l.Crc}}
+		if isPortable(l.Key) {
+			values[i].Key = s.keys.local(l.Key)
+		}
+	}
+	s.group.Seek(values, done)
 }
 
 // CannotSeed reports whether the replica has lost part of its index, or a value that a snapshot cannot do without.

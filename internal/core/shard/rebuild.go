@@ -290,7 +290,20 @@ func (r *rebuilding) remakeFromCommit(commit *pb.CommitRequest) {
 	}
 }
 
-// remakeFromLogs reads the outbox and the inbox, for as long as some record is still damaged.
+// takeOverwritten takes each record that an entry of the outbox overwrote, if it has the checksum of a damaged one.
+// When a takeover has stranded that entry, the record is still in force in the other region, and here only the undo has it.
+func (r *rebuilding) takeOverwritten(src *source, offset uint64, e *shardpb.Entry) {
+	for i, op := range e.Ops {
+		if place, wanted := r.wantedRecord(e.Tenant, op.Key); wanted {
+			before := looseUndo(src.itemAt(&cursor{series: src.undos()}, offset)).Before
+			if i < len(before) && engine.ChecksumOf(before[i]) == r.damage[place].Checksum {
+				r.whole[place] = bytes.Clone(before[i])
+			}
+		}
+	}
+}
+
+// remakeFromLogs reads the outbox with its undo, and the inbox, for as long as some record is still damaged.
 func (r *rebuilding) remakeFromLogs() {
 	var records []int
 	for portable, place := range r.places {
@@ -308,7 +321,9 @@ func (r *rebuilding) remakeFromLogs() {
 			}
 			src.runs(src.log(origin), 0, func(in run) bool {
 				for i, raw := range in.items {
-					r.remake(origin, in.first+uint64(i), looseEntry(raw))
+					e := looseEntry(raw)
+					r.remake(origin, in.first+uint64(i), e)
+					r.takeOverwritten(src, in.first+uint64(i), e)
 				}
 				return wanted()
 			})

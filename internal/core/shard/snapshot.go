@@ -55,6 +55,10 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 	n.piece++
 	return seed, n.shard.look(func(r *reading) {
 		size := 0
+		nameLost := func(portable []byte, sum engine.Checksum) {
+			seed.Lost = append(seed.Lost, &shardpb.LostValue{Key: portable, Size: sum.Size, Crc: sum.CRC})
+			size += int(sum.Size) // The receiver may add the value to this piece.
+		}
 		_, end := n.keys.span()
 		r.check(storage.ScanPastDamage(n.store, n.next, end, func(key, value []byte, damage *engine.Damage) bool {
 			if size >= n.pieceBytes {
@@ -64,6 +68,9 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 			if portable := n.keys.portable(key); table(portable[0]) != tableUndo {
 				if damage != nil {
 					if n.lost.has(damage) && n.keys.dispensable(key) {
+						if table(portable[0]) == tableLedger {
+							nameLost(portable, damage.Checksum)
+						}
 						if value = n.doWithout(portable, damage); value == nil {
 							return true
 						}
@@ -71,6 +78,9 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 						n.next, seed.State = bytes.Clone(key), nil
 						return false
 					}
+				}
+				if table(portable[0]) == tableRecords && isStandIn(value) && standsInFor(value).Size > 0 {
+					nameLost(portable, standsInFor(value))
 				}
 				seed.Keys, seed.Values = append(seed.Keys, portable), append(seed.Values, bytes.Clone(value))
 				size += len(key) + len(value)
@@ -91,7 +101,7 @@ func (k keys) dispensable(key []byte) bool {
 func (n *Snapshot) doWithout(portable []byte, d *engine.Damage) []byte {
 	switch t := table(portable[0]); t {
 	case tableRecords:
-		return standIn(n.lost[string(d.Key)])
+		return standIn(n.lost[string(d.Key)], d.Checksum)
 	case tableEastLog, tableWestLog:
 		log := n.state.ShardState.Log(pb.East + pb.Region(t-tableEastLog))
 		log.Trimmed = max(log.Trimmed, offsetOf(d.Key))

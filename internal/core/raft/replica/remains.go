@@ -26,6 +26,13 @@ func (rr *repairer) remains(key []byte, sum engine.Checksum) []byte {
 	return nil
 }
 
+// unreadable reports whether the disk refuses to read the place where a value would be. It blocks.
+func (rr *repairer) unreadable(key []byte, sum engine.Checksum) bool {
+	keys := &storage.Remains{Reader: rr.keys}
+	rr.recallFrom(keys, key, sum)
+	return keys.Unreadable
+}
+
 // hasChecksum returns the test that combine needs for a stored value.
 func hasChecksum(sum engine.Checksum) func([]byte) bool {
 	return func(value []byte) bool { return engine.ChecksumOf(value) == sum }

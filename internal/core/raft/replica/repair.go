@@ -87,6 +87,8 @@ type repairRound struct {
 	saved        *replicapb.Applied                // this replica's last checkpoint, if it is in trouble and can read which that is
 	// searching says that no store had some values, and the replicas are being asked again, to search their logs.
 	searching bool
+	// sought ends a round for values that the store is not to take. See Seek.
+	sought func()
 }
 
 // repairer mends a replica's damaged keys from other replicas and from the logs.
@@ -163,14 +165,42 @@ func (rr *repairer) tendRepair() {
 		}
 		return
 	}
-	round := &repairRound{group: rr.Group, damage: r.next(known), replies: map[string]*replicapb.RepairReply{}}
-	if needed := engine.DamagedValue(rr.holder.held); needed != nil && !slices.ContainsFunc(round.damage, sameKey(needed)) {
-		round.damage = append(round.damage, needed)
+	damage := r.next(known)
+	if needed := engine.DamagedValue(rr.holder.held); needed != nil && !slices.ContainsFunc(damage, sameKey(needed)) {
+		damage = append(damage, needed)
 	}
-	round.values = make([][]byte, len(round.damage))
-	round.remains, round.voidAt = make([][][]byte, len(round.damage)), rr.holder.nextEntry()
-	round.localRemains, r.busy = make([]int, len(round.damage)), true
+	round := rr.newRound(damage)
+	round.voidAt, r.busy = rr.holder.nextEntry(), true
 	round.askAll()
+}
+
+func (rr *repairer) newRound(damage []*engine.Damage) *repairRound {
+	return &repairRound{
+		group: rr.Group, damage: damage, replies: map[string]*replicapb.RepairReply{},
+		values: make([][]byte, len(damage)), remains: make([][][]byte, len(damage)), localRemains: make([]int, len(damage)),
+	}
+}
+
+// Seek looks for values by key and checksum, in this replica and then wherever a repair would, and stores nothing. It is for a
+// state machine that is about to delete its keys, and must first take from them what the replacement lacks.
+//
+// The values that are not found are nil. The search is conclusive unless a replica of this region may still have one of those.
+// Replicas are alike, so one that has met no damage speaks for all. Otherwise each must have answered, and no disk may have refused a read.
+func (g *Group) Seek(values []*engine.Damage, done func(found [][]byte, conclusive bool)) {
+	rr, unreadable := &g.repairer, false
+	round := rr.newRound(values)
+	inDoubt := func(node string) bool { return round.replies[node] == nil || round.replies[node].Unreadable }
+	round.sought = func() {
+		missing, _ := round.missing()
+		done(round.values, len(missing) == 0 || !unreadable && (len(g.keys.Damage()) == 0 || !slices.ContainsFunc(rr.fellows(), inDoubt)))
+	}
+	g.host.offLoop(func() error {
+		for i, d := range values {
+			round.values[i] = rr.recall(d.Key, d.Checksum)
+			unreadable = unreadable || round.values[i] == nil && rr.unreadable(d.Key, d.Checksum)
+		}
+		return nil
+	}, func(error) { round.askAll() })
 }
 
 func (round *repairRound) askAll() {
@@ -287,7 +317,9 @@ func (round *repairRound) search() {
 	_, damage := round.missing()
 	isNew := func(d *engine.Damage) bool { return r.lost[string(d.Key)].Damage == nil }
 	var rebuild func([]*engine.Damage) [][]byte
-	if now := g.host.now; now >= r.searchAt || slices.ContainsFunc(damage, isNew) {
+	if now := g.host.now; round.sought != nil {
+		rebuild = g.repairer.rebuilder()
+	} else if now >= r.searchAt || slices.ContainsFunc(damage, isNew) {
 		rebuild, r.searchAt = g.repairer.rebuilder(), now+min((now-cmp.Or(r.stuckSince, now))/2, longestSearchPause)
 	}
 	round.searching = true
@@ -316,6 +348,10 @@ func (round *repairRound) search() {
 }
 
 func (round *repairRound) save() {
+	if round.sought != nil {
+		round.sought()
+		return
+	}
 	g := round.group
 	var left []*engine.Damage
 	troubled := g.repairer.troubledSince != 0 || g.holder.unread()
@@ -447,6 +483,7 @@ func (h *Host) answerRepair(_ machine.Sender, request *replicapb.RepairRequest, 
 			value := g.repairer.recall(w.Key, checksumOf(w))
 			if value == nil {
 				value = g.repairer.remains(w.Key, checksumOf(w))
+				reply.Unreadable = reply.Unreadable || g.repairer.unreadable(w.Key, checksumOf(w))
 			}
 			reply.Values = append(reply.Values, value)
 		}

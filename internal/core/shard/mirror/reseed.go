@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/admission"
@@ -30,12 +31,25 @@ type seeding struct {
 	reseeding, pulling bool
 	// salvagedIn is the term in which the salvage was handed over, while the shard waits for its turn to pull.
 	salvagedIn uint64
+	// soughtInVain has the values that the survivor has lost, and that no replica has. A search may outlast the
+	// survivor's snapshot, so the next attempt does not repeat it.
+	soughtInVain map[lostValue]bool
+	// inDoubt are such values that a replica of this region may yet supply. No attempt begins until that is settled.
+	inDoubt     []*shardpb.LostValue
+	seekAgainAt machine.Instant
 
 	// At the survivor.
 	snapshot *shard.Snapshot
 	reading  bool
 	asked    machine.Instant
 }
+
+type lostValue struct {
+	key       string
+	size, crc uint32
+}
+
+func lostValueOf(l *shardpb.LostValue) lostValue { return lostValue{string(l.Key), l.Size, l.Crc} }
 
 // CanReseed implements replica.Config.CanReseed. A peer shard greets every replica while the shard has no leader, and answers the
 // greetings of a leader that is damaged.
@@ -79,6 +93,11 @@ func (s *stream) reseed() {
 		abandon := &shardpb.Command_AbandonedSnapshot{AbandonedSnapshot: state.Snapshot}
 		s.shard.Propose(&shardpb.Command{Body: abandon}, func(shard.Result) { s.reseeding = false })
 	case !s.needsSeed():
+		s.soughtInVain, s.inDoubt = nil, nil
+	case s.inDoubt != nil:
+		if s.reseeding = s.m.Now() >= s.seekAgainAt; s.reseeding {
+			s.fillIn(&shardpb.Seed{Lost: s.inDoubt}, func() { s.reseeding = false })
+		}
 	case s.salvagedIn != a.Term:
 		s.reseeding = true
 		s.salvage(a.Term, s.mirror.region, state.Common+1)
@@ -139,8 +158,8 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 
 func (s *stream) pull(term, snapshot uint64) {
 	s.ask(&mirrorpb.SeedQuestion{Term: term, Snapshot: snapshot}, func(piece *shardpb.Seed) {
-		cost := admission.CostOf(len(piece.GetKeys())/keysPerWrite, piece.SizeVT())
 		propose := func() {
+			cost := admission.CostOf(len(piece.GetKeys())/keysPerWrite, piece.SizeVT())
 			s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}}, func(r shard.Result) {
 				if r.Response != nil || piece.GetState() != nil || s.shard.DiskFull() {
 					s.reseeding = false
@@ -149,11 +168,43 @@ func (s *stream) pull(term, snapshot uint64) {
 				s.pull(term, piece.GetSnapshot())
 			})
 		}
-		if piece.GetState() == nil {
-			propose()
-		} else {
-			s.m.Go(func() { piece.Dictionary = s.shard.Dictionary() }, propose)
+		s.fillIn(piece, func() {
+			if piece.GetState() == nil {
+				propose()
+			} else {
+				s.m.Go(func() { piece.Dictionary = s.shard.Dictionary() }, propose)
+			}
+		})
+	})
+}
+
+// fillIn adds to a piece the values that the survivor has lost and some replica has, and calls next. It ends this attempt
+// at a re-seed instead, if a replica that is down or cannot be read may have one.
+//
+// Say West writes a record off during a cut, while East has it intact. When the link heals, West's snapshot may come before
+// West has asked East for the record. Its last piece would then delete the only sound copies, and leave a stand-in.
+func (s *stream) fillIn(piece *shardpb.Seed, next func()) {
+	lost := slices.DeleteFunc(piece.Lost, func(l *shardpb.LostValue) bool { return s.soughtInVain[lostValueOf(l)] })
+	if piece.Lost, s.inDoubt = nil, nil; len(lost) == 0 {
+		next()
+		return
+	}
+	s.shard.Seek(lost, func(found [][]byte, conclusive bool) {
+		if !conclusive {
+			s.reseeding, s.inDoubt, s.seekAgainAt = false, lost, s.m.Now().Add(seedTimeout)
+			return
 		}
+		if s.soughtInVain == nil {
+			s.soughtInVain = map[lostValue]bool{}
+		}
+		for i, value := range found {
+			if value == nil {
+				s.soughtInVain[lostValueOf(lost[i])] = true
+			} else { // It follows its stand-in, and so is stored over that.
+				piece.Keys, piece.Values = append(piece.Keys, lost[i].Key), append(piece.Values, value)
+			}
+		}
+		next()
 	})
 }
 

@@ -1551,7 +1551,9 @@ type Seed struct {
 	// Only in the last piece.
 	State *State `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// Added to the last piece by the shard that takes it: its own dictionary, which writes that it has yet to rescue may need.
-	Dictionary    []byte `protobuf:"bytes,20,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
+	Dictionary []byte `protobuf:"bytes,20,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
+	// The records and the items of the ledger that the sender has lost. The shard that takes the piece adds those that it can find.
+	Lost          []*LostValue `protobuf:"bytes,7,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1635,6 +1637,74 @@ func (x *Seed) GetDictionary() []byte {
 	return nil
 }
 
+func (x *Seed) GetLost() []*LostValue {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+// LostValue names a value by its key, as in a Seed, and its checksum.
+type LostValue struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Size          uint32                 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Crc           uint32                 `protobuf:"fixed32,3,opt,name=crc,proto3" json:"crc,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostValue) Reset() {
+	*x = LostValue{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostValue) ProtoMessage() {}
+
+func (x *LostValue) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
+func (*LostValue) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LostValue) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *LostValue) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *LostValue) GetCrc() uint32 {
+	if x != nil {
+		return x.Crc
+	}
+	return 0
+}
+
 // Entry is an entry of a region's log.
 type Entry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1681,7 +1751,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1763,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1776,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -1906,7 +1976,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +1988,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2001,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -1971,7 +2041,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1983,7 +2053,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1996,7 +2066,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Handover) GetTenant() string {
@@ -2062,7 +2132,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2074,7 +2144,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2087,7 +2157,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -2138,7 +2208,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2220,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2233,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -2238,7 +2308,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2320,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2333,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -2308,7 +2378,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2390,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2403,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -2370,7 +2440,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2382,7 +2452,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2395,7 +2465,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -2429,7 +2499,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2511,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2524,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -2525,7 +2595,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2607,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2620,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -2785,7 +2855,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2867,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2880,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -2847,7 +2917,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2929,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2942,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -2925,7 +2995,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3007,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3020,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -3008,7 +3078,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3090,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3103,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -3075,7 +3145,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3087,7 +3157,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3100,7 +3170,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -3126,7 +3196,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3208,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3221,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -3171,7 +3241,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3183,7 +3253,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3196,7 +3266,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -3334,7 +3404,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"incomplete\x18\b \x01(\bR\n" +
 	"incomplete\"4\n" +
 	"\x06Rescue\x12*\n" +
-	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\"\xc5\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\"\xf4\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
@@ -3344,7 +3414,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\v2\x15.homeport.shard.StateR\x05state\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x14 \x01(\fR\n" +
-	"dictionary\"\xb4\a\n" +
+	"dictionary\x12-\n" +
+	"\x04lost\x18\a \x03(\v2\x19.homeport.shard.LostValueR\x04lost\"C\n" +
+	"\tLostValue\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xb4\a\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -3535,7 +3610,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -3554,35 +3629,36 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Salvage)(nil),                    // 14: homeport.shard.Salvage
 	(*Rescue)(nil),                     // 15: homeport.shard.Rescue
 	(*Seed)(nil),                       // 16: homeport.shard.Seed
-	(*Entry)(nil),                      // 17: homeport.shard.Entry
-	(*Undo)(nil),                       // 18: homeport.shard.Undo
-	(*Handover)(nil),                   // 19: homeport.shard.Handover
-	(*Resolution)(nil),                 // 20: homeport.shard.Resolution
-	(*Item)(nil),                       // 21: homeport.shard.Item
-	(*Watch)(nil),                      // 22: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 23: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 24: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 25: homeport.shard.Namesakes
-	(*State)(nil),                      // 26: homeport.shard.State
-	(*Replay)(nil),                     // 27: homeport.shard.Replay
-	(*TakeoverRecord)(nil),             // 28: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 29: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 30: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 31: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 32: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 33: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 34: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 35: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 36: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 37: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 38: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 39: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 40: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 41: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 42: homeport.v1.Loss
+	(*LostValue)(nil),                  // 17: homeport.shard.LostValue
+	(*Entry)(nil),                      // 18: homeport.shard.Entry
+	(*Undo)(nil),                       // 19: homeport.shard.Undo
+	(*Handover)(nil),                   // 20: homeport.shard.Handover
+	(*Resolution)(nil),                 // 21: homeport.shard.Resolution
+	(*Item)(nil),                       // 22: homeport.shard.Item
+	(*Watch)(nil),                      // 23: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 24: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 25: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 26: homeport.shard.Namesakes
+	(*State)(nil),                      // 27: homeport.shard.State
+	(*Replay)(nil),                     // 28: homeport.shard.Replay
+	(*TakeoverRecord)(nil),             // 29: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 30: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 31: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 32: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 33: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 34: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 35: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 36: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 37: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 38: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 39: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 40: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 41: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 42: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 43: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	34, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	35, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -3594,57 +3670,58 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	13, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	14, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	16, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	32, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	33, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	33, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	34, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	13, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	15, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
 	13, // 17: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
 	3,  // 18: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	2,  // 19: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	35, // 20: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	36, // 21: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	35, // 22: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	37, // 23: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	35, // 24: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	38, // 25: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	17, // 26: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	35, // 27: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	21, // 28: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	26, // 29: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	0,  // 30: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	39, // 31: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	18, // 32: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	19, // 33: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	20, // 34: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	40, // 35: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	21, // 36: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	35, // 37: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	35, // 38: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	35, // 39: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	35, // 40: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	35, // 41: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	41, // 42: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	17, // 43: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	35, // 44: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	41, // 45: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	23, // 46: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	24, // 47: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	38, // 48: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	28, // 49: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	29, // 50: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	31, // 51: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	30, // 52: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	40, // 53: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	27, // 54: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	40, // 55: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	42, // 56: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	31, // 57: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	36, // 20: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	37, // 21: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	36, // 22: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	38, // 23: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	36, // 24: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	39, // 25: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	18, // 26: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	36, // 27: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	22, // 28: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	27, // 29: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	17, // 30: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	0,  // 31: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	40, // 32: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	19, // 33: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	20, // 34: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	21, // 35: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	41, // 36: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	22, // 37: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	36, // 38: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	36, // 39: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	36, // 40: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	36, // 41: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	36, // 42: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	42, // 43: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	18, // 44: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	36, // 45: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	42, // 46: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	24, // 47: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	25, // 48: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	39, // 49: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	29, // 50: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	30, // 51: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	32, // 52: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	31, // 53: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	41, // 54: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	28, // 55: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	41, // 56: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	43, // 57: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	32, // 58: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3675,15 +3752,15 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Rescue)(nil),
 		(*Command_PreserveLog)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[16].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[17].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

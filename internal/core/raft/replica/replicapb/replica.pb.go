@@ -1917,7 +1917,9 @@ type RepairReply struct {
 	Abandoned bool     `protobuf:"varint,11,opt,name=abandoned,proto3" json:"abandoned,omitempty"`
 	Piece     *Piece   `protobuf:"bytes,12,opt,name=piece,proto3" json:"piece,omitempty"`
 	// The summary of its last checkpoint or of a later state, as its log has it.
-	Summary       []byte `protobuf:"bytes,13,opt,name=summary,proto3" json:"summary,omitempty"`
+	Summary []byte `protobuf:"bytes,13,opt,name=summary,proto3" json:"summary,omitempty"`
+	// Its disk refused to read the place of some value that it has not supplied, and may yet return that.
+	Unreadable    bool `protobuf:"varint,14,opt,name=unreadable,proto3" json:"unreadable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2041,6 +2043,13 @@ func (x *RepairReply) GetSummary() []byte {
 		return x.Summary
 	}
 	return nil
+}
+
+func (x *RepairReply) GetUnreadable() bool {
+	if x != nil {
+		return x.Unreadable
+	}
+	return false
 }
 
 // GapRequest asks another replica of a group for the entries that led up to one which the sender holds.
@@ -2478,7 +2487,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
 	"\x03crc\x18\x03 \x01(\aR\x03crc\x12\x18\n" +
-	"\aremains\x18\x04 \x01(\fR\aremains\"\xb4\x03\n" +
+	"\aremains\x18\x04 \x01(\fR\aremains\"\xd4\x03\n" +
 	"\vRepairReply\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\x12#\n" +
 	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\x12\x14\n" +
@@ -2493,7 +2502,10 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	" \x01(\v2\x19.homeport.replica.AppliedR\x05saved\x12\x1c\n" +
 	"\tabandoned\x18\v \x01(\bR\tabandoned\x12-\n" +
 	"\x05piece\x18\f \x01(\v2\x17.homeport.replica.PieceR\x05piece\x12\x18\n" +
-	"\asummary\x18\r \x01(\fR\asummary\"\xb7\x02\n" +
+	"\asummary\x18\r \x01(\fR\asummary\x12\x1e\n" +
+	"\n" +
+	"unreadable\x18\x0e \x01(\bR\n" +
+	"unreadable\"\xb7\x02\n" +
 	"\n" +
 	"GapRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +

@@ -1,0 +1,104 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// stockedOnATinyBudget returns a cluster whose records have left every log, and in which a short absence ends in a re-seed.
+func stockedOnATinyBudget(t *testing.T) *cluster {
+	c := newCluster(t, tinyBudget, func(c *core.Config) { c.Shards = 1 })
+	c.create("acme", east)
+	for _, key := range stock {
+		c.must(east, put("acme", key, scrambled(key), ""))
+	}
+	c.putFiller(east, 100)
+	c.checkpoint()
+	return c
+}
+
+func (c *cluster) putFiller(region pb.Region, writes int) {
+	for i := range writes {
+		c.must(region, put("acme", "filler", noise(i, 8000), ""))
+	}
+}
+
+// writeOffInWest has West take over from an East that is out of reach, write past the log's budget, and lose record "a".
+func (c *cluster) writeOffInWest() {
+	c.Run(10 * time.Second)
+	c.awaitOwner("acme", west)
+	c.putFiller(west, 30)
+	c.checkpoint()
+	c.spoilEverywhere("a", west)
+	for range 3 {
+		c.expect(pb.Code_CODE_UNAVAILABLE, west, get("acme", "a", ""))
+	}
+	c.Run(20 * time.Second)
+}
+
+func (c *cluster) awaitRecordInBothRegions(key string) {
+	c.Helper()
+	c.eventually("no damage is left", c.undamaged)
+	c.converge()
+	c.readsEverywhere(east, key, scrambled(key))
+	c.readsEverywhere(west, key, scrambled(key))
+}
+
+// reseedBeforeWestRepairs heals the link, but for West's requests for repair, until East has been re-seeded.
+func (c *cluster) reseedBeforeWestRepairs() {
+	c.Helper()
+	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicRepair })
+	c.eventually("East is re-seeded", func() bool { return c.atRest(east) && c.atRest(west) })
+	c.heal()
+}
+
+func TestAReseedKeepsARecordThatTheSenderHasWrittenOff(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	c.isolate(east)
+	c.writeOffInWest()
+	c.reseedBeforeWestRepairs()
+	c.awaitRecordInBothRegions("a")
+}
+
+func TestAReseedKeepsARecordThatOnlyAnUndoHas(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	c.cut()
+	c.must(east, put("acme", "a", `"stranded"`, ""))
+	c.isolate(east)
+	c.writeOffInWest()
+	c.reseedBeforeWestRepairs()
+	c.awaitRecordInBothRegions("a")
+}
+
+// The node is away for longer than a lost value is waited for elsewhere.
+func TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	holder := c.nodes[east][2]
+	holder.kill()
+	c.Run(3 * time.Second)
+	c.isolate(east)
+	for _, n := range c.nodes[east][:2] {
+		c.spoil(n, "a")
+	}
+	c.spoilLogs("a", east)
+	c.writeOffInWest()
+	c.heal()
+	c.Run(90 * time.Second)
+	c.startNode(east, holder, holder.disk)
+	c.awaitRecordInBothRegions("a")
+}
+
+// West's replicas do not answer the search, which therefore outlasts West's snapshot.
+func TestAReseedGoesOnWithoutARecordThatNoReplicaHas(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	c.isolate(east)
+	c.spoilEverywhere("a", east)
+	c.writeOffInWest()
+	c.reseedBeforeWestRepairs()
+	c.readsEverywhere(east, "b", scrambled("b"))
+	c.expect(pb.Code_CODE_UNAVAILABLE, east, get("acme", "a", ""))
+}
