@@ -102,3 +102,36 @@ func TestAReseedGoesOnWithoutARecordThatNoReplicaHas(t *testing.T) {
 	c.readsEverywhere(east, "b", scrambled("b"))
 	c.expect(pb.Code_CODE_UNAVAILABLE, east, get("acme", "a", ""))
 }
+
+// standInForARecordOnADownNode re-seeds an empty East while the only sound copy of "a" is on a node of West that is down.
+func (c *cluster) standInForARecordOnADownNode() (holder *node) {
+	holder = c.nodes[west][0]
+	for _, n := range c.nodes[west][1:] {
+		c.spoil(n, "a")
+	}
+	holder.kill()
+	c.Run(5 * time.Second)
+	c.restartWith(east, nil)
+	c.Run(2 * time.Minute)
+	c.readsEverywhere(east, "b", scrambled("b"))
+	equal(c, "that East names the record", c.hasAlarm(east, `record "a" of tenant acme`), true)
+	return holder
+}
+
+func TestAStandInGivesWayToItsRecordOnceThatIsFound(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	holder := c.standInForARecordOnADownNode()
+	c.startNode(west, holder, holder.disk)
+	c.eventually("East's alarm ends", func() bool { return !c.hasAlarm(east, `record "a"`) })
+	c.awaitRecordInBothRegions("a")
+}
+
+func TestTheAlarmForAStandInEndsWithAPut(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	holder := c.standInForARecordOnADownNode()
+	c.insist(west, put("acme", "a", `"new"`, ""), "")
+	c.startNode(west, holder, holder.disk)
+	c.eventually("East's alarm ends", func() bool { return !c.hasAlarm(east, `record "a"`) })
+	c.converge()
+	c.readsEverywhere(east, "a", `"new"`)
+}

@@ -76,6 +76,18 @@ again in any later snapshot. The price is a wait: if the leader is damaged too a
 Our first stories passed without the mend. West sometimes won the race and repaired itself, and East's reads of its stand-in were then answered by West. They now hold back West's requests for repair, and compare the regions' digests.
 `go test ./internal/core -run 'AReseed(Keeps|Waits)'` tells three, which all failed before.
 
+### A stand-in gives way to its record
+
+The same review found that a stand-in stayed for good, with no alarm, after the sender had found its record on a node that had been down. The regions differed, and the record was gone at the sender's next loss of disks.
+
+| Way | Why not, or why |
+|---|---|
+| Keep it as damage of the store, as a Raft snapshot does | Repair and its metrics would cover it. But a re-seed's keys arrive in commands, and a memtable cannot hold a damaged value |
+| List the stand-ins in the shard's state, or in a table | One bad file may have thousands of records, which is too many for the state. A table is one more thing that can be damaged |
+| **One flag in the state. While it is set, the leader goes through the records once a minute, and proposes those that it finds** | A shard without stand-ins pays nothing. A replica stores a record only over the stand-in that has its checksum, so a write in between is safe |
+
+We built only the last (`shard/standins.go`). A pass reads at most 5 MiB a second, and we have not timed one at full size. `go test ./internal/core -run StandIn` tells two stories.
+
 ## The exact merge
 
 | Way to make it exact | Why not, or why |
@@ -172,7 +184,7 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - No command reads a preserved log. It has what the node could read at that moment, so it lacks a command that the log had already written over. The shard applies nothing while it is written, which we have not timed at full size,
   and a node whose disk has no room for it stops until it is given some.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
-- A stand-in stays in the receiving region until the record is written again, even if the sender later finds the record. Until then the digests differ.
+- A stand-in has an alarm, but no metric counts it. The digests differ until its record is found or written again.
 - A run of a log that the sender of a re-seed has lost is not looked for at the receiver, whose log then begins after it. A lost item of the ledger is kept only if the receiver has it in the same state.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.

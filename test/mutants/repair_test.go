@@ -129,13 +129,18 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: let a re-seed replace a sound record with a stand-in",
-		[]edit{{"shard/snapshot.go", "nameLost(portable, standsInFor(value))", "_ = value"}},
+		[]edit{{"shard/snapshot.go", "nameLost(l)", "_ = l"}},
 		catcher{"internal/core", "TestAReseedKeepsARecordThatTheSenderHasWrittenOff"},
 	},
 	{
 		"repair: finish a re-seed while the only node that may have a record is down",
 		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}},
 		catcher{"internal/core", "TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord"},
+	},
+	{
+		"repair: keep a stand-in although its record has been found",
+		[]edit{{"shard/standins.go", "c.set(key, r.Values[i])", "_ = key"}},
+		catcher{"internal/core", "TestAStandInGivesWayToItsRecordOnceThatIsFound"},
 	},
 	{
 		"repair: store zeros in place of a lost value's remains",

@@ -208,6 +208,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		return ap.resolver.rescue(c, body.Rescue)
 	case *shardpb.Command_Seed:
 		return ap.recovery.seed(c, body.Seed)
+	case *shardpb.Command_Restore:
+		ap.banks.restore(c, body.Restore)
 	case *shardpb.Command_AbandonedSnapshot:
 		ap.banks.abandonSnapshot(c, body.AbandonedSnapshot)
 	case *shardpb.Command_ClearLosses:

@@ -55,9 +55,8 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 	n.piece++
 	return seed, n.shard.look(func(r *reading) {
 		size := 0
-		nameLost := func(portable []byte, sum engine.Checksum) {
-			seed.Lost = append(seed.Lost, &shardpb.LostValue{Key: portable, Size: sum.Size, Crc: sum.CRC})
-			size += int(sum.Size) // The receiver may add the value to this piece.
+		nameLost := func(l *shardpb.LostValue) {
+			seed.Lost, size = append(seed.Lost, l), size+int(l.Size) // The receiver may add the value to this piece.
 		}
 		_, end := n.keys.span()
 		r.check(storage.ScanPastDamage(n.store, n.next, end, func(key, value []byte, damage *engine.Damage) bool {
@@ -69,7 +68,7 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 				if damage != nil {
 					if n.lost.has(damage) && n.keys.dispensable(key) {
 						if table(portable[0]) == tableLedger {
-							nameLost(portable, damage.Checksum)
+							nameLost(lostValue(portable, damage.Checksum))
 						}
 						if value = n.doWithout(portable, damage); value == nil {
 							return true
@@ -79,8 +78,8 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 						return false
 					}
 				}
-				if table(portable[0]) == tableRecords && isStandIn(value) && standsInFor(value).Size > 0 {
-					nameLost(portable, standsInFor(value))
+				if l := lostBehind(portable, value); l != nil {
+					nameLost(l)
 				}
 				seed.Keys, seed.Values = append(seed.Keys, portable), append(seed.Values, bytes.Clone(value))
 				size += len(key) + len(value)

@@ -32,6 +32,7 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 	spare := c.otherBank()
 	for i, key := range s.Keys {
 		c.set(spare.local(key), s.Values[i])
+		state.MayHaveStandIns = state.MayHaveStandIns || lostBehind(key, s.Values[i]) != nil
 	}
 	switch {
 	case s.State == nil:

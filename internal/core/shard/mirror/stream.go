@@ -42,6 +42,7 @@ type stream struct {
 	receiver
 	upkeep
 	seeding
+	standIns
 	lossSharing
 	stall
 }
@@ -137,6 +138,7 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	s.mirror.lease.ShardAt(ownership.Term(s.shard.ShardState().Term).Number())
 	s.tend(standing)
 	s.reseed()
+	s.restoreStandIns()
 	s.mergeLosses()
 }
 

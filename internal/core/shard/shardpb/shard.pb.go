@@ -129,6 +129,7 @@ type Command struct {
 	//	*Command_MatchStep
 	//	*Command_Rescue
 	//	*Command_PreserveLog
+	//	*Command_Restore
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -384,6 +385,15 @@ func (x *Command) GetPreserveLog() *Step {
 	return nil
 }
 
+func (x *Command) GetRestore() *Restore {
+	if x != nil {
+		if x, ok := x.Body.(*Command_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -513,6 +523,10 @@ type Command_PreserveLog struct {
 	PreserveLog *Step `protobuf:"bytes,96,opt,name=preserve_log,json=preserveLog,proto3,oneof"`
 }
 
+type Command_Restore struct {
+	Restore *Restore `protobuf:"bytes,97,opt,name=restore,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -554,6 +568,8 @@ func (*Command_MatchStep) isCommand_Body() {}
 func (*Command_Rescue) isCommand_Body() {}
 
 func (*Command_PreserveLog) isCommand_Body() {}
+
+func (*Command_Restore) isCommand_Body() {}
 
 // LostRecord names a record by the operation that replaces it, and by its checksum.
 type LostRecord struct {
@@ -1644,6 +1660,69 @@ func (x *Seed) GetLost() []*LostValue {
 	return nil
 }
 
+// Restore puts records back in place of their stand-ins. See standins.go.
+type Restore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a Seed.
+	Keys   [][]byte `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Values [][]byte `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	// If not zero, a snapshot of which the leader has found no stand-in to be left.
+	NoneLeftOf    uint64 `protobuf:"fixed64,3,opt,name=none_left_of,json=noneLeftOf,proto3" json:"none_left_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Restore) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Restore) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Restore) GetNoneLeftOf() uint64 {
+	if x != nil {
+		return x.NoneLeftOf
+	}
+	return 0
+}
+
 // LostValue names a value by its key, as in a Seed, and its checksum.
 type LostValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1656,7 +1735,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1747,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1760,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -1751,7 +1830,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1763,7 +1842,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1776,7 +1855,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -1976,7 +2055,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2067,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2080,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -2041,7 +2120,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2132,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2145,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Handover) GetTenant() string {
@@ -2132,7 +2211,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2223,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2236,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -2208,7 +2287,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2299,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2312,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -2308,7 +2387,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2399,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2412,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -2378,7 +2457,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2469,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2482,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -2440,7 +2519,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2531,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2544,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -2499,7 +2578,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2590,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2603,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -2586,6 +2665,8 @@ type State struct {
 	Replay *Replay `protobuf:"bytes,90,opt,name=replay,proto3" json:"replay,omitempty"`
 	// Names the last copy that each replica was to make of its Raft log. See preserve.go.
 	PreservedLog string `protobuf:"bytes,96,opt,name=preserved_log,json=preservedLog,proto3" json:"preserved_log,omitempty"`
+	// A re-seed has brought stand-ins, and some may be left.
+	MayHaveStandIns bool `protobuf:"varint,97,opt,name=may_have_stand_ins,json=mayHaveStandIns,proto3" json:"may_have_stand_ins,omitempty"`
 	// What the leader compresses with, and the last few that the outbox has carried.
 	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
@@ -2595,7 +2676,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2688,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2701,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -2826,6 +2907,13 @@ func (x *State) GetPreservedLog() string {
 	return ""
 }
 
+func (x *State) GetMayHaveStandIns() bool {
+	if x != nil {
+		return x.MayHaveStandIns
+	}
+	return false
+}
+
 func (x *State) GetDictionary() uint32 {
 	if x != nil {
 		return x.Dictionary
@@ -2855,7 +2943,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2955,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2968,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -2917,7 +3005,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3017,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3030,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -2995,7 +3083,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3007,7 +3095,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3020,7 +3108,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -3078,7 +3166,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3178,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3191,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -3145,7 +3233,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3245,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3258,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -3196,7 +3284,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3296,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3309,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -3241,7 +3329,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3341,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3354,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -3287,7 +3375,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xae\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xe3\n" +
 	"\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
@@ -3317,7 +3405,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x120\n" +
 	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x129\n" +
-	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x12*\n" +
+	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x123\n" +
+	"\arestore\x18a \x01(\v2\x17.homeport.shard.RestoreH\x00R\arestore\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
@@ -3415,7 +3504,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"dictionary\x18\x14 \x01(\fR\n" +
 	"dictionary\x12-\n" +
-	"\x04lost\x18\a \x03(\v2\x19.homeport.shard.LostValueR\x04lost\"C\n" +
+	"\x04lost\x18\a \x03(\v2\x19.homeport.shard.LostValueR\x04lost\"W\n" +
+	"\aRestore\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\fR\x06values\x12 \n" +
+	"\fnone_left_of\x18\x03 \x01(\x06R\n" +
+	"noneLeftOf\"C\n" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
@@ -3501,7 +3595,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xf2\t\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\x9f\n" +
+	"\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -3539,7 +3634,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"notedFloor\x12\x1b\n" +
 	"\tnoted_end\x18\x18 \x01(\x04R\bnotedEnd\x12.\n" +
 	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x12#\n" +
-	"\rpreserved_log\x18` \x01(\tR\fpreservedLog\x12\x1e\n" +
+	"\rpreserved_log\x18` \x01(\tR\fpreservedLog\x12+\n" +
+	"\x12may_have_stand_ins\x18a \x01(\bR\x0fmayHaveStandIns\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +
@@ -3610,7 +3706,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -3629,36 +3725,37 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Salvage)(nil),                    // 14: homeport.shard.Salvage
 	(*Rescue)(nil),                     // 15: homeport.shard.Rescue
 	(*Seed)(nil),                       // 16: homeport.shard.Seed
-	(*LostValue)(nil),                  // 17: homeport.shard.LostValue
-	(*Entry)(nil),                      // 18: homeport.shard.Entry
-	(*Undo)(nil),                       // 19: homeport.shard.Undo
-	(*Handover)(nil),                   // 20: homeport.shard.Handover
-	(*Resolution)(nil),                 // 21: homeport.shard.Resolution
-	(*Item)(nil),                       // 22: homeport.shard.Item
-	(*Watch)(nil),                      // 23: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 24: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 25: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 26: homeport.shard.Namesakes
-	(*State)(nil),                      // 27: homeport.shard.State
-	(*Replay)(nil),                     // 28: homeport.shard.Replay
-	(*TakeoverRecord)(nil),             // 29: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 30: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 31: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 32: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 33: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 34: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 35: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 36: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 37: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 38: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 39: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 40: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 41: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 42: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 43: homeport.v1.Loss
+	(*Restore)(nil),                    // 17: homeport.shard.Restore
+	(*LostValue)(nil),                  // 18: homeport.shard.LostValue
+	(*Entry)(nil),                      // 19: homeport.shard.Entry
+	(*Undo)(nil),                       // 20: homeport.shard.Undo
+	(*Handover)(nil),                   // 21: homeport.shard.Handover
+	(*Resolution)(nil),                 // 22: homeport.shard.Resolution
+	(*Item)(nil),                       // 23: homeport.shard.Item
+	(*Watch)(nil),                      // 24: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 25: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 26: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 27: homeport.shard.Namesakes
+	(*State)(nil),                      // 28: homeport.shard.State
+	(*Replay)(nil),                     // 29: homeport.shard.Replay
+	(*TakeoverRecord)(nil),             // 30: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 31: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 32: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 33: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 34: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 35: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 36: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 37: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 38: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 39: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 40: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 41: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 42: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 43: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 44: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	35, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	36, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -3670,58 +3767,59 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	13, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	14, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	16, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	33, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	34, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	34, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	35, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	13, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	15, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
 	13, // 17: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	3,  // 18: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,  // 19: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	36, // 20: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	37, // 21: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	36, // 22: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	38, // 23: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	36, // 24: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	39, // 25: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	18, // 26: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	36, // 27: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	22, // 28: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	27, // 29: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	17, // 30: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	0,  // 31: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	40, // 32: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	19, // 33: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	20, // 34: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	21, // 35: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	41, // 36: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	22, // 37: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	36, // 38: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	36, // 39: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	36, // 40: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	36, // 41: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	36, // 42: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	42, // 43: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	18, // 44: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	36, // 45: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	42, // 46: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	24, // 47: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	25, // 48: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	39, // 49: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	29, // 50: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	30, // 51: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	32, // 52: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	31, // 53: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	41, // 54: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	28, // 55: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	41, // 56: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	43, // 57: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	32, // 58: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	17, // 18: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	3,  // 19: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,  // 20: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	37, // 21: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	38, // 22: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	37, // 23: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	39, // 24: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	37, // 25: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	40, // 26: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	19, // 27: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	37, // 28: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	23, // 29: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	28, // 30: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	18, // 31: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	0,  // 32: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	41, // 33: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	20, // 34: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	21, // 35: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	22, // 36: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	42, // 37: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	23, // 38: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	37, // 39: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	37, // 40: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	37, // 41: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	37, // 42: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	37, // 43: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	43, // 44: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	19, // 45: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	37, // 46: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	43, // 47: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	25, // 48: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	26, // 49: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	40, // 50: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	30, // 51: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	31, // 52: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	33, // 53: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	32, // 54: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	42, // 55: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	29, // 56: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	42, // 57: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	44, // 58: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	33, // 59: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3751,16 +3849,17 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_MatchStep)(nil),
 		(*Command_Rescue)(nil),
 		(*Command_PreserveLog)(nil),
+		(*Command_Restore)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[17].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[18].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,89 @@
+package mirror
+
+import (
+	"fmt"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+const (
+	// standInPause lies between two passes through a shard's records. A search for a lost one reads every replica's Raft log.
+	standInPause = time.Minute
+	// mostNamedStandIns bounds a shard's alarms.
+	mostNamedStandIns = 10
+)
+
+// standIns is how the leader of a re-seeded shard replaces its stand-ins, once some replica has their records. See shard/standins.go.
+type standIns struct {
+	restoring  bool // a step is under way
+	nextPassAt machine.Instant
+	pass       standInPass
+	// unrestored describes some records that the last whole pass did not find.
+	unrestored []string
+}
+
+// standInPass is one pass through the records that one snapshot has brought.
+type standInPass struct {
+	snapshot   uint64
+	cursor     []byte
+	anyLeft    bool
+	unrestored []string
+}
+
+// restoreStandIns takes the next step of a pass, if the shard may have stand-ins.
+func (s *stream) restoreStandIns() {
+	switch state := s.shard.State(); {
+	case s.restoring:
+		return
+	case !state.MayHaveStandIns || !state.ShardState.Readable() || state.Snapshot != s.pass.snapshot:
+		s.standIns = standIns{pass: standInPass{snapshot: state.Snapshot}}
+		return
+	case s.m.Now() < s.nextPassAt:
+		return
+	}
+	var lost []*shardpb.LostValue
+	var seenAll bool
+	cursor := s.pass.cursor
+	s.restoring = true
+	s.mirror.readers.read(func() { lost, cursor, seenAll = s.shard.StandIns(cursor) }, func() {
+		s.pass.cursor, s.pass.anyLeft = cursor, s.pass.anyLeft || !seenAll || len(lost) > 0
+		if len(lost) == 0 || s.ended {
+			s.endRestoreStep(&shardpb.Restore{})
+			return
+		}
+		s.shard.Seek(lost, func(found [][]byte, _ bool) {
+			restore := &shardpb.Restore{}
+			for i, value := range found {
+				if value != nil {
+					restore.Keys, restore.Values = append(restore.Keys, lost[i].Key), append(restore.Values, value)
+				} else if len(s.pass.unrestored) < mostNamedStandIns {
+					s.pass.unrestored = append(s.pass.unrestored, s.shard.DescribeLost(lost[i]))
+				}
+			}
+			s.endRestoreStep(restore)
+		})
+	})
+}
+
+// endRestoreStep proposes what a step has found. Only a whole pass that met no stand-in ends the passes, so a proposal may fail.
+func (s *stream) endRestoreStep(restore *shardpb.Restore) {
+	if pass := s.pass; pass.cursor == nil {
+		if !pass.anyLeft {
+			restore.NoneLeftOf = pass.snapshot
+		}
+		s.unrestored, s.nextPassAt, s.pass = pass.unrestored, s.m.Now().Add(standInPause), standInPass{snapshot: pass.snapshot}
+	}
+	if s.restoring = !s.ended && restore.SizeVT() > 0; s.restoring {
+		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Restore{Restore: restore}}, func(shard.Result) { s.restoring = false })
+	}
+}
+
+func (s *stream) standInAlarms() (alarms []string) {
+	for _, record := range s.unrestored {
+		alarms = append(alarms, fmt.Sprintf("damage to %s came with a re-seed, and cannot be repaired from any replica within reach", record))
+	}
+	return alarms
+}

@@ -1,0 +1,70 @@
+package shard
+
+import (
+	"bytes"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// A stand-in is a sound value to the store, so repair does not ask for its record. Yet the other region may find that record
+// again, on a node that was down. The regions would then differ for good, and only one of them would have the record.
+// So while a shard may have stand-ins, its leader goes through its records and seeks theirs (mirror/standins.go).
+
+// lostBehind names the record that a value stands in for, or returns nil if it is no stand-in or does not say.
+func lostBehind(portable, value []byte) *shardpb.LostValue {
+	if table(portable[0]) != tableRecords || !isStandIn(value) || standsInFor(value).Size == 0 {
+		return nil
+	}
+	return lostValue(portable, standsInFor(value))
+}
+
+func lostValue(portable []byte, sum engine.Checksum) *shardpb.LostValue {
+	return &shardpb.LostValue{Key: portable, Size: sum.Size, Crc: sum.CRC}
+}
+
+// StandIns returns those among the next few records from a cursor on, and the cursor to go on from. That is nil at the start
+// and at the end. It blocks, and is safe from any goroutine.
+//
+// It passes over a damaged value, which may be a stand-in, and then reports that it has not seen all.
+func (s *Shard) StandIns(cursor []byte) (lost []*shardpb.LostValue, next []byte, seenAll bool) {
+	damaged := false
+	ok := s.look(func(r *reading) {
+		size := 0
+		start, end := r.table(tableRecords)
+		r.check(storage.ScanPastDamage(r.from, append(start, cursor...), end, func(key, value []byte, d *engine.Damage) bool {
+			if size >= pieceBytes {
+				next = bytes.Clone(r.rest(key))
+				return false
+			}
+			damaged, size = damaged || d != nil, size+len(key)+len(value)
+			if l := lostBehind(r.portable(key), value); l != nil {
+				lost, size = append(lost, l), size+int(l.Size)
+			}
+			return true
+		}))
+	})
+	return lost, next, ok && !damaged
+}
+
+// DescribeLost is Describe for the record behind a stand-in.
+func (s *Shard) DescribeLost(l *shardpb.LostValue) string {
+	return s.Describe(&engine.Damage{Key: s.keys.local(l.Key)})
+}
+
+// restore stores each record whose stand-in is still there. It is no write: the other region has had these very bytes all along.
+func (bs *banks) restore(c *change, r *shardpb.Restore) {
+	for i, portable := range r.Keys[:min(len(r.Keys), len(r.Values))] {
+		if !isPortable(portable) {
+			continue
+		}
+		key := c.local(portable)
+		if l := lostBehind(portable, c.get(key)); l != nil && engine.ChecksumOf(r.Values[i]) == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
+			c.set(key, r.Values[i])
+		}
+	}
+	if r.NoneLeftOf == c.state.Snapshot && c.shardState.Readable() {
+		c.state.MayHaveStandIns, c.restated = false, true
+	}
+}
