@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -48,10 +49,12 @@ func (c *cluster) awaitRecordInBothRegions(key string) {
 	c.readsEverywhere(west, key, scrambled(key))
 }
 
+func isRepair(topic machine.Topic, _ []byte) bool { return topic == machine.TopicRepair }
+
 // reseedBeforeWestRepairs heals the link, but for West's requests for repair, until East has been re-seeded.
 func (c *cluster) reseedBeforeWestRepairs() {
 	c.Helper()
-	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicRepair })
+	c.dropFrom(west, isRepair)
 	c.eventually("East is re-seeded", func() bool { return c.atRest(east) && c.atRest(west) })
 	c.heal()
 }
@@ -72,6 +75,38 @@ func TestAReseedKeepsARecordThatOnlyAnUndoHas(t *testing.T) {
 	c.writeOffInWest()
 	c.reseedBeforeWestRepairs()
 	c.awaitRecordInBothRegions("a")
+}
+
+func TestAReseedKeepsAnItemOfTheLedgerThatTheSenderHasWrittenOff(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	c.cut()
+	c.must(east, put("acme", "x", scrambled("x"), ""))
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	c.heal()
+	c.converge()
+	c.putFiller(west, 100)
+	c.checkpoint()
+
+	c.isolate(east)
+	c.Run(20 * time.Second)
+	c.putFiller(west, 30)
+	c.checkpoint()
+	c.spoilEverywhere("x", west)
+	for range 3 {
+		c.expect(pb.Code_CODE_UNAVAILABLE, west, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{}}})
+	}
+	c.Run(20 * time.Second)
+	// West needs the item to apply East's rejoin, so the regions cannot come to rest before it is repaired.
+	term := c.status(west).Shards[0].Term
+	c.dropFrom(west, isRepair)
+	c.eventually("East is re-seeded", func() bool {
+		return slices.ContainsFunc(c.status(east).Shards, func(s *pb.ShardStatus) bool { return s.Term == term && s.State != "reseeding" })
+	})
+	c.heal()
+	c.eventually("no damage is left", c.undamaged)
+	c.converge()
+	equal(c, "the items of East's ledger", len(c.ledger(east)), 1)
 }
 
 // The node is away for longer than a lost value is waited for elsewhere.

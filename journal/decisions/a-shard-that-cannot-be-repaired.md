@@ -74,7 +74,7 @@ We built only the last (`Seek` in `replica/repair.go`, `fillIn` in `shard/mirror
 again in any later snapshot. The price is a wait: if the leader is damaged too and a replica of its region does not answer, the shard's re-seed stops until that one returns or is replaced.
 
 Our first stories passed without the mend. West sometimes won the race and repaired itself, and East's reads of its stand-in were then answered by West. They now hold back West's requests for repair, and compare the regions' digests.
-`go test ./internal/core -run 'AReseed(Keeps|Waits)'` tells three, which all failed before.
+`go test ./internal/core -run 'AReseed(Keeps|Waits)'` tells four, which all fail without the mend.
 
 ### A stand-in gives way to its record
 

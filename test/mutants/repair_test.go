@@ -133,6 +133,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAReseedKeepsARecordThatTheSenderHasWrittenOff"},
 	},
 	{
+		"repair: let a re-seed drop a sound item of the ledger",
+		[]edit{{"shard/snapshot.go", "nameLost(lostValue(portable, damage.Checksum))", "_ = damage"}},
+		catcher{"internal/core", "TestAReseedKeepsAnItemOfTheLedgerThatTheSenderHasWrittenOff"},
+	},
+	{
 		"repair: finish a re-seed while the only node that may have a record is down",
 		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}},
 		catcher{"internal/core", "TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord"},
