@@ -268,6 +268,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestWritesOfAReplicaThatWasLeftOutAndReplacedAreRescued"},
 	},
 	{
+		"repair: erase a replica from a lost move on its leader's report, before it has compared logs",
+		[]edit{{"raft/replica/report.go", "case vf.unplaced() && vf.log.last().index != 0 &&", "case false &&"}},
+		catcher{"internal/core/raft/replica", "TestWritesOfAReplicaFromALostMoveAreRescuedThoughItHearsTheLeaderFirst"},
+	},
+	{
 		"repair: erase replicas for the lineage of one that has nothing else",
 		[]edit{{"raft/replica/report.go", "if vf.historian.lostAllButLineage() {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestAReplicaThatHasOnlyItsLineageLeftErasesNobody"},

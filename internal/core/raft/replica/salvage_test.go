@@ -191,3 +191,37 @@ func TestWritesOfAReplicaThatWasLeftOutAndReplacedAreRescued(t *testing.T) {
 	c.Run(5 * time.Second)
 	c.wantRescued(want)
 }
+
+// The others are back on disks from before the group moved to d. The first that d hears of this is their leader's report, which does not list it.
+func TestWritesOfAReplicaFromALostMoveAreRescuedThoughItHearsTheLeaderFirst(t *testing.T) {
+	c := running(t, 4, 1)
+	c.settle()
+	d := c.node("d")
+	var old []*memfs.FS
+	for _, n := range c.nodes[:3] {
+		old = append(old, n.copyOfDisk())
+	}
+	c.place(0, "a", "b", "d")
+	c.settle()
+	before := len(c.history[0])
+	c.write(3)
+	c.settle()
+	want := slices.Clone(c.history[0][before:])
+	c.kill(c.nodes...)
+	for i, disk := range old {
+		c.nodes[i].disk = disk
+	}
+	c.placements[0], c.mayForget = []string{"a", "b", "c"}, true
+	c.start(c.nodes[:3]...)
+	c.Run(5 * time.Second)
+	for _, n := range c.nodes[:3] {
+		if n != c.leader(0).node {
+			c.cut(d, n)
+		}
+	}
+	c.start(d)
+	c.Run(2 * time.Second)
+	c.heal()
+	c.Run(5 * time.Second)
+	c.wantRescued(want)
+}
