@@ -35,7 +35,7 @@ var rows = [][]string{
 	{"core/frontdoor/quota"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"core/storage/engine", "proto", "release"},
-	{"core/raft/replica/durable", "system/osfs"},
+	{"core/storage/durable", "system/osfs"},
 	{"vfs"},
 }
 

@@ -16,12 +16,12 @@ var storeMutants = []mutant{
 	},
 	{
 		"store: switch to a manifest whose bytes are not synced",
-		[]edit{{"raft/replica/durable/durable.go", "errors.Join(err, file.Sync(), file.Close())", "errors.Join(err, file.Close())"}},
+		[]edit{{"storage/durable/durable.go", "errors.Join(err, file.Sync(), file.Close())", "errors.Join(err, file.Close())"}},
 		storeFaults,
 	},
 	{
 		"store: delete segments before the switch of manifests is synced",
-		[]edit{{"raft/replica/durable/durable.go", "return SyncFolder(fs, filepath.Dir(paths[0]))", "return nil"}},
+		[]edit{{"storage/durable/durable.go", "return SyncFolder(fs, filepath.Dir(paths[0]))", "return nil"}},
 		storeFaults,
 	},
 	{

@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
 	"tidewell.dev/homeport/internal/vfs"

@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"path/filepath"
 
-	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/release"
 	"tidewell.dev/homeport/internal/vfs"

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+	"tidewell.dev/homeport/internal/core/storage/durable"
 )
 
 // preservedFolder has the files that PreserveLog writes. No node reads or deletes them.

@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"syscall"
 
-	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/vfs"
 )
 

@@ -5,7 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+	"tidewell.dev/homeport/internal/core/storage/durable"
 )
 
 // WatermarkBytes is the length of Config.Watermark.

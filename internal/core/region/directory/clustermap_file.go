@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/raft/replica/durable"
 	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
+	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
 )

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 

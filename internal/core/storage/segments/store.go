@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/raft/replica/durable"
+	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/vfs"
 )
