@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -169,4 +170,65 @@ func TestTheAlarmForAStandInEndsWithAPut(t *testing.T) {
 	c.eventually("East's alarm ends", func() bool { return !c.hasAlarm(east, `record "a"`) })
 	c.converge()
 	c.readsEverywhere(east, "a", `"new"`)
+}
+
+// standInForARecordOnAReplacedNode re-seeds East while the only sound copy of "a" is on a node of East that is down, and whose replica has
+// been replaced. It returns that node and the one that took its place.
+func standInForARecordOnAReplacedNode(t *testing.T) (c *cluster, holder, spare *node) {
+	c = newClusterOf(t, 4, tinyBudget, func(c *core.Config) { c.Shards, c.ReplaceAfter = 1, 15*time.Second })
+	c.create("acme", east)
+	c.must(east, put("acme", "a", scrambled("a"), ""))
+	c.putFiller(east, 100)
+	c.checkpoint()
+	for _, n := range c.everyNode() {
+		hasShard := slices.ContainsFunc(n.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == 0 })
+		switch inEast := slices.Contains(c.nodes[east], n); {
+		case !hasShard && inEast:
+			spare = n
+		case inEast && holder == nil && n != c.leader(east, 0):
+			holder = n
+		case hasShard:
+			c.spoil(n, "a")
+		}
+	}
+	c.spoilLogs("a", east, west)
+	holder.kill()
+	c.Run(100 * time.Second)
+	c.isolate(east)
+	c.Run(10 * time.Second)
+	c.awaitOwner("acme", west)
+	c.putFiller(west, 30)
+	c.Run(20 * time.Second)
+	c.heal()
+	c.eventually("East has a stand-in", func() bool { return c.hasAlarm(east, "came with a re-seed") })
+	return c, holder, spare
+}
+
+// returnUnasked starts a node of East, and for a minute lets no request for repair reach it. West must then get record "a".
+func (c *cluster) returnUnasked(holder *node) {
+	c.Helper()
+	c.dropFrom(east, isRepair)
+	c.startNode(east, holder, holder.disk)
+	c.Run(time.Minute)
+	c.heal()
+	c.eventually("West has the record", func() bool { return string(c.do(west, get("acme", "a", "")).GetGet().GetValue()) == scrambled("a") })
+	c.eventually("East's alarm ends", func() bool { return !c.hasAlarm(east, `record "a"`) })
+}
+
+func TestAReplacedNodeKeepsItsReplicaWhileTheShardHasAStandIn(t *testing.T) {
+	c, holder, _ := standInForARecordOnAReplacedNode(t)
+	c.returnUnasked(holder)
+	c.awaitRecordInBothRegions("a")
+}
+
+// The node that took the holder's place dies, so the shard is placed on the holder again.
+func TestAReplicaRefusesASnapshotThatHasAStandInForItsRecord(t *testing.T) {
+	c, holder, spare := standInForARecordOnAReplacedNode(t)
+	spare.kill()
+	c.returnUnasked(holder)
+	c.eventually("the holder's replica is ready", func() bool {
+		return slices.ContainsFunc(holder.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == 0 && r.Status.Ready })
+	})
+	c.startNode(east, spare, spare.disk)
+	c.awaitRecordInBothRegions("a")
 }

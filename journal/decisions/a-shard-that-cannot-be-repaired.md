@@ -86,7 +86,11 @@ The same review found that a stand-in stayed for good, with no alarm, after the 
 | List the stand-ins in the shard's state, or in a table | One bad file may have thousands of records, which is too many for the state. A table is one more thing that can be damaged |
 | **One flag in the state. While it is set, the leader goes through the records once a minute, and proposes those that it finds** | A shard without stand-ins pays nothing. A replica stores a record only over the stand-in that has its checksum, so a write in between is safe |
 
-We built only the last (`shard/standins.go`). A pass reads at most 5 MiB a second, and we have not timed one at full size. `go test ./internal/core -run StandIn` tells two stories.
+We built only the last (`shard/standins.go`). A pass reads at most 5 MiB a second, and we have not timed one at full size. `go test ./internal/core -run StandIn` tells the stories.
+
+That was not enough. The rules that keep a last sound copy all asked the store for damage, and it sees none in a stand-in. The review had a replaced node return with the only sound copy, and it erased its replica before the next pass.
+The same node would have taken a Raft snapshot over that copy. More frequent passes would only have shortened the race. Now both rules ask the state machine too (`StandInKeeper` in `replica/remains.go`): a replica that has
+moved away stays while the leader may have stand-ins, and no replica takes a snapshot with a stand-in for a record that it has.
 
 ## The exact merge
 
@@ -184,6 +188,8 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - No command reads a preserved log. It has what the node could read at that moment, so it lacks a command that the log had already written over. The shard applies nothing while it is written, which we have not timed at full size,
   and a node whose disk has no room for it stops until it is given some.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
+- A shard stays without a quorum if its third node is down, and its second refuses a snapshot because it has the record of a stand-in. The leader needs a quorum to store that record.
+- An item of the ledger that a re-seed went without leaves no stand-in, so nothing seeks it later, and a replaced node that returns with it erases it.
 - A stand-in has an alarm, but no metric counts it. The digests differ until its record is found or written again.
 - A run of a log that the sender of a re-seed has lost is not looked for at the receiver, whose log then begins after it. A lost item of the ledger is kept only if the receiver has it in the same state.
 - A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.

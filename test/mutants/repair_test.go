@@ -148,6 +148,16 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAStandInGivesWayToItsRecordOnceThatIsFound"},
 	},
 	{
+		"repair: erase a replica that has moved away while the shard has a stand-in",
+		[]edit{{"shard/standins.go", "return s.state.MayHaveStandIns", "return false"}},
+		catcher{"internal/core", "TestAReplacedNodeKeepsItsReplicaWhileTheShardHasAStandIn"},
+	},
+	{
+		"repair: take a snapshot that has a stand-in for a sound record",
+		[]edit{{"raft/replica/tables.go", "g.repairer.mayHoldValueOf(key, value)", "false"}},
+		catcher{"internal/core", "TestAReplicaRefusesASnapshotThatHasAStandInForItsRecord"},
+	},
+	{
 		"repair: store zeros in place of a lost value's remains",
 		[]edit{{"storage/segments/draft.go", "copy(stored, remains)", ""}},
 		catcher{"internal/core", "TestASnapshotLeavesAReplicaItsRemainsOfALostRecord"},

@@ -24,6 +24,16 @@ func lostValue(portable []byte, sum engine.Checksum) *shardpb.LostValue {
 	return &shardpb.LostValue{Key: portable, Size: sum.Size, Crc: sum.CRC}
 }
 
+// MayHaveStandIns implements replica.StandInKeeper, as does StandsInFor.
+func (s *Shard) MayHaveStandIns() bool { return s.state.MayHaveStandIns }
+
+func (s *Shard) StandsInFor(key, stored []byte) (engine.Checksum, bool) {
+	if !isStandIn(stored) || len(key) <= len(s.prefix) {
+		return engine.Checksum{}, false
+	}
+	return standsInFor(stored), lostBehind(keys{prefix: s.prefix}.portable(key), stored) != nil
+}
+
 // StandIns returns those among the next few records from a cursor on, and the cursor to go on from. That is nil at the start
 // and at the end. It blocks, and is safe from any goroutine.
 //

@@ -112,6 +112,34 @@ func splice(a, b []byte, sound func([]byte) bool) []byte {
 	return nil
 }
 
+// StandInKeeper is a state machine that may keep a stand-in for a value that it was never sent. The store sees no damage
+// in that, so the rules that keep a value's last sound copy have to ask the state machine.
+type StandInKeeper interface {
+	// MayHaveStandIns runs on the loop. While it is true, the state machine seeks their values (Group.Seek).
+	MayHaveStandIns() bool
+	// StandsInFor returns the checksum of the value that a stored one stands in for, if it does. Safe from any goroutine.
+	StandsInFor(key, stored []byte) (_ engine.Checksum, isStandIn bool)
+}
+
+// lacksValues reports whether the replica may need something that only a replica which the group has left still has.
+func (rr *repairer) lacksValues() bool {
+	keeper, keeps := rr.state.(StandInKeeper)
+	return rr.repair.damaged > 0 || keeps && keeper.MayHaveStandIns()
+}
+
+// mayHoldValueOf reports whether a snapshot's pair is a stand-in for a value that this replica has, or cannot tell that it lacks. It blocks.
+//
+// The replica cannot store its value in the stand-in's place, since all replicas must have the same keys. So it refuses
+// the snapshot. The leader will have fetched the value by the time of a later one.
+func (rr *repairer) mayHoldValueOf(key, stored []byte) bool {
+	keeper, keeps := rr.state.(StandInKeeper)
+	if !keeps {
+		return false
+	}
+	sum, isStandIn := keeper.StandsInFor(key, stored)
+	return isStandIn && (rr.recall(key, sum) != nil || rr.unreadable(key, sum))
+}
+
 var errMayHold = errors.New("it lacks a value that this replica may still be able to supply")
 
 // fillIn returns this replica's own copy of the value that a snapshot's chunk lacks, or nil. It blocks.

@@ -21,7 +21,7 @@ func (vf *verifier) report() *replicapb.Report {
 		Membership: membership, Pending: pending, Placement: vf.placement, Lineage: lineage, PendingLineage: pendingLineage,
 		Suspect: !vf.compared, Sound: vf.sound, Leading: vf.status.Leading, Intact: vf.intact && !vf.eraser.erasing,
 		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
-		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.repair.damaged > 0,
+		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
 	}
 }
 

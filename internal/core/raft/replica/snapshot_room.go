@@ -59,7 +59,7 @@ func (sn *snapshotter) redundant() bool {
 func (sn *snapshotter) rehearse(in *incoming, chunk *replicapb.Chunk) {
 	var needed bool
 	sn.host.offLoop(func() error {
-		if chunk.Damaged != nil {
+		if needed = eachPair(sn.Group, chunk, func(_, _ []byte) {}) != nil; !needed && chunk.Damaged != nil {
 			value, err := in.fillIn(sn.Group, chunk)
 			needed = value != nil || err != nil
 		}

@@ -13,9 +13,8 @@ import (
 
 var errBadChunk = errors.New("a malformed chunk")
 
-// write adds a chunk to the snapshot's tables. It blocks, and runs off the loop.
-func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
-	id := g.id
+// eachPair visits a chunk's keys and values, and fails at one that the replica must not take. It blocks.
+func eachPair(g *Group, chunk *replicapb.Chunk, visit func(key, value []byte)) error {
 	if size, err := snappy.DecodedLen(chunk.Pairs); err != nil || size > limits.MessageBytes {
 		return errBadChunk
 	}
@@ -23,19 +22,31 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 	if err != nil {
 		return err
 	}
-	if chunk.Sequence == 1 {
-		in.builder.Set(id.appliedKey(), codec.Encode(in.offer.Applied))
-	}
-	prefix := id.Prefix()
+	prefix := g.id.Prefix()
 	for d := (decoder{rest: pairs}); len(d.rest) > 0; {
 		key, value := d.bytes(), d.bytes()
 		if d.bad || !bytes.HasPrefix(key, prefix) {
 			return errBadChunk
 		}
-		in.builder.Set(key, value)
+		if g.repairer.mayHoldValueOf(key, value) {
+			return errMayHold
+		}
+		visit(key, value)
+	}
+	return nil
+}
+
+// write adds a chunk to the snapshot's tables. It blocks, and runs off the loop.
+func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
+	id := g.id
+	if chunk.Sequence == 1 {
+		in.builder.Set(id.appliedKey(), codec.Encode(in.offer.Applied))
+	}
+	if err := eachPair(g, chunk, in.builder.Set); err != nil {
+		return err
 	}
 	if w := chunk.Damaged; w != nil {
-		if !bytes.HasPrefix(w.Key, prefix) || w.Size == 0 || w.Size > limits.MessageBytes {
+		if !bytes.HasPrefix(w.Key, id.Prefix()) || w.Size == 0 || w.Size > limits.MessageBytes {
 			return errBadChunk
 		}
 		switch value, err := in.fillIn(g, chunk); {

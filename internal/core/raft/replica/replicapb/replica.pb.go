@@ -656,7 +656,7 @@ type Report struct {
 	Intact bool `protobuf:"varint,30,opt,name=intact,proto3" json:"intact,omitempty"`
 	// Its disk holds all of that if an operator's standing word is true. See absent.go.
 	PresumedIntact bool `protobuf:"varint,31,opt,name=presumed_intact,json=presumedIntact,proto3" json:"presumed_intact,omitempty"`
-	// It has values that it cannot read, so a replica that the group has left is still needed.
+	// It has values that it cannot read, or stand-ins, so a replica that the group has left is still needed.
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// It is Raft's leader in its term, even if it has yet to commit anything and so is not leading.
 	Elected bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
