@@ -217,6 +217,24 @@ func TestACallIsChargedUntilItHasEndedOnTheWire(t *testing.T) {
 	await(func() bool { return s.connections.known.held.Load() < connectionBytes+grpcStreamBytes })
 }
 
+// gRPC queues up to 64 KiB of a stream's messages, and the answer to a ping is seven bytes of that in a buffer of 4 KiB.
+func TestAnswersToPingsThatCannotLeaveAreCharged(t *testing.T) {
+	const pings, unrelatedBytes = 2000, 1 << 20
+	s, _ := start(t, &script{})
+	c := newRawCaller(t, s)
+	must(0, c.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0}))
+	stream, before := c.begin(pb.Homeport_Exchange_FullMethodName), liveHeapBytes()
+	for range pings {
+		c.message(stream, &pb.RequestBatch{}, false)
+		must(0, c.WriteSettings()) // gRPC would hang up on so many of HTTP/2's own pings.
+		c.exchange(1, http2.FrameSettings)
+	}
+	took, charged := liveHeapBytes()-before, s.connections.known.held.Load()
+	if t.Logf("they took %d bytes, and were charged for %d", took, charged); took > charged*5/4+unrelatedBytes {
+		t.Error("that is too much")
+	}
+}
+
 // A connection on probation goes before newcomers, which one that sends call after call for gRPC to refuse must not.
 func TestACallThatGRPCRefusesEndsAStrangersProbation(t *testing.T) {
 	s, _ := start(t, &script{})

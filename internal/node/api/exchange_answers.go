@@ -183,8 +183,9 @@ func (e *exchange) timeout() time.Duration {
 
 // sendMessage sends the head of the queue. It returns io.EOF once the stream has nothing more to do.
 func (e *exchange) sendMessage() error {
-	p, answers := e.take()
+	p, answers := e.take(), 0
 	if p != nil {
+		answers = p.handOver(e.server.memory).answers
 		// A credential revoked while its requests waited gets no answers to them.
 		if _, refusal := e.server.caller(e.ctx); refusal != nil {
 			p.Put(nil)
@@ -208,7 +209,7 @@ func (e *exchange) sendMessage() error {
 }
 
 // take returns the next message, which is empty for the answer to a ping, and nil if none is due.
-func (e *exchange) take() (_ *parcel, answers int) {
+func (e *exchange) take() *parcel {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	select {
@@ -223,9 +224,9 @@ func (e *exchange) take() (_ *parcel, answers int) {
 	switch {
 	case len(*queue) > 0:
 	case ponged:
-		return e.newParcel(), 0
+		return e.newParcel()
 	default:
-		return nil, 0
+		return nil
 	}
 	p := (*queue)[0]
 	*queue, e.queued = slices.Delete(*queue, 0, 1), e.queued-p.answers
@@ -233,6 +234,5 @@ func (e *exchange) take() (_ *parcel, answers int) {
 		signal(e.flush)
 		signal(e.wake)
 	}
-	answers = p.answers
-	return p.handOver(e.server.memory), answers
+	return p
 }
