@@ -26,7 +26,8 @@ type probation struct {
 }
 
 // A caller sends usualBytes at most before its token is read: a handshake, and a TLS record that has the headers. One that has sent
-// twice that is no longer on probation. A read counts for leastRead, so that nobody can send them one by one.
+// twice that is no longer on probation. A read counts for leastRead, so that nobody can send them one by one, and so does
+// each further turn that the bytes of one read take. So no probation lasts for over 24 turns.
 const (
 	usualBytes = 24 << 10
 	leastRead  = 2 << 10
