@@ -232,3 +232,29 @@ func TestAReplicaRefusesASnapshotThatHasAStandInForItsRecord(t *testing.T) {
 	c.startNode(east, spare, spare.disk)
 	c.awaitRecordInBothRegions("a")
 }
+
+// The two nodes that are up have written the entry off by the time that the link heals.
+func TestASalvageWaitsForTheOnlyNodeThatHasAStrandedWrite(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.must(east, put("acme", "x", scrambled("x"), ""))
+	c.pushOutOfTheRaftLog()
+	holder := c.nodes[east][0]
+	for _, n := range c.nodes[east][1:] {
+		c.spoil(n, "x")
+	}
+	holder.kill()
+	c.Run(5 * time.Second)
+	for range 4 {
+		c.do(east, get("acme", "x", ""))
+	}
+	c.Run(70 * time.Second)
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	c.heal()
+	c.Run(30 * time.Second)
+	c.startNode(east, holder, holder.disk)
+	c.converge()
+	first := c.must(west, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Limit: 1}}}).GetListStranded().Items[0]
+	equal(c, "the document of the ledger's first item", string(first.Ops[0].Value), scrambled("x"))
+}

@@ -76,6 +76,9 @@ again in any later snapshot. The price is a wait: if the leader is damaged too a
 Our first stories passed without the mend. West sometimes won the race and repaired itself, and East's reads of its stand-in were then answered by West. They now hold back West's requests for repair, and compare the regions' digests.
 `go test ./internal/core -run 'AReseed(Keeps|Waits)'` tells four, which all fail without the mend.
 
+That guarded only what the sender lacked. The review then had the receiver write off a stranded write of its own, while the only node that had it was down, and the salvage went without it. A check at the start of the salvage would
+have missed a value that is written off in the middle. So each step of a salvage now passes the same search, with the same wait (`seek` in `shard/mirror/reseed.go`).
+
 ### A stand-in gives way to its record
 
 The same review found that a stand-in stayed for good, with no alarm, after the sender had found its record on a node that had been down. The regions differed, and the record was gone at the sender's next loss of disks.

@@ -158,6 +158,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAReplicaRefusesASnapshotThatHasAStandInForItsRecord"},
 	},
 	{
+		"repair: salvage without an entry that was written off while its node was down",
+		[]edit{{"shard/mirror/reseed.go", "s.seek(slices.Clone(named), ", "s.seek(nil, "}},
+		catcher{"internal/core", "TestASalvageWaitsForTheOnlyNodeThatHasAStrandedWrite"},
+	},
+	{
 		"repair: store zeros in place of a lost value's remains",
 		[]edit{{"storage/segments/draft.go", "copy(stored, remains)", ""}},
 		catcher{"internal/core", "TestASnapshotLeavesAReplicaItsRemainsOfALostRecord"},

@@ -157,7 +157,17 @@ func (s *Shard) WrittenOff() LostValues {
 	return lost
 }
 
-// Seek looks in every replica for values that the sender of a snapshot has lost. See replica.Group.Seek.
+// Named returns the keys and the checksums of some of this replica's lost values, for Seek.
+func (s *Shard) Named(lost LostValues) (named []*shardpb.LostValue) {
+	for _, d := range s.group.LostValues() {
+		if lost.has(d) && len(d.Key) > len(s.prefix) {
+			named = append(named, lostValue(s.keys.portable(d.Key), d.Checksum))
+		}
+	}
+	return named
+}
+
+// Seek looks in every replica for values that this shard or its peer shard has lost. See replica.Group.Seek.
 func (s *Shard) Seek(lost []*shardpb.LostValue, done func(found [][]byte, conclusive bool)) {
 	values := make([]*engine.Damage, len(lost))
 	for i, l := range lost {

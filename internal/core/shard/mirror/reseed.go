@@ -17,6 +17,8 @@ import (
 
 const (
 	seedTimeout = 10 * time.Second
+	// seekBytes of lost values are asked for at a time, so that a replica's answer fits in a message.
+	seekBytes = 1 << 20
 	// keysPerWrite of a snapshot cost about as much as one write.
 	keysPerWrite = 4
 	// A shard takes room on the disk twice while its snapshot arrives. So a node stages snapshots for one
@@ -31,7 +33,7 @@ type seeding struct {
 	reseeding, pulling bool
 	// salvagedIn is the term in which the salvage was handed over, while the shard waits for its turn to pull.
 	salvagedIn uint64
-	// soughtInVain has the values that the survivor has lost, and that no replica has. A search may outlast the
+	// soughtInVain has the values that either shard has lost, and that no replica has. A search may outlast the
 	// survivor's snapshot, so the next attempt does not repeat it.
 	soughtInVain map[lostValue]bool
 	// inDoubt are such values that a replica of this region may yet supply. No attempt begins until that is settled.
@@ -96,7 +98,7 @@ func (s *stream) reseed() {
 		s.soughtInVain, s.inDoubt = nil, nil
 	case s.inDoubt != nil:
 		if s.reseeding = s.m.Now() >= s.seekAgainAt; s.reseeding {
-			s.fillIn(&shardpb.Seed{Lost: s.inDoubt}, func() { s.reseeding = false })
+			s.seek(s.inDoubt, func(_, _ []byte) {}, func() { s.reseeding = false })
 		}
 	case s.salvagedIn != a.Term:
 		s.reseeding = true
@@ -137,9 +139,23 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 		}
 		return
 	}
+	// A value is also written off while the only node that has it is down. One that is found now is about to be repaired.
+	lost := s.shard.WrittenOff()
+	named, found := s.shard.Named(lost), false
+	s.seek(slices.Clone(named), func(_, _ []byte) { found = true }, func() {
+		if found {
+			s.await(named)
+		} else {
+			s.salvageWithout(lost, term, origin, first)
+		}
+	})
+}
+
+// salvageWithout hands over the next few entries.
+func (s *stream) salvageWithout(lost shard.LostValues, term uint64, origin pb.Region, first uint64) {
 	var salvage *shardpb.Salvage
 	var ok bool
-	lost, proposals := s.shard.WrittenOff(), s.shard.Proposals()
+	proposals := s.shard.Proposals()
 	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first, lost, proposals) }, func() {
 		if !ok || len(salvage.Entries) == 0 {
 			s.reseeding = false
@@ -178,20 +194,33 @@ func (s *stream) pull(term, snapshot uint64) {
 	})
 }
 
-// fillIn adds to a piece the values that the survivor has lost and some replica has, and calls next. It ends this attempt
-// at a re-seed instead, if a replica that is down or cannot be read may have one.
+// fillIn adds to a piece the values that the survivor has lost and some replica has, and calls next, unless seek ends the attempt.
 //
 // Say West writes a record off during a cut, while East has it intact. When the link heals, West's snapshot may come before
 // West has asked East for the record. Its last piece would then delete the only sound copies, and leave a stand-in.
 func (s *stream) fillIn(piece *shardpb.Seed, next func()) {
-	lost := slices.DeleteFunc(piece.Lost, func(l *shardpb.LostValue) bool { return s.soughtInVain[lostValueOf(l)] })
-	if piece.Lost, s.inDoubt = nil, nil; len(lost) == 0 {
+	lost := piece.Lost
+	piece.Lost = nil
+	s.seek(lost, func(key, value []byte) { // It follows its stand-in, and so is stored over that.
+		piece.Keys, piece.Values = append(piece.Keys, key), append(piece.Values, value)
+	}, next)
+}
+
+// seek must come before a re-seed goes on without any value, since it ends by deleting all that this region had. It visits the values that
+// some replica has, and calls next. It ends this attempt at a re-seed instead, if a replica that is down or cannot be read may have one.
+func (s *stream) seek(lost []*shardpb.LostValue, visit func(key, value []byte), next func()) {
+	lost = slices.DeleteFunc(lost, func(l *shardpb.LostValue) bool { return s.soughtInVain[lostValueOf(l)] })
+	if s.inDoubt = nil; len(lost) == 0 {
 		next()
 		return
 	}
-	s.shard.Seek(lost, func(found [][]byte, conclusive bool) {
+	count := 0
+	for size := 0; count < len(lost) && size < seekBytes; count++ {
+		size += len(lost[count].Key) + int(lost[count].Size)
+	}
+	s.shard.Seek(lost[:count], func(found [][]byte, conclusive bool) {
 		if !conclusive {
-			s.reseeding, s.inDoubt, s.seekAgainAt = false, lost, s.m.Now().Add(seedTimeout)
+			s.await(lost)
 			return
 		}
 		if s.soughtInVain == nil {
@@ -200,12 +229,17 @@ func (s *stream) fillIn(piece *shardpb.Seed, next func()) {
 		for i, value := range found {
 			if value == nil {
 				s.soughtInVain[lostValueOf(lost[i])] = true
-			} else { // It follows its stand-in, and so is stored over that.
-				piece.Keys, piece.Values = append(piece.Keys, lost[i].Key), append(piece.Values, value)
+			} else {
+				visit(lost[i].Key, value)
 			}
 		}
-		next()
+		s.seek(lost[count:], visit, next)
 	})
+}
+
+// await ends this attempt at a re-seed. The next begins after a pause, and only once a search for these values is conclusive.
+func (s *stream) await(lost []*shardpb.LostValue) {
+	s.reseeding, s.inDoubt, s.seekAgainAt = false, lost, s.m.Now().Add(seedTimeout)
 }
 
 // ask calls next with the survivor's answer, or ends this attempt at a re-seed.
