@@ -105,9 +105,14 @@ and the group had then restarted without proof that its disks were current. Ever
 keeps the one can leave out the other. The checker now allows such an item, but only for a call that may have been applied, and only if a possible loss names the tenant. All 45 meet that.
 A review then found that a loss from an earlier part of a run excused such items for ever after. The loss window's times cannot settle that, since every simulated start has a wrong calendar.
 So the history keeps each list of losses that it has seen, and a loss excuses no call that was sent after it was listed.
+Seed 1062014377 at `c797469` showed a mistake in that rule. The item was a delete without an idempotency key, and many calls had the same content. The checker looked only at the first, which had reached no node.
+It now looks at them all, and still demands one that may have been applied before the loss was listed.
 
 ## What is left
 
+- A replica that loses its lineage to damage cannot tell whether the group has forgotten anything, so it has its uncommitted writes filed although no loss is listed. In seed 1062010151 at `c797469`, which the checker rightly fails,
+  a leader was stopped with an entry that no follower had, and lost both manifests and parts of its log. The item is of a call that got no answer, and nothing is lost. The new leader could refuse it if it kept the term of its last lossy Restart.
+  That is not built: a rival history may have used the same terms, and a mistake there would drop an acknowledged write.
 - After a restart that lists a possible loss, a deposed leader's uncommitted writes are filed too. If an ordinary election came between them and that restart, the group could know that they were never acknowledged. It does not keep track of that.
 - A write that is damaged in all three logs is lost, unless a checkpoint or the other region has it, or the three copies can be put together. A loss window is reported.
   Putting it together fails if the same bit is wrong in every copy, if all three checksums are hit, if the damage runs on into the next record, if no entry follows it, or if a log has more than eight damaged records or 1 MiB of them before it.

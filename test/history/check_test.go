@@ -62,6 +62,9 @@ func TestAllowed(t *testing.T) {
 			s.hasListedLoss("another")
 			s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
 		},
+		"an unanswered request without a key, after a refused one with the same content": func(s *story) {
+			s.filesKeylessDelete(refused(pb.Code_CODE_QUOTA_EXCEEDED), unknown())
+		},
 		"a creation of unknown outcome after a loss of disks": func(s *story) {
 			s.filesCreation()
 			s.fault(LostDisks, "east")
@@ -233,6 +236,9 @@ var violations = []struct {
 	{ruleLedger, "an unanswered request is filed, and the loss was listed before it was sent", func(s *story) {
 		s.hasListedLoss("")
 		s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
+	}},
+	{ruleLedger, "a request without a key is filed, and each with its content was refused", func(s *story) {
+		s.filesKeylessDelete(refused(pb.Code_CODE_QUOTA_EXCEEDED), refused(pb.Code_CODE_QUOTA_EXCEEDED))
 	}},
 	{ruleLedger, "a request that was surely refused is filed, though no disks were lost", func(s *story) {
 		s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN)

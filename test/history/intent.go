@@ -94,12 +94,17 @@ func (t *tenant) gatherIntents() (byContent map[string][]*intent, byCall map[*Ca
 func (t *tenant) matchRequests(byContent map[string][]*intent) {
 	for _, item := range t.requests {
 		content := contentOf(opsOf(item))
-		i := slices.IndexFunc(byContent[content], func(in *intent) bool { return in.key == item.IdempotencyKey && len(in.attempts) > 0 })
-		if i < 0 {
+		var attempts []*Call // without a key, any call with this content may be the one that was filed
+		for _, in := range byContent[content] {
+			if in.key == item.IdempotencyKey {
+				attempts = append(attempts, in.attempts...)
+			}
+		}
+		if len(attempts) == 0 {
 			t.violate(ruleAsked, "the ledger has a request that no client sent", item)
 			continue
 		}
-		if !slices.ContainsFunc(byContent[content][i].attempts, t.mayBeFiledAsRequest) {
+		if !slices.ContainsFunc(attempts, t.mayBeFiledAsRequest) {
 			t.violate(ruleLedger, "an item's outcome is unknown, though no disks were lost and no listed loss can have taken it", item)
 		}
 		if item.State == pb.StrandedState_STRANDED_STATE_DISCARDED && !t.mayShareDiscard(item) {

@@ -158,6 +158,20 @@ func (s *story) filesUnansweredRequest(window *pb.LossWindow) {
 	s.listsLoss(window)
 }
 
+// filesKeylessDelete sends the same delete without a key once for each answer. The ledger has it once, with an unknown outcome.
+func (s *story) filesKeylessDelete(answers ...*pb.Response) {
+	for _, answer := range answers {
+		s.commit(pb.West, "", put("c", ""), answer)
+	}
+	s.inBoth(func(e *ending) {
+		e.ledger = append(e.ledger, &pb.StrandedWrite{
+			Id: "request", Tenant: "shop", Epoch: 2, State: pb.StrandedState_STRANDED_STATE_OPEN, OutcomeUnknown: true,
+			Ops: []*pb.StrandedOp{{Key: "c"}},
+		})
+	})
+	s.listsLoss(&pb.LossWindow{Log: "west.0"})
+}
+
 // losesDeleteAndMakesOne has West acknowledge a delete and lose it with its disks. The log has a delete that no answer names.
 func (s *story) losesDeleteAndMakesOne() {
 	token := s.commit(pb.West, "k5", put("b", ""), acknowledged(2, 6)).Response.GetCommit().Token
