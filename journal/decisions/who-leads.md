@@ -36,6 +36,10 @@ a busy group there and back every 17 minutes. We did not want a cell to keep two
 We began by believing that simulator seed 22003843 handed leadership round for ever. It did not. A node that had been voted out of its group went on
 believing that it led, and tried the same handover every 3.5 seconds. That is a fault in stepping down, and the back-off only makes it cheaper.
 
+In seed 1062001193 at `c797469` a handover never ended, so West's directory took no proposal and East was never reinstated. The successor restarted while the leader's log was trimmed to nothing.
+The leader then reset that follower's progress five times a second, since Raft needs an entry to probe with and refuses one during a transfer. Each reset made Raft forget the transfer, and the leader
+renewed the handover's time whenever it began one. Now it renews the time once. We first blamed Raft's election timeout, and the test written for that passed before the mend.
+
 ## Slow, or only busy?
 
 The rule for slow nodes is worth keeping: at full size, one slow machine of 24 once made all of the slowest percent. But it compared mean sync times, and load raises a leader's mean.

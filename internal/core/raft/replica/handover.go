@@ -150,7 +150,7 @@ func (el *elector) callOffHandOver() {
 }
 
 func (el *elector) beginHandOver(to *peer) {
-	el.lead.successor, el.lead.handOverBy = to, el.host.now+handOverTime
+	el.lead.successor, el.lead.handOverBy, el.lead.invited = to, el.host.now+handOverTime, false
 	el.wake()
 	el.pipeline.touch()
 }
@@ -160,9 +160,11 @@ func (el *elector) beginHandOver(to *peer) {
 func (el *elector) handOver() {
 	l := el.lead
 	if l != nil && l.successor != nil && len(l.proposals)+len(l.barriers) == 0 && el.applied.Index == el.log.last().index {
-		if el.node.BasicStatus().LeadTransferee != l.successor.id {
+		if !l.invited {
 			// Under load most of the time has gone on those proposals. To give up now and take new ones would race with the election.
-			l.handOverBy = el.host.now + handOverTime
+			// The time is renewed only once. Raft forgets the transfer at each resetProgress, and those may repeat until
+			// the leader appends an entry, which it cannot do while it hands over.
+			l.handOverBy, l.invited = el.host.now+handOverTime, true
 		}
 		el.node.TransferLeader(l.successor.id)
 	}

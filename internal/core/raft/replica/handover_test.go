@@ -29,6 +29,22 @@ func TestASuccessorGetsItsWholeTimeHoweverLongTheLeaderTookToFinish(t *testing.T
 	}
 }
 
+// Raft forgets a transfer whenever the leader looks anew for the end of the successor's log.
+func TestAHandOverIsCalledOffHoweverOftenItsSuccessorIsReset(t *testing.T) {
+	c := running(t, 3, 1)
+	a := c.node("a")
+	g := a.lists[0].group
+	c.drop(func(to string, topic machine.Topic, _ []byte) bool { return to == "b" && topic == machine.TopicRaft })
+	g.elector.beginHandOver(a.host.peer("b"))
+	for range 3 * handOverTime {
+		c.Run(tick)
+		g.replicator.resetFollower("b")
+	}
+	if err := a.lists[0].propose(); err != nil {
+		t.Fatalf("a should take proposals again: %v\n%s", err, c)
+	}
+}
+
 func TestALeaderWhoseLoopIsFullKeepsItsGroups(t *testing.T) {
 	c := oneLeader(t, 4)
 	c.node("a").loopDelay = 10 * time.Millisecond

@@ -36,6 +36,7 @@ type leadership struct {
 	waitingAt    uint64
 
 	successor  *peer // to whom it is handing over
+	invited    bool  // Raft has been told of the successor
 	handOverBy ticks
 	handOverAt ticks                    // no sooner, after a failure
 	failures   int                      // of handovers, in a row
