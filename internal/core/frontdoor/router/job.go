@@ -76,6 +76,10 @@ func (j *job) isOrder() bool { return j.Group == directoryGroup }
 
 func (j *job) isWrite() bool { return j.GetRequest() != nil && j.GetRequest().Writes() && !j.isOrder() }
 
+func (j *job) isLargeWrite() bool {
+	return j.isWrite() && j.GetRequest().SizeVT() > limits.SmallWriteBytes
+}
+
 // changes reports whether the job may change anything, and so must not start late.
 func (j *job) changes() bool {
 	return j.GetMove() != nil || j.GetRequest().Writes() || j.isOrder()

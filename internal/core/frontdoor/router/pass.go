@@ -121,8 +121,10 @@ func (r *relay) passed(j *job, to machine.Peer, a *routerpb.Answer) {
 
 // declined finds a job another node. A replica here says who leads now, or will be the first to hear.
 func (r *relay) declined(j *job, by machine.Peer) {
-	if j.isOrder() || !j.changes() || r.local.shards[j.Group].Load() == nil {
-		r.deadlines.At(r.m.Now().Add(retryPause*time.Duration(min(j.hops-1, 5))), func() { r.jobs.inTurn(j, r.jobs.advance) })
+	if j.fallback.GetError().GetCode() == pb.Code_CODE_OVERLOADED && j.isLargeWrite() {
+		r.jobs.advanceAfter(j, resendPause)
+	} else if j.isOrder() || !j.changes() || r.local.shards[j.Group].Load() == nil {
+		r.jobs.advanceAfter(j, retryPause*time.Duration(min(j.hops-1, 5)))
 	} else if leader, known := r.directory.Resolve(r.local.leaders[j.Group]); known && leader != by {
 		r.jobs.advance(j)
 	} else {

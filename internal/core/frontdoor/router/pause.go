@@ -9,6 +9,9 @@ import (
 // retryPause is how long a job waits before it looks again, unless its shard changes first.
 const retryPause = 10 * time.Millisecond
 
+// resendPause is how long a large write waits after another node has had no room for it, since each attempt sends it all again.
+const resendPause = 10 * retryPause
+
 // pause is the jobs of one group that cannot go on just now. Most often they wait for a leader to take
 // office or to reconcile with its peer shard, and either ends the pause at once.
 type pause struct{ jobs []*job }
@@ -50,11 +53,16 @@ func (d *dispatcher) endPause(group uint32, p *pause) {
 	}
 }
 
+// advanceAfter has a job look again after a time, whatever changes meanwhile.
+func (d *dispatcher) advanceAfter(j *job, wait time.Duration) {
+	d.deadlines.At(d.m.Now().Add(wait), func() { d.inTurn(j, d.advance) })
+}
+
 // readAgain looks again once the read's age has doubled. At a fixed pause, a read that fails would be
 // made two hundred times, and a region that refused its reads would have no time left to catch up.
 func (d *dispatcher) readAgain(j *job, refusal *pb.Response) {
 	now := d.m.Now()
 	j.fallback = refusal
 	j.hops++
-	d.deadlines.At(now.Add(max(now.Sub(j.began), retryPause)), func() { d.inTurn(j, d.advance) })
+	d.advanceAfter(j, max(now.Sub(j.began), retryPause))
 }

@@ -30,7 +30,11 @@ func (d *dispatcher) receive(j *job) {
 		held.Bytes = 0 // The node where it entered holds memory for all the shards' answers.
 	}
 	if !d.passedMemory.Reserve(held) {
-		d.refuse(j, d.errNoMemory())
+		if j.isLargeWrite() {
+			d.decline(j, d.errNoMemory().Response()) // It waits at its sender, which already holds memory for it.
+		} else {
+			d.refuse(j, d.errNoMemory()) // A quota account that has no room even for a small request is flooding.
+		}
 		return
 	}
 	reply, changes := j.reply, j.changes()

@@ -127,8 +127,13 @@ func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 		case o.Response != nil:
 			w.jobs.respond(j, o.Response)
 		case o.Queued:
-			j.queued = true
-			w.jobs.later(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "the link or the tenant's shard in %s has more writes than it can take; wait a second and send less", w.region.Other().Name()))
+			why := pb.Errorf(pb.Code_CODE_OVERLOADED, "the link or the tenant's shard in %s has more writes than it can take; wait a second and send less", w.region.Other().Name())
+			if j.queued = true; j.isLargeWrite() {
+				j.fallback, j.hops = why.Response(), j.hops+1
+				w.jobs.advanceAfter(j, resendPause)
+			} else {
+				w.jobs.later(j, why)
+			}
 		default:
 			w.jobs.later(j, w.errOwnerUnreachable(request))
 		}
