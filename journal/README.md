@@ -127,6 +127,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What a node pays for size](findings/what-a-node-pays-for-size.md): idle cost from 6 nodes to 300, and simulated to 1,000
 - [What got past the gate](findings/what-got-past-the-gate.md): the peers' port, work that outlived its connection, the link, tenants without end, and a slow neighbour that was our own test
 - [What gRPC held unseen](findings/what-grpc-held-unseen.md): a call was charged only while its handler ran; compressed headers, queued refusals, and one frame at a time
+- [What a third attacker found](findings/a-third-attacker.md): answers to pings that were not charged, strangers who never make a request, and large writes that did not wait
 - [Where a write's time goes in a drain](findings/where-a-drain-goes.md): each stage timed, a dozen things switched off, and shards that drain one after another
 - [A busy tenant, and a slow load](findings/a-busy-tenant.md): two limits that looked like the machines' and were our own
 
