@@ -86,6 +86,15 @@ joined the halves, it found items that said `earlier` of records that West had w
 in that place an item had no conflict at all, as `TestATakeoverAmidASalvageLeavesABranchWhole` shows. So we left the checker as it was. A salvage now says whether the entry
 before each piece is still in force, and if the survivor has already filed that entry, the piece goes under the same term.
 
+## Two branches judged as one
+
+In seed 62012987, one of 30,000, items said `written` of a record that only a write before their own branch had touched. West had lost to a rival takeover and undone its writes, had received part of East's log,
+and had taken over again before the entry of East's takeover arrived. A branch is judged from the earliest fork of all that one takeover cut off, and those were told apart by the watch's periods alone.
+East's takeover had no period, as it was itself stranded, so East's writes were judged from where West's old ones had forked. No replay undid anything, but sound ones needed force.
+A fork is now left out if an earlier takeover had cut it off, as `TestABranchIsNotJudgedFromWhereAnOlderOneForked` shows. We did not judge each branch from its own fork alone: a salvage files both logs, and one may build on the other.
+
+Seed 62007121 of that sweep had an item say `earlier` for `written`. A rescued item has no seq, so its retry passed for that of the earliest write. 35c54e7 had mended that meanwhile, and with that commit alone the seed takes the same course and passes.
+
 ## Programs that know only of writes
 
 Listing creations among the writes broke the audit as it was at `aaf5576`, which takes every item for a write and compares their number with `stranded_writes`. So a listing has

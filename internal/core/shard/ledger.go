@@ -61,6 +61,12 @@ func branchOf(item *shardpb.Item) []byte {
 	return binary.AppendUvarint([]byte{byte(item.Origin)}, item.StrandedBy)
 }
 
+// strandedBy returns the term of the takeover that cut a branch off.
+func strandedBy(branch []byte) (term uint64) {
+	uvarints(branch[1:], &term)
+	return term
+}
+
 var idSpelling = base64.RawURLEncoding.Strict()
 
 func parseItemID(id string) (name []byte, tenant string, ok bool) {

@@ -183,6 +183,9 @@ func findFork(w *shardpb.Watch, item *shardpb.Item) *shardpb.Fork {
 // The watch usually began at that very seq. It began later if the other region took the tenant over,
 // unnoticed, and then lost to a rival takeover: say West takes acme at seq 4, while East writes it up
 // to seq 9 and only then takes over. East kept no tombstones for writes 5 to 9.
+//
+// A branch that an earlier takeover had cut off is no part of this one, even if that takeover has no period here. Say West
+// then undoes its writes, receives East's up to seq 7, and takes over again. East's write 8 knows all that came before it.
 func forkOf(w *shardpb.Watch, item *shardpb.Item) (afterSeq uint64, complete bool) {
 	term := findFork(w, item).GetTerm()
 	first := slices.IndexFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term > term })
@@ -192,7 +195,8 @@ func forkOf(w *shardpb.Watch, item *shardpb.Item) (afterSeq uint64, complete boo
 	began := w.Periods[first]
 	afterSeq = began.AfterSeq
 	for _, f := range w.Forks { // a re-seed that interrupts a rejoin files the rest of a branch as another
-		if f.Term < began.Term && (first == 0 || f.Term >= w.Periods[first-1].Term) {
+		cutOffEarlier := strandedBy(f.Branch) < min(began.Term, item.StrandedBy)
+		if !cutOffEarlier && f.Term < began.Term && (first == 0 || f.Term >= w.Periods[first-1].Term) {
 			afterSeq = min(afterSeq, f.AfterSeq)
 		}
 	}

@@ -284,3 +284,23 @@ func TestTheRetryOfARescuedWriteDoesNotPassForThatOfAnEarlierOne(t *testing.T) {
 	west.deliver(east, west.ShardState().Outbox.End)
 	bothSay(t, east, west, noConflict, conflictWritten)
 }
+
+// West undoes its write for East's takeover, and takes over again before that takeover's entry reaches it. East's
+// later writes build on its first, which survives, and not on West's, which left the tenant's order before that.
+func TestABranchIsNotJudgedFromWhereAnOlderOneForked(t *testing.T) {
+	east, west := peerShards(t)
+	west.takeOver()
+	west.put("b", "1")
+	east.put("a", "1")
+	survives := east.ShardState().Outbox.End
+	east.takeOver()
+	east.put("a", "2")
+	east.put("a", "3")
+	east.put("c", "1")
+	west.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: east.ShardState().CloneVT()}}})
+	west.do(UndoStep(0))
+	east.deliver(west, survives)
+	west.takeOverIn(4)
+	east.rejoin(west)
+	bothSay(t, east, west, noConflict, conflictEarlier, noConflict, conflictUnknown)
+}
