@@ -14,7 +14,10 @@ bytes of that in a buffer of 4 KiB. It was the one message that reached the wire
 ## Probation counted reads, and not turns
 
 Strangers sent WINDOW_UPDATE frames for ever and made no request, and new connections from other addresses timed out. The lobby closes a stranger only if it stalls, or once its probation is over, which took 48 KiB.
-Since [gRPC is handed one frame at a time](what-grpc-held-unseen.md), that was 3,800 turns for each of a thousand strangers, who share one slot. Now a further turn counts as a further read does, and no [probation](../../internal/node/api/probation.go) lasts for over 24.
+Since [gRPC is handed one frame at a time](what-grpc-held-unseen.md), that was 3,800 turns for each of a thousand strangers, who share one slot.
+
+Our first mend (5242a67) counted HTTP/2's frames as reads. Within five minutes the attacker did the same with pings in plain frames, by posing as a gateway. Now every turn of a connection begins in one function, which counts it,
+and no [probation](../../internal/node/api/probation.go) lasts for over 48.
 
 ## A large write did not wait for its leader's memory
 
@@ -35,5 +38,6 @@ Three nodes a region with 512 MiB each, without TLS, on five cores of a machine 
 |---|---|---|
 | Pings under a window of zero | 826 MiB after 8 s | 171 MiB after 10 s |
 | 2,500 strangers that send frames and no request, at a node and a gateway | The neighbour's new connections to the gateway timed out after 15 s | None of 7,030 requests failed, and the slowest took 0.18 s |
+| The same with 2,000 more that send pings in plain frames to another node | The same timeouts at that node, after the first mend | None of 6,660 failed, and the slowest took 0.23 s |
 | Remote reads and forwarded writes, beside a neighbour's writes of 400 KB | 135 of 3,804 failed | None of 3,673, and the slowest took 2.3 s |
 | The same beside four loops of commits of 4 MB | 8 failed | 1 failed, after 3.7 s |

@@ -147,7 +147,7 @@ func (s *Server) admitLone(ctx context.Context, l lone) (pass, *pb.Error) {
 			l.turn.End()
 			p, refusal = s.admitLater(ctx.Done(), p, l.admit)
 			unpark()
-			l.turn.Begin(l.from.account())
+			l.from.begin(l.turn)
 		}
 	}
 	if refusal != nil {
@@ -156,7 +156,7 @@ func (s *Server) admitLone(ctx context.Context, l lone) (pass, *pb.Error) {
 	if p.writes && s.thaw.recent() {
 		l.turn.End()
 		clock.Sleep(ctx, hangUpWait)
-		l.turn.Begin(l.from.account())
+		l.from.begin(l.turn)
 	}
 	if refusal = s.keyring.Recheck(l.caller); l.from.isClosed() || p.writes && ctx.Err() != nil { // Its body may have taken half a minute to arrive.
 		refusal = errGone
@@ -181,11 +181,11 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 	a, answered := s.ask(ctx, l, p)
 	if answered && a.lacked > 0 && s.awaitRoom(ctx.Done(), quota.Holding{Account: p.held.Account, Bytes: a.lacked}) {
 		p.request, p.held.Bytes = p.request.CloneVT(), p.held.Bytes+a.lacked // Only a read is dropped, so it can be made again.
-		l.turn.Begin(l.from.account())
+		l.from.begin(l.turn)
 		a, answered = s.ask(ctx, l, p)
 	}
 	defer s.memory.Release(a.held)
-	if !answered || !l.turn.Begin(l.from.account()) {
+	if !answered || !l.from.begin(l.turn) {
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its answer came")
 		refusal.OutcomeUnknown = p.writes
 	} else if !p.writes { // A read may have waited, and must not show what was written after its caller was revoked.

@@ -265,23 +265,3 @@ func (c *rawCaller) isStuck(t *connections) bool {
 	}
 	return true
 }
-
-// Each frame has a turn of its own, and one read has hundreds. If only reads counted, then a pool full of such strangers would
-// need millions of turns before the lobby could close any of them.
-func TestFramesThatBeginNoCallEndAStrangersProbation(t *testing.T) {
-	for frames, onProbation := range map[int]bool{8: true, 30: false} {
-		s, _ := start(t, &script{})
-		c := newRawCaller(t, s)
-		for range frames {
-			must(0, c.WriteWindowUpdate(0, 1))
-		}
-		c.settle()
-		s.connections.mu.Lock()
-		for served := range s.connections.strangers.owners["127.0.0.1"].connections {
-			if served.onProbation() != onProbation {
-				t.Errorf("after %d frames, on probation: %v", frames, !onProbation)
-			}
-		}
-		s.connections.mu.Unlock()
-	}
-}

@@ -66,9 +66,17 @@ func (c *connection) pause() { c.turn.End() }
 // newTurn returns a further line of work for the connection, such as one of its calls.
 func (c *connection) newTurn() *gate.Turn { return c.table.gate.NewTurn(c.closed) }
 
+// begin waits for a turn in the connection's quota account, whatever the protocol. Each uses up some of its probation.
+func (c *connection) begin(turn *gate.Turn) bool {
+	if !c.judged.Load() {
+		c.turns.Add(1)
+	}
+	return turn.Begin(c.account())
+}
+
 // resume waits for the connection's next turn, unless it has one. It reports false if the connection closes.
 func (c *connection) resume() bool {
-	if c.turn.Begin(c.account()); c.isClosed() {
+	if c.begin(c.turn); c.isClosed() {
 		c.pause()
 		return false
 	}

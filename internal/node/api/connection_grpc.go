@@ -194,7 +194,6 @@ func (c *grpcConnection) beginFrame() error {
 	default:
 		if c.turnUsed {
 			c.endTurn()
-			c.raw.noteRead(0) // A further turn uses up a stranger's probation as a further read does.
 			c.raw.resume()
 		}
 		c.turnUsed = true

@@ -124,7 +124,7 @@ func (e *exchange) receive() {
 			e.end(err)
 			return
 		}
-		if !e.turn.Begin(e.from.account()) {
+		if !e.from.begin(e.turn) {
 			e.end(net.ErrClosed)
 			return
 		}

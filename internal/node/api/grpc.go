@@ -162,7 +162,7 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 			return nil, err
 		}
 		size, turn := len(body), from.raw.newTurn()
-		if !turn.Begin(from.raw.account()) {
+		if !from.raw.begin(turn) {
 			return nil, statusOf(errGone)
 		}
 		defer turn.End()

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/system/quiet"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -152,5 +153,42 @@ func TestAddressesTakeTurnsInTheLobby(t *testing.T) {
 	}
 	if ready, _ := table.lobby.listenTo(waiting); ready[1].address != "operator" {
 		t.Error("a newcomer waits behind all those of another address")
+	}
+}
+
+// Each frame has a turn of its own, and one read has hundreds. If only reads counted, then a pool full of such strangers would
+// need millions of turns before the lobby could close any of them.
+func TestFramesWithNoRequestEndAStrangersProbation(t *testing.T) {
+	for protocol, send := range map[string]func(s *Server, count int){
+		"HTTP/2": func(s *Server, count int) {
+			c := newRawCaller(t, s)
+			for range count {
+				must(0, c.WriteWindowUpdate(0, 1))
+			}
+			c.settle()
+		},
+		"plain frames": func(s *Server, count int) {
+			c := greet(t, s, frames.Gateway+" ")
+			must(c.Write(make([]byte, count*frames.HeaderBytes))) // Each is a ping.
+			c.receive()
+		},
+	} {
+		for count, ends := range map[int]bool{8: false, 60: true} {
+			s, _ := start(t, &script{})
+			send(s, count)
+			onProbation := func() (is bool) {
+				s.connections.mu.Lock()
+				defer s.connections.mu.Unlock()
+				for served := range s.connections.strangers.owners["127.0.0.1"].connections {
+					is = served.onProbation()
+				}
+				return is
+			}
+			if ends {
+				await(func() bool { return !onProbation() })
+			} else if !onProbation() {
+				t.Errorf("%s: %d frames, as an honest caller may send, ended it", protocol, count)
+			}
+		}
 	}
 }

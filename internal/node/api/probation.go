@@ -16,6 +16,7 @@ type probation struct {
 	judged atomic.Bool
 	// received is the bytes that were read until then, and buffered is what the connection is charged for them.
 	received, buffered atomic.Int64
+	turns              atomic.Int64
 	heard              atomic.Bool // it has had a turn
 	reading, writing   atomic.Bool
 	// These say whether the server has set a deadline.
@@ -26,11 +27,12 @@ type probation struct {
 }
 
 // A caller sends usualBytes at most before its token is read: a handshake, and a TLS record that has the headers. One that has sent
-// twice that is no longer on probation. A read counts for leastRead, so that nobody can send them one by one, and so does
-// each further turn that the bytes of one read take. So no probation lasts for over 24 turns.
+// twice that is no longer on probation. A read counts for leastRead, so that nobody can send them one by one.
+// One read can have thousands of frames with a turn each, so probation also ends after mostTurns.
 const (
 	usualBytes = 24 << 10
 	leastRead  = 2 << 10
+	mostTurns  = 48
 )
 
 // noteRead charges for bytes beyond the usual, twice as a buffer's room doubles. TLS would keep a hello of 64 KiB, and tell nobody.
@@ -67,7 +69,9 @@ func (c *connection) hadItsChance() {
 	}
 }
 
-func (c *connection) onProbation() bool { return !c.judged.Load() && c.received.Load() <= 2*usualBytes }
+func (c *connection) onProbation() bool {
+	return !c.judged.Load() && c.received.Load() <= 2*usualBytes && c.turns.Load() <= mostTurns
+}
 
 func (c *connection) isStranger() bool {
 	kind, _ := c.account()

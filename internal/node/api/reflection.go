@@ -61,7 +61,7 @@ func (s guardedStream) RecvMsg(question any) error {
 	if len(frame) > limits.OpaqueBytes {
 		return statusOf(validate.TooLarge("a question for reflection may take %d bytes", limits.OpaqueBytes))
 	}
-	if !s.turn.Begin(s.from.raw.account()) {
+	if !s.from.raw.begin(s.turn) {
 		return statusOf(errGone)
 	}
 	s.from.consumed(len(frame))
