@@ -129,6 +129,8 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What gRPC held unseen](findings/what-grpc-held-unseen.md): a call was charged only while its handler ran; compressed headers, queued refusals, and one frame at a time
 - [What a third attacker found](findings/a-third-attacker.md): answers to pings that were not charged, strangers who never make a request, and large writes that did not wait
 - [Where a write's time goes in a drain](findings/where-a-drain-goes.md): each stage timed, a dozen things switched off, and shards that drain one after another
+- [On overloaded hosts](findings/on-overloaded-hosts.md): a measurement that was given up, and what scarce processors showed that a quiet cell had hidden
+- [Earlier figures](findings/earlier-figures.md): every target as it was measured before the present store (*superseded*)
 - [A busy tenant, and a slow load](findings/a-busy-tenant.md): two limits that looked like the machines' and were our own
 
 ### What users met
