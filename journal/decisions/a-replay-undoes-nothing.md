@@ -95,6 +95,10 @@ A fork is now left out if an earlier takeover had cut it off, as `TestABranchIsN
 
 Seed 62007121 of that sweep had an item say `earlier` for `written`. A rescued item has no seq, so its retry passed for that of the earliest write. 35c54e7 had mended that meanwhile, and with that commit alone the seed takes the same course and passes.
 
+Seed 1064086058 was the same mistake across epochs. An operator forced a rescued request of epoch 1 over some records, and items of a later epoch said `earlier` of them, as if an earlier takeover had stranded it.
+A rescued item only has the epoch in which it was filed, so its replay now counts as any other write, as `TestTheReplayOfARescuedWriteDoesNotPassForThatOfAnEarlierBranch` shows.
+We could have taught the checker to trust that epoch, which was right in this seed. We chose the rule that asks for force more often, since a wrong `written` undoes nothing.
+
 ## Programs that know only of writes
 
 Listing creations among the writes broke the audit as it was at `aaf5576`, which takes every item for a write and compares their number with `stranded_writes`. So a listing has

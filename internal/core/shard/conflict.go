@@ -140,6 +140,7 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 // the delete in the tenant's order, but it stands for a write that came before, so the delete may follow it.
 // That does not hold if the put was also made after the delete: if its client retried it, or if West replayed it
 // over the delete. A replay that some other branch lost never saw the delete, and says nothing of their order.
+// Nor does that of a rescued item, which belongs to no branch and has the epoch in which it was filed.
 func (j judging) judgeOtherBranch(seq uint64, found record) pb.StrandedConflict {
 	w, byOperator := j.item.Write, false
 	for _, remade := range j.remadeBy(w.Tenant, seq) {
@@ -147,7 +148,7 @@ func (j judging) judgeOtherBranch(seq uint64, found record) pb.StrandedConflict 
 		if !earlier && (len(remade.ReplayOf) == 0 || bytes.Equal(branchOf(remade), branchOf(j.item))) {
 			return conflictWritten
 		}
-		byOperator = byOperator || remade.State == replayed
+		byOperator = byOperator || remade.State == replayed && !isRescued(remade)
 	}
 	switch {
 	case !byOperator:

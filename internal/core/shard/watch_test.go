@@ -285,6 +285,21 @@ func TestTheRetryOfARescuedWriteDoesNotPassForThatOfAnEarlierOne(t *testing.T) {
 	bothSay(t, east, west, noConflict, conflictWritten)
 }
 
+// The rescued write has the epoch in which it was filed, which does not say when it was made.
+func TestTheReplayOfARescuedWriteDoesNotPassForThatOfAnEarlierBranch(t *testing.T) {
+	east, west := peerShards(t)
+	ops := []*pb.Op{{Key: "a", Value: []byte("2")}}
+	rescued := &shardpb.Item{Origin: pb.East, Offset: 1, Write: &shardpb.Entry{Tenant: "acme", Ops: ops, Fingerprint: fingerprint(ops)}}
+	east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{rescued}}}})
+	west.takeOver()
+	east.rejoin(west)
+	west.put("a", "1")
+	east.takeOverIn(3)
+	east.resolve(&pb.ResolveRequest{Id: east.ledger()[0].Id, Force: true})
+	west.rejoin(east)
+	bothSay(t, east, west, noConflict, conflictWritten)
+}
+
 // West undoes its write for East's takeover, and takes over again before that takeover's entry reaches it. East's
 // later writes build on its first, which survives, and not on West's, which left the tenant's order before that.
 func TestABranchIsNotJudgedFromWhereAnOlderOneForked(t *testing.T) {
