@@ -68,3 +68,7 @@ The simulator's operator used to vouch whenever a machine was destroyed and anot
 
 Without the new rules 8 of 40 seeds fail. With them, `make simulate FROM=9110000 SEEDS=3000` at `d803e6e` failed one seed, 9111324, in a story with no machine missing:
 a ruler on old disks that the witness confirms. `make simulate FROM=9130000 SEEDS=1500` at `380a395` failed none. On real processes, `TestBothRegionsComeBackWithoutOneMachine` covers both kinds of evidence.
+
+Seed 1064023122 later showed a lag of 0.1 s in a region that lacked writes 17 s old. The lag was right: the other region had lost them, and listed the loss. A node had found a gap in its log after a reboot,
+and lost power again before it wrote anything. More damage then zeroed all that followed the gap, which passed for a torn end, so the standing word covered it while the only other copy was down.
+A node that finds a gap now records that durably as it starts (`TestAStandingWordDoesNotCoverALogThatOnceHadAGap`). Damage that takes a log's whole end before any start has seen a gap still looks like an old disk, and the simulator can still draw that.

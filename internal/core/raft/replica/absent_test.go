@@ -260,6 +260,37 @@ func TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld(t *testing.T
 	c.settle()
 }
 
+// Only a and b had the last writes. b finds a gap among them, and further damage then makes that look like the end of its log.
+func TestAStandingWordDoesNotCoverALogThatOnceHadAGap(t *testing.T) {
+	c, a, b, third := armed(t, 2*time.Second)
+	c.isolate(third)
+	c.write(1)
+	store, log := b.host.logs, b.lists[0].group.log
+	gap := log.slot(log.last().index).at
+	c.write(2)
+	end := store.written
+	c.kill(c.nodes...)
+	c.heal()
+
+	b.file(t, store.path(gap.segment))[gap.offset+gap.size-1] ^= 1
+	c.start(b)
+	c.Run(time.Second)
+	if b.host.logs.lastGap == 0 {
+		t.Fatal("b was to find a gap")
+	}
+	c.kill(b)
+	clear(b.file(t, store.path(gap.segment))[gap.offset:])
+	for later := gap.segment + 1; later <= end.segment; later++ {
+		clear(b.file(t, store.path(later)))
+	}
+
+	c.start(b, third)
+	c.wantWaiting(b, third)
+	c.start(a)
+	c.write(1)
+	c.settle()
+}
+
 // withRivals has a and b go on without c, and then b, on an old disk, go on with c. One of the two histories has to go.
 func withRivals(t *testing.T) (c *cluster, a *node) {
 	c, a, b, third := armed(t, 2*time.Second)

@@ -44,11 +44,12 @@ func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 	if w.armed() && reaches && !slices.ContainsFunc(replicas, func(c storedReplica) bool { return c.shortened }) {
 		return true
 	}
-	if !w.blank() { // the disk is not merely unproved but known to lack something, which no standing word covers
+	if !w.blank() || h.logs.lastGap != 0 { // the disk is not merely unproved but known to lack something, which no standing word covers
 		for _, c := range replicas {
 			c.log.noteForgotten()
 		}
 		// The watermark is the only evidence of that until the notes are durable, so it is cleared only afterwards.
+		// A gap is no lasting evidence either: with more damage after it, it passes for the torn end of the log.
 		sync, synced := h.logs.seal()
 		if err := sync(); err != nil {
 			h.m.Soon(func() { h.must(err, "syncing the log") })
