@@ -199,6 +199,11 @@ the write was salvaged from them. The ledger shows a term without its round, so 
 the answering replica had rejoined in that term before the write was first sent, and the other region began a round of that shard after the answer and none before. A test holds it to each of those conditions.
 A review found two cases that this wrongly passed: a replica in its own region's rival term of the same number, and an item that the ledger had listed before the round began. Both fail again.
 
+Seed 1064016026 gave the same report, and this time the system was wrong. East was ordered to take over, had the witness's vote for term 2 at once, and froze. West had heard nothing of it, and was truly told that East was down and the witness stopped.
+Its lease was still running, so it left out no term and took term 2 as well. East won the tie, so ten seconds of West's writes went to the ledger, and West fenced itself while East was down. We had assumed that a running lease rules out a rival's term,
+but it rules out only a takeover in effect. A region with a witness now leaves out a term whenever a word stands in for the vote. The price is that its own tenants wait for the takeover too, as they already did after a lapse.
+`model/terms.pml` could not find this, because it lets the region skip whenever the other is in a later term.
+
 ## Can it fail?
 
 Bugs planted by hand, each on 300 seeds:

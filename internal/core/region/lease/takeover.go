@@ -94,7 +94,8 @@ func (k *keeper) mustRetake(now machine.Instant) bool {
 // down, since with no vote nobody can say. So nothing is acknowledged until the shards have taken over,
 // they raise the epochs of their own tenants too, and this failover term outranks that one.
 //
-// A region whose lease has lapsed may have been taken over with the vote, in the next term. That holds
+// A region whose lease has lapsed may have been taken over in the next term. So may any region that has a witness,
+// which votes for an ordered takeover at once, while the lease still runs. That holds
 // even if it knows that it is deposed: it may have been reinstated unawares, and deposed again. One that is
 // absent may also have been taken over on a word, by a region whose lease had lapsed and which therefore left
 // a term out itself, perhaps more than once. Each term is worth an epoch, and a move may have taken one more, so it
@@ -104,7 +105,7 @@ func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.LeaseRecord) {
 	switch {
 	case !k.share.present(now):
 		missed = skippedIfAbsent
-	case now >= k.share.expires:
+	case now >= k.share.expires || k.config.Witness != "":
 		missed = 1
 	}
 	leaveOut(c.FailoverTerm, missed)

@@ -404,6 +404,23 @@ func TestOfTwoTrueRivalsTheLaterWins(t *testing.T) {
 	})
 }
 
+// An ordered takeover has the vote at once, so East begins its term while West's lease still runs.
+func TestATrueWordOutranksAnOrderedTakeoverThatItNeverHeardOf(t *testing.T) {
+	scenario(t, withWitness, func(c *cluster) {
+		c.isolate(pb.West)
+		c.must(c.takeOver(pb.East, lease.NoWord))
+		c.pause(c.region(pb.East)...)
+		c.witnessMachine.Kill()
+		c.must(c.takeOver(pb.West, lease.WitnessStoppedToo))
+		c.within(6*time.Second, "west has outwaited the old lease", c.every(pb.West, oldLeaseExpired))
+		c.resume(c.region(pb.East)...)
+		c.startWitness()
+		c.heal()
+		c.throughout(10*time.Second, "west goes on", c.every(pb.West, oldLeaseExpired))
+		c.recover()
+	})
+}
+
 func TestTheWitnessShowsThatThereWasNoTakeover(t *testing.T) {
 	scenario(t, lease.Config{Witness: witnessPeer.Address, ManualFailover: true}, func(c *cluster) {
 		c.cut()
