@@ -258,3 +258,29 @@ func TestASalvageWaitsForTheOnlyNodeThatHasAStrandedWrite(t *testing.T) {
 	first := c.must(west, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Limit: 1}}}).GetListStranded().Items[0]
 	equal(c, "the document of the ledger's first item", string(first.Ops[0].Value), scrambled("x"))
 }
+
+// West has written the record since the stranded write, and then lost it.
+func TestAStrandedWriteToAStandInHasAnUnknownConflict(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	c.cut()
+	c.must(east, put("acme", "a", `"stranded"`, ""))
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	c.must(west, put("acme", "a", scrambled("a2"), ""))
+	c.putFiller(west, 100)
+	c.checkpoint()
+	c.putFiller(west, 30)
+	c.checkpoint()
+	c.spoilEverywhere("a2", west)
+	for range 3 {
+		c.do(west, get("acme", "a", ""))
+	}
+	c.Run(20 * time.Second)
+	c.heal()
+	c.Run(100 * time.Second)
+	c.must(west, failback(east))
+	c.Run(20 * time.Second)
+	item := c.ledger(east)[0]
+	equal(c, "the conflict", item.Conflict, pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN)
+	equal(c, "that the current document is omitted", item.CurrentOmitted, true)
+}

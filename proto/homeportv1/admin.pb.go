@@ -316,7 +316,7 @@ type StrandedWrite struct {
 	Kind string `protobuf:"bytes,16,opt,name=kind,proto3" json:"kind,omitempty"`
 	// Of a creation.
 	Home Region `protobuf:"varint,17,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
-	// These documents were too large to show, so no op has one.
+	// These documents were too large to show, or one of them is lost, so no op has one.
 	BeforeOmitted  bool `protobuf:"varint,18,opt,name=before_omitted,json=beforeOmitted,proto3" json:"before_omitted,omitempty"`
 	CurrentOmitted bool `protobuf:"varint,19,opt,name=current_omitted,json=currentOmitted,proto3" json:"current_omitted,omitempty"`
 	// It was rescued from a damaged Raft log, and its client may have been refused. It has no seq, token or term.

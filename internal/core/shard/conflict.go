@@ -110,7 +110,7 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 	foundNone := len(w.Undo.Before[op]) == 0
 	lastSeq := current.seq
 	switch {
-	case stored == nil && !j.deletesKnown:
+	case stored == nil && !j.deletesKnown, isStandIn(stored):
 		return conflictUnknown
 	case stored == nil:
 		lastSeq = j.lastDelete(w.Tenant, w.Ops[op].Key)

@@ -55,12 +55,18 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 	}
 	var before, current [][]byte
 	before, described.BeforeOmitted = column(func(op int) []byte { return s.documentBefore(w, op) })
+	lost := false
 	current, described.CurrentOmitted = column(func(op int) []byte {
 		if stored := s.get(s.record(w.Tenant, w.Ops[op].Key)); !isStandIn(stored) {
 			return s.decompress(parseRecord(stored).compressed)
 		}
+		lost = true
 		return nil
 	})
+	if lost { // Otherwise a record that has a stand-in would seem not to exist.
+		clear(current)
+		described.CurrentOmitted = true
+	}
 	for i, op := range w.Ops {
 		described.Ops = append(described.Ops, &pb.StrandedOp{
 			Key: op.Key, Before: before[i], Value: s.decompress(op.Value), Current: current[i], IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
