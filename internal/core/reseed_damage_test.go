@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -283,4 +284,39 @@ func TestAStrandedWriteToAStandInHasAnUnknownConflict(t *testing.T) {
 	item := c.ledger(east)[0]
 	equal(c, "the conflict", item.Conflict, pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN)
 	equal(c, "that the current document is omitted", item.CurrentOmitted, true)
+}
+
+// The salvage waits for the only node that has a stranded write until that node is replaced, and then goes on without the write.
+func TestAReplacedNodePreservesWhatASalvageWentWithout(t *testing.T) {
+	c := newClusterOf(t, 4, func(c *core.Config) { c.Shards, c.LogRetention, c.ReplaceAfter = 1, time.Second, 5*time.Minute })
+	c.create("acme", east)
+	c.must(east, put("acme", "a", scrambled("a"), ""))
+	c.checkpoint()
+	c.cut()
+	c.must(east, put("acme", "x", scrambled("x"), ""))
+	c.pushOutOfTheRaftLog()
+	placed := slices.DeleteFunc(slices.Clone(c.nodes[east]), func(n *node) bool { return !hasShard(n) })
+	holder := placed[0]
+	for _, n := range placed[1:] {
+		c.spoil(n, "x")
+	}
+	holder.kill()
+	c.Run(5 * time.Second)
+	for range 4 {
+		c.do(east, get("acme", "x", ""))
+	}
+	c.Run(75 * time.Second)
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	c.heal()
+	c.Run(6 * time.Minute)
+	c.startNode(east, holder, holder.disk)
+	c.Run(time.Minute)
+	c.converge()
+	equal(c, "that the replaced node still has its replica", hasShard(holder), false)
+	names, _ := holder.disk.List("data/copies/unsent")
+	equal(c, "that it has preserved the write", slices.ContainsFunc(names, func(name string) bool {
+		data, _ := holder.disk.UnsafeGetFileDataBuffer("data/copies/unsent/" + name)
+		return bytes.Contains(data, []byte(scrambled("x")))
+	}), true)
 }

@@ -79,6 +79,9 @@ Our first stories passed without the mend. West sometimes won the race and repai
 That guarded only what the sender lacked. The review then had the receiver write off a stranded write of its own, while the only node that had it was down, and the salvage went without it. A check at the start of the salvage would
 have missed a value that is written off in the middle. So each step of a salvage now passes the same search, with the same wait (`seek` in `shard/mirror/reseed.go`).
 
+That wait ends when the node is replaced, and a later review had the node return after the re-seed and erase the only copy. To put off the replacement would leave a shard with two replicas for as long as a dead node stays dead,
+so we did not build that. The leader's report now names its preserved log, and a replica that has moved away without preserving the same first copies its keys to a file (`leave` in `raft/replica/preserve.go`). The write still misses the ledger.
+
 ### A stand-in gives way to its record
 
 The same review found that a stand-in stayed for good, with no alarm, after the sender had found its record on a node that had been down. The regions differed, and the record was gone at the sender's next loss of disks.

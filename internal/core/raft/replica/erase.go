@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage/segments"
@@ -14,6 +15,9 @@ type eraser struct {
 	*Group
 
 	erasing bool
+	// preserved is the latest name for which PreserveLog has succeeded, and preserveAt is when leave may next try.
+	preserved  atomic.Pointer[string]
+	preserveAt ticks
 }
 
 // erase gives up a replica that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go.

@@ -22,6 +22,7 @@ func (vf *verifier) report() *replicapb.Report {
 		Suspect: !vf.compared, Sound: vf.sound, Leading: vf.status.Leading, Intact: vf.intact && !vf.eraser.erasing,
 		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
 		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
+		PreservedLog: vf.eraser.lastPreserved(),
 	}
 }
 
@@ -125,7 +126,7 @@ func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 		vf.historian.noteFork(r)
 		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
 	case vf.unplaced() && vf.logMender.rescued(from.name) && !r.Damaged:
-		vf.eraser.eraseKeysToo("it has moved away")
+		vf.eraser.leave(r.PreservedLog)
 	case vf.compared && r.Term >= vf.term() && r.Membership.GetIndex() >= vf.membership().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.
 		vf.suspect()

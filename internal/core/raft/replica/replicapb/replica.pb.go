@@ -658,6 +658,8 @@ type Report struct {
 	PresumedIntact bool `protobuf:"varint,31,opt,name=presumed_intact,json=presumedIntact,proto3" json:"presumed_intact,omitempty"`
 	// It has values that it cannot read, or stand-ins, so a replica that the group has left is still needed.
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The name under which it last preserved its log, if it has. See preserve.go.
+	PreservedLog string `protobuf:"bytes,41,opt,name=preserved_log,json=preservedLog,proto3" json:"preserved_log,omitempty"`
 	// It is Raft's leader in its term, even if it has yet to commit anything and so is not leading.
 	Elected bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
 	// It leads, and most voters know that its membership is committed.
@@ -820,6 +822,13 @@ func (x *Report) GetDamaged() bool {
 		return x.Damaged
 	}
 	return false
+}
+
+func (x *Report) GetPreservedLog() string {
+	if x != nil {
+		return x.PreservedLog
+	}
+	return ""
 }
 
 func (x *Report) GetElected() bool {
@@ -2373,7 +2382,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xb4\x05\n" +
+	"heirNonces\"\xd9\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -2396,7 +2405,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
 	"\x06intact\x18\x1e \x01(\bR\x06intact\x12'\n" +
 	"\x0fpresumed_intact\x18\x1f \x01(\bR\x0epresumedIntact\x12\x18\n" +
-	"\adamaged\x18( \x01(\bR\adamaged\x12\x18\n" +
+	"\adamaged\x18( \x01(\bR\adamaged\x12#\n" +
+	"\rpreserved_log\x18) \x01(\tR\fpreservedLog\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnounced\"\xb6\x02\n" +
 	"\rNodeHeartbeat\x12\x14\n" +

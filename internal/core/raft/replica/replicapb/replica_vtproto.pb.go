@@ -212,6 +212,7 @@ func (m *Report) CloneVT() *Report {
 	r.Intact = m.Intact
 	r.PresumedIntact = m.PresumedIntact
 	r.Damaged = m.Damaged
+	r.PreservedLog = m.PreservedLog
 	r.Elected = m.Elected
 	r.MembershipAnnounced = m.MembershipAnnounced
 	if rhs := m.Pending; rhs != nil {
@@ -1258,6 +1259,15 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PreservedLog) > 0 {
+		i -= len(m.PreservedLog)
+		copy(dAtA[i:], m.PreservedLog)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreservedLog)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.Damaged {
 		i--
@@ -3089,6 +3099,10 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.Damaged {
 		n += 3
+	}
+	l = len(m.PreservedLog)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5412,6 +5426,38 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreservedLog", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreservedLog = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
