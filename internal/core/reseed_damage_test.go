@@ -320,3 +320,37 @@ func TestAReplacedNodePreservesWhatASalvageWentWithout(t *testing.T) {
 		return bytes.Contains(data, []byte(scrambled("x")))
 	}), true)
 }
+
+// East's stand-in is damaged on its three replicas, so its snapshot names the stand-in's checksum. West has found the record again.
+func TestAReseedKeepsARecordWhoseStandInTheSenderHasLost(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	holder := c.standInForARecordOnADownNode()
+	c.checkpoint()
+	c.isolate(west)
+	c.startNode(west, holder, holder.disk)
+	c.Run(10 * time.Second)
+	c.awaitOwner("acme", east)
+	c.putFiller(east, 30)
+	c.checkpoint()
+	for _, n := range c.nodes[east] {
+		for _, folder := range []string{storeFolder, logFolder} {
+			names, _ := n.disk.List(folder)
+			for _, name := range names {
+				n.disk.Spoil(folder+name, func(data []byte) {
+					if at := bytes.Index(data, bytes.Repeat([]byte("0"), 100)); at >= 0 {
+						data[at+50] ^= 1
+					}
+				})
+			}
+		}
+	}
+	for range 3 {
+		c.do(east, get("acme", "a", ""))
+	}
+	c.Run(70 * time.Second)
+	c.heal()
+	c.Run(300 * time.Second)
+	for _, region := range []pb.Region{east, west} {
+		equal(c, "the record", string(c.must(region, get("acme", "a", "")).GetGet().Value), scrambled("a"))
+	}
+}

@@ -82,6 +82,11 @@ have missed a value that is written off in the middle. So each step of a salvage
 That wait ends when the node is replaced, and a later review had the node return after the re-seed and erase the only copy. To put off the replacement would leave a shard with two replicas for as long as a dead node stays dead,
 so we did not build that. The leader's report now names its preserved log, and a replica that has moved away without preserving the same first copies its keys to a file (`leave` in `raft/replica/preserve.go`). The write still misses the ledger.
 
+### A stand-in that is damaged in turn
+
+A sender that has lost a stand-in knows only the stand-in's checksum, so the receiver's search missed the record, and the re-seed deleted it. The receiver now checks whether that checksum is of its own record's stand-in (`NameRecords`).
+That kept the record, but the sender still refused it. So a replica that has the record also supplies its stand-in for a repair (`Recall`), and the repaired stand-in then gives way as described next.
+
 ### A stand-in gives way to its record
 
 The same review found that a stand-in stayed for good, with no alarm, after the sender had found its record on a node that had been down. The regions differed, and the record was gone at the sender's next loss of disks.

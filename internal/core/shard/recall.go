@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
 // Recall yields what another replica, of either region, may have stored under a key and in so many bytes. It is
@@ -27,6 +28,12 @@ func Recall(id replica.GroupID, store storage.Reader, key []byte, size int) iter
 			if isRun(portable) && !yield(src.rebuildRun(bank.start(table(portable[0]), 0), offsetOf(key), size)) ||
 				!isRun(portable) && !yield(src.get(bank.local(portable))) {
 				return
+			}
+			// A stand-in must be repaired before it can give way to its record, and the record is enough to make it again.
+			if _, forRemains := store.(*storage.Remains); !forRemains && table(portable[0]) == tableRecords {
+				if stored := src.get(bank.local(portable)); stored != nil && !yield(standInOfSize(size, engine.ChecksumOf(stored))) {
+					return
+				}
 			}
 		}
 	}

@@ -24,6 +24,31 @@ func lostValue(portable []byte, sum engine.Checksum) *shardpb.LostValue {
 	return &shardpb.LostValue{Key: portable, Size: sum.Size, Crc: sum.CRC}
 }
 
+// NameRecords renames each of the other region's lost values that was a stand-in for a record which this replica has, so that it names that record.
+// The sender knows only the checksum of what it has lost, and no search for a stand-in would find the record. It blocks, and is safe from any goroutine.
+func (s *Shard) NameRecords(lost []*shardpb.LostValue) {
+	s.look(func(r *reading) {
+		for i, l := range lost {
+			if !isPortable(l.Key) || table(l.Key[0]) != tableRecords {
+				continue
+			}
+			stored, err := r.from.Get(r.local(l.Key))
+			own := engine.ChecksumOf(stored)
+			if d := engine.DamagedValue(err); d != nil {
+				own = d.Checksum
+			}
+			if engine.ChecksumOf(standInOfSize(int(l.Size), own)) == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
+				lost[i] = lostValue(l.Key, own)
+			}
+		}
+	})
+}
+
+// standInOfSize returns a record's stand-in that is stored in so many bytes, or its smallest.
+func standInOfSize(size int, of engine.Checksum) []byte {
+	return standIn(uint32(max(size-len(standIn(1, of))+1, 1)), of)
+}
+
 // MayHaveStandIns implements replica.StandInKeeper, as does StandsInFor.
 func (s *Shard) MayHaveStandIns() bool { return s.state.MayHaveStandIns }
 

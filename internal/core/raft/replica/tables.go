@@ -52,6 +52,8 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 		switch value, err := in.fillIn(g, chunk); {
 		case err != nil:
 			return err
+		case g.repairer.mayHoldValueOf(w.Key, value): // It has made the stand-in from the very record that it would give up.
+			return errMayHold
 		case value != nil:
 			in.builder.Set(w.Key, value)
 		default:

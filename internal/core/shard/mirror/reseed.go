@@ -201,9 +201,14 @@ func (s *stream) pull(term, snapshot uint64) {
 func (s *stream) fillIn(piece *shardpb.Seed, next func()) {
 	lost := piece.Lost
 	piece.Lost = nil
-	s.seek(lost, func(key, value []byte) { // It follows its stand-in, and so is stored over that.
+	add := func(key, value []byte) { // It follows its stand-in, and so is stored over that.
 		piece.Keys, piece.Values = append(piece.Keys, key), append(piece.Values, value)
-	}, next)
+	}
+	if len(lost) == 0 {
+		next()
+		return
+	}
+	s.m.Go(func() { s.shard.NameRecords(lost) }, func() { s.seek(lost, add, next) })
 }
 
 // seek must come before a re-seed goes on without any value, since it ends by deleting all that this region had. It visits the values that
