@@ -179,6 +179,9 @@ func (s *Shard) Seek(lost []*shardpb.LostValue, done func(found [][]byte, conclu
 	s.group.Seek(values, done)
 }
 
+// Repaired changes whenever this node repairs a value, and so may have one that a search has missed.
+func (s *Shard) Repaired() uint64 { return s.group.Repaired() }
+
 // CannotSeed reports whether the replica has lost part of its index, or a value that a snapshot cannot do without.
 func (s *Shard) CannotSeed() bool {
 	return s.group.HasLostValues() && slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool { return !s.keys.dispensable(d.Key) })

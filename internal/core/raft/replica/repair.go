@@ -187,14 +187,16 @@ func (rr *repairer) newRound(damage []*engine.Damage) *repairRound {
 // The values that are not found are nil. The search is conclusive unless a replica of this region may still have one of those.
 // Replicas are alike, so one that has met no damage speaks for all. Otherwise each must have answered, and no disk may have refused a read.
 func (g *Group) Seek(values []*engine.Damage, done func(found [][]byte, conclusive bool)) {
-	rr, unreadable := &g.repairer, false
+	rr, unreadable, damaged := &g.repairer, false, false
 	round := rr.newRound(values)
 	inDoubt := func(node string) bool { return round.replies[node] == nil || round.replies[node].Unreadable }
 	round.sought = func() {
 		missing, _ := round.missing()
-		done(round.values, len(missing) == 0 || !unreadable && (len(g.keys.Damage()) == 0 || !slices.ContainsFunc(rr.fellows(), inDoubt)))
+		done(round.values, len(missing) == 0 || !unreadable && (!damaged && len(g.keys.Damage()) == 0 || !slices.ContainsFunc(rr.fellows(), inDoubt)))
 	}
 	g.host.offLoop(func() error {
+		damaged = len(g.keys.Damage()) > 0 // A repair may end during the search, with a value that the search has missed.
+		defer func() { damaged = damaged || len(g.keys.Damage()) > 0 }()
 		for i, d := range values {
 			round.values[i] = rr.recall(d.Key, d.Checksum)
 			unreadable = unreadable || round.values[i] == nil && rr.unreadable(d.Key, d.Checksum)
@@ -523,6 +525,9 @@ func (rr *repairer) candidatesFor(keys storage.Reader, key []byte, sum engine.Ch
 	value, _ := keys.Get(key)
 	return slices.Values([][]byte{value})
 }
+
+// Repaired is Host.Repaired.
+func (g *Group) Repaired() uint64 { return g.host.repaired }
 
 // Repaired counts the damaged values that this process has got rid of without a snapshot.
 func (h *Host) Repaired() uint64 { return h.repaired }

@@ -36,6 +36,8 @@ type seeding struct {
 	// soughtInVain has the values that either shard has lost, and that no replica has. A search may outlast the
 	// survivor's snapshot, so the next attempt does not repeat it.
 	soughtInVain map[lostValue]bool
+	// repaired is the node's count of repairs when those searches began. A later repair may have brought one of the values.
+	repaired uint64
 	// inDoubt are such values that a replica of this region may yet supply. No attempt begins until that is settled.
 	inDoubt     []*shardpb.LostValue
 	seekAgainAt machine.Instant
@@ -214,6 +216,9 @@ func (s *stream) fillIn(piece *shardpb.Seed, next func()) {
 // seek must come before a re-seed goes on without any value, since it ends by deleting all that this region had. It visits the values that
 // some replica has, and calls next. It ends this attempt at a re-seed instead, if a replica that is down or cannot be read may have one.
 func (s *stream) seek(lost []*shardpb.LostValue, visit func(key, value []byte), next func()) {
+	if repaired := s.shard.Repaired(); repaired != s.repaired {
+		s.soughtInVain, s.repaired = nil, repaired
+	}
 	lost = slices.DeleteFunc(lost, func(l *shardpb.LostValue) bool { return s.soughtInVain[lostValueOf(l)] })
 	if s.inDoubt = nil; len(lost) == 0 {
 		next()
