@@ -20,6 +20,10 @@ type Memory struct {
 	credentials, tenants table[int]
 }
 
+// A quota account that holds no more than quietBytes may take its credential to seven eighths. A credential's share shrinks when others
+// reserve what it has left free, so it can be over its share without having asked for more. Its quiet tenants must not pay for that.
+const quietBytes = 16 << 10
+
 // NewMemory returns so many bytes to share.
 func NewMemory(limit int) *Memory { return &Memory{limit: limit} }
 
@@ -78,7 +82,11 @@ func (m *Memory) fits(h Holding) bool {
 	if tenant == 0 && m.held <= m.limit/4 {
 		return true // or the largest ledger page could never be had from the smallest node
 	}
-	return 2*(tenant+h.Bytes)+credential+h.Bytes <= 3*(m.limit-m.held-h.Bytes)
+	free := m.limit - m.held - h.Bytes
+	if tenant+h.Bytes <= quietBytes {
+		return credential+h.Bytes <= 7*free
+	}
+	return 2*(tenant+h.Bytes)+credential+h.Bytes <= 3*free
 }
 
 func (m *Memory) add(p Account, bytes int) {

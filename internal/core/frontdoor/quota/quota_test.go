@@ -173,3 +173,21 @@ func TestAnItemThatIsRemovedLeavesNothingBehind(t *testing.T) {
 		t.Errorf("an empty queue remembers %d quota accounts", len(q.accounts))
 	}
 }
+
+func TestAQuietTenantHasRoomThoughAnotherCredentialTookHalfOfWhatItsOwnHadLeft(t *testing.T) {
+	m := NewMemory(64 * mib)
+	flood(m, "shop", 2)
+	flood(m, "other", 1)
+	flood(m, "shop", 2)
+	if !m.Fits(Holding{AccountOf("shop", "neighbour"), 8 << 10}) {
+		t.Errorf("a small request is refused with %d MiB free", 64-m.Held()/mib)
+	}
+}
+
+func TestQuietTenantsLeaveAnEighthHoweverManyTheyAre(t *testing.T) {
+	m := NewMemory(64 * mib)
+	flood(m, "shop", 10)
+	if flood(m, "shop", 100_000); m.Held() > 56*mib {
+		t.Errorf("they hold %d bytes", m.Held())
+	}
+}
