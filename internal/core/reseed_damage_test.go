@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -353,4 +354,45 @@ func TestAReseedKeepsARecordWhoseStandInTheSenderHasLost(t *testing.T) {
 	for _, region := range []pb.Region{east, west} {
 		equal(c, "the record", string(c.must(region, get("acme", "a", "")).GetGet().Value), scrambled("a"))
 	}
+}
+
+// East has a stand-in for a record, and West's only sound copy is on a node that is down and has been replaced. East then re-seeds West.
+// That node returns after the search for the record has failed, and before West gives up its old keys.
+func TestAReseedKeepsARecordThatIsRepairedDuringTheTransfer(t *testing.T) {
+	c := newClusterOf(t, 4, tinyBudget, func(c *core.Config) { c.Shards, c.ReplaceAfter, c.SnapshotPieceBytes = 1, 15*time.Second, 100 })
+	c.create("acme", east)
+	for i := range 200 {
+		c.must(east, put("acme", fmt.Sprint("k", i), noise(i, 200), ""))
+	}
+	c.must(east, put("acme", "z", scrambled("z"), ""))
+	c.putFiller(east, 100)
+	c.checkpoint()
+	var holder *node
+	for _, n := range c.nodes[west] {
+		if hasShard(n) && holder == nil && n != c.leader(west, 0) {
+			holder = n
+		} else if hasShard(n) {
+			c.spoil(n, "z")
+		}
+	}
+	c.spoilLogs("z", west)
+	holder.kill()
+	c.Run(5 * time.Second)
+	c.restartWith(east, nil)
+	c.Run(150 * time.Second)
+	equal(c, "that East has a stand-in", c.hasAlarm(east, "came with a re-seed"), true)
+
+	c.cut()
+	c.must(west, put("acme", "stranded", "1", ""))
+	c.isolate(west)
+	c.Run(10 * time.Second)
+	c.awaitOwner("acme", east)
+	c.putFiller(east, 30)
+	c.Run(20 * time.Second)
+	c.heal()
+	c.Run(4 * time.Second)
+	c.startNode(west, holder, holder.disk)
+	c.Run(300 * time.Second)
+	c.readsEverywhere(east, "z", scrambled("z"))
+	c.readsEverywhere(west, "z", scrambled("z"))
 }

@@ -82,6 +82,13 @@ have missed a value that is written off in the middle. So each step of a salvage
 That wait ends when the node is replaced, and a later review had the node return after the re-seed and erase the only copy. To put off the replacement would leave a shard with two replicas for as long as a dead node stays dead,
 so we did not build that. The leader's report now names its preserved log, and a replica that has moved away without preserving the same first copies its keys to a file (`leave` in `raft/replica/preserve.go`). The write still misses the ledger.
 
+### A search that a repair has overtaken
+
+A later review found two more ways past that search. A repair could end while the search ran, so that the leader no longer had damage and took a search that had missed a node for conclusive.
+And a search that had failed was remembered, although a node that returned during the transfer then repaired the record. Both times the switch of banks deleted the record.
+A search now looks for damage when it begins too, and any repair makes the node forget which searches had failed. Only the second case has a story; the first showed in 2 of 1,200 random runs.
+Each review so far has found another hole in the same place, because the receiver deletes its old bank on the strength of a search. Keeping that bank for as long as the shard has a stand-in would not depend on one. We have not built that.
+
 ### A stand-in that is damaged in turn
 
 A sender that has lost a stand-in knows only the stand-in's checksum, so the receiver's search missed the record, and the re-seed deleted it. The receiver now checks whether that checksum is of its own record's stand-in (`NameRecords`).
