@@ -960,7 +960,7 @@ var mutants = []mutant{
 		"refuse reads while catching up, and look again at a fixed pause",
 		[]edit{
 			{"frontdoor/router/read.go", "case r.remote.passRemote(j, refusal):", "case false:"},
-			{"frontdoor/router/pause.go", "max(now.Sub(j.began), retryPause)", "retryPause"},
+			{"frontdoor/router/pause.go", "max(now.Sub(j.began), retryPause)", "min(max(now.Sub(j.began), retryPause), retryPause)"},
 			{"frontdoor/router/read.go", "refusal := s.Refusal(j.GetRequest()); refusal != nil", "refusal := s.Refusal(j.GetRequest()); false"},
 		},
 		catcher{"test/simulation", "TestRecoveryUnderLoad"},

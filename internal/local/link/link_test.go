@@ -47,9 +47,10 @@ func (n *network) listen() net.Listener {
 	return l
 }
 
+// writePlan replaces the file in one step, since a link that is starting may be reading it.
 func (n *network) writePlan() {
 	content, err := json.Marshal(n.plan)
-	n.must(errors.Join(err, os.WriteFile(n.planPath, content, 0o600)))
+	n.must(errors.Join(err, os.WriteFile(n.planPath+".new", content, 0o600), os.Rename(n.planPath+".new", n.planPath)))
 }
 
 func (n *network) block(blocks ...Block) {
