@@ -147,6 +147,12 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Planted bugs](findings/planted-bugs.md): whether the tests can fail, and the nine that they first missed
 - [An outside audit](findings/an-outside-audit.md): a second checker, written from the documents alone, and what it found
 
+## Bugs
+
+Reviews of `cd3f5b49` reproduced 70 bugs, and later ones are numbered from 71. Each page says how its bug showed, what caused it, how it was fixed,
+what that cost and which test shows it.
+
+
 ## Old words and new
 
 The project once coined many words of its own. The entries keep them, while the code and the documents now use the standard terms.
