@@ -152,6 +152,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 Reviews of `cd3f5b49` reproduced 70 bugs, and later ones are numbered from 71. Each page says how its bug showed, what caused it, how it was fixed,
 what that cost and which test shows it.
 
+- [14. A replaced node deleted its keys without asking](bugs/14-a-replaced-node-deleted-its-keys-without-asking.md)
 
 ## Old words and new
 

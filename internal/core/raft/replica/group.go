@@ -180,7 +180,7 @@ func (g *Group) tend() bool {
 	switch {
 	case g.lead != nil:
 		return g.replicator.tendLeadership()
-	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0:
+	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0 && !g.eraser.abandoned():
 		g.eraser.eraseKeysToo("it is placed elsewhere")
 		return false
 	case g.leader != nil && !g.leader.up():
