@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -63,6 +64,7 @@ func (s *session) archive() archive.Cluster {
 
 // source leaves out a region that does not serve, and says if that makes what is read old.
 func (s *session) source() (archive.Cluster, error) {
+	began := time.Now()
 	answers := askEach(s, func(c *client.Client, ctx context.Context) (*pb.StatusResponse, error) {
 		return c.Status(ctx, &pb.StatusRequest{})
 	})
@@ -80,11 +82,31 @@ func (s *session) source() (archive.Cluster, error) {
 	case only == nil:
 		s.note("Warning: no region is serving. What is read may be old, or may turn out to be stranded.")
 		cluster.Regions = s.regions
-	case len(cluster.Regions) == 1 && only.TenantsOwned < only.Tenants && only.Link.GetLagSeconds() > caughtUp:
-		s.note("Warning: only %s is read, and the age of its copy of %s's tenants is %s.",
-			only.Region.Name(), only.Region.Other().Name(), lag(only.Link.LagSeconds))
+	case len(cluster.Regions) == 1 && only.Deposed != only.Region.Other():
+		if age, arrived := s.awaitCopy(only, began); !arrived {
+			s.note("Warning: only %s is read, and the age of its copy of %s's tenants is %s.", only.Region.Name(), only.Region.Other().Name(), lag(age))
+		}
 	}
 	return cluster, nil
+}
+
+// awaitCopy waits a little for a region to have all that the other had written at some moment. Lag is an upper bound,
+// so that is proved by a status that was asked for later than its own lag after that moment.
+func (s *session) awaitCopy(status *pb.StatusResponse, moment time.Time) (lagSeconds float64, arrived bool) {
+	region, lagSeconds := s.client.In(status.Region), status.Link.GetLagSeconds()
+	ctx, cancel := context.WithTimeout(s.ctx, regionTimeout)
+	defer cancel()
+	for {
+		asked := time.Since(moment)
+		status, err := region.Status(ctx, &pb.StatusRequest{})
+		if err != nil {
+			return lagSeconds, false
+		}
+		if lagSeconds = status.Link.GetLagSeconds(); lagSeconds <= asked.Seconds() || !status.Link.GetUp() {
+			return lagSeconds, lagSeconds <= asked.Seconds()
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
 }
 
 func describeTotals(t archive.Totals) string {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -12,8 +14,8 @@ func getCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "get TENANT KEY",
 		Short: "Print a record",
-		Long: `Prints the document; --json adds its ETag and a token. A read may be a moment old, unless --after gives
-it the token of a write.`,
+		Long: `Prints the document, with exactly its bytes unless that is to a terminal; --json adds its ETag and a
+token. A read may be a moment old, unless --after gives it the token of a write.`,
 		Example: `  homeport get acme order-1
   homeport get acme order-1 --region west --after "$(homeport put acme order-1 '{"crates": 12}')"`,
 		Args:              cobra.ExactArgs(2),
@@ -26,11 +28,24 @@ it the token of a write.`,
 			options = append(options, client.After(*after))
 		}
 		record, err := s.client.Get(s.ctx, args[0], args[1], options...)
-		if err == nil {
+		switch {
+		case err != nil:
+		case s.json || isTerminal(command.OutOrStdout()):
 			s.result(record, "%s", bytes.TrimSuffix(record.Value, []byte("\n")))
+		default:
+			_, err = s.out.Write(record.Value) // A line break would make another document of it, for a put that reads this.
 		}
 		return err
 	})
+}
+
+func isTerminal(w io.Writer) bool {
+	file, is := w.(*os.File)
+	if !is {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
 func afterFlag(command *cobra.Command) *string {

@@ -43,7 +43,12 @@ A TARGET is a node such as east-0, a region, witness, or a gateway such as gatew
 		part("isolate REGION", "east", "Cut a region from the other and from the witness", (*local.Cluster).Isolate),
 		whole("heal", "End every cut and isolation", (*local.Cluster).Heal),
 		part("kill TARGET", "east", "Send SIGKILL", (*local.Cluster).Kill),
-		part("start TARGET", "east", "Launch what is not running", (*local.Cluster).Start),
+		part("start TARGET", "east", "Launch what is not running, or is stopping", func(c *local.Cluster, target string) error {
+			if err := c.AwaitStopping(target); err != nil {
+				return err
+			}
+			return c.Start(target)
+		}),
 		part("pause TARGET", "west-1", "Send SIGSTOP", (*local.Cluster).Pause),
 		part("resume TARGET", "west-1", "Send SIGCONT", (*local.Cluster).Resume),
 		part("wipe NODE", "east-2", "Kill a node and empty its data folder", (*local.Cluster).Wipe),

@@ -3,6 +3,7 @@ package local
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"slices"
@@ -165,6 +166,29 @@ func (c *Cluster) Start(target string) error {
 		}
 		return c.launchMembers(s, members)
 	})
+}
+
+// AwaitStopping returns once each process of the target is gone, is paused or takes connections. One that was told to stop
+// runs on until it has answered its callers, and Start would take it for running.
+func (c *Cluster) AwaitStopping(target string) error {
+	var awaited []member
+	if err := c.on(target, func(_ *state, members []member) error { awaited = members; return nil }); err != nil {
+		return err
+	}
+	began := time.Now()
+	for _, m := range awaited {
+		for ; c.Running(m.name) && !c.paused(m.name) && !listens(m.http); time.Sleep(20 * time.Millisecond) {
+			if time.Since(began) > servingTimeout {
+				return fmt.Errorf("%s neither stops nor takes connections; its log is %s", m.name, c.LogPath(m.name))
+			}
+		}
+	}
+	return nil
+}
+
+func listens(address string) bool {
+	connection, err := net.DialTimeout("tcp", address, time.Second)
+	return err == nil && connection.Close() == nil
 }
 
 func (c *Cluster) errDown() error {

@@ -179,9 +179,11 @@ func (*Done) Descriptor() ([]byte, []int) {
 type ListTenantsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unspecified means any.
-	Owner         Region `protobuf:"varint,1,opt,name=owner,proto3,enum=homeport.v1.Region" json:"owner,omitempty"`
-	Cursor        string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Owner  Region `protobuf:"varint,1,opt,name=owner,proto3,enum=homeport.v1.Region" json:"owner,omitempty"`
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Limit  uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// As in GetTenantRequest.
+	Latest        bool `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +237,13 @@ func (x *ListTenantsRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListTenantsRequest) GetLatest() bool {
+	if x != nil {
+		return x.Latest
+	}
+	return false
 }
 
 type ListTenantsResponse struct {
@@ -322,7 +331,9 @@ type StrandedWrite struct {
 	// It was rescued from a damaged Raft log, and its client may have been refused. It has no seq, token or term.
 	OutcomeUnknown bool `protobuf:"varint,20,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
 	// It was made up from its records after damage, so it may lack its deletes, its idempotency key and any put that was overwritten since.
-	Incomplete    bool `protobuf:"varint,21,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,21,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Names the current documents that this answer shows, for ResolveRequest.if_current. Only an open item has it.
+	CurrentDigest string `protobuf:"bytes,30,opt,name=current_digest,json=currentDigest,proto3" json:"current_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +515,13 @@ func (x *StrandedWrite) GetIncomplete() bool {
 	return false
 }
 
+func (x *StrandedWrite) GetCurrentDigest() string {
+	if x != nil {
+		return x.CurrentDigest
+	}
+	return ""
+}
+
 // StrandedOp holds three documents. An empty one is absent.
 type StrandedOp struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -512,8 +530,10 @@ type StrandedOp struct {
 	Value   []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
 	Current []byte                 `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
 	// The conditions that the client set, if the outcome is unknown. A replay does not check them.
-	IfMatch       string `protobuf:"bytes,5,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
-	IfAbsent      bool   `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfMatch  string `protobuf:"bytes,5,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	IfAbsent bool   `protobuf:"varint,6,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	// Which of "before", "value" and "current" are the document null. In JSON those would look absent.
+	NullDocuments []string `protobuf:"bytes,7,rep,name=null_documents,json=nullDocuments,proto3" json:"null_documents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -588,6 +608,13 @@ func (x *StrandedOp) GetIfAbsent() bool {
 		return x.IfAbsent
 	}
 	return false
+}
+
+func (x *StrandedOp) GetNullDocuments() []string {
+	if x != nil {
+		return x.NullDocuments
+	}
+	return nil
 }
 
 // ListStrandedRequest pages through the ledger. A tenant's items come in the order they were written.
@@ -737,7 +764,9 @@ type ResolveRequest struct {
 	// Replay even over records that have changed since.
 	Force bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	// Answer with the item, but not its ops.
-	Brief         bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
+	// Replay only if the records still hold the documents that came with this current_digest. Force does not override it.
+	IfCurrent     string `protobuf:"bytes,5,opt,name=if_current,json=ifCurrent,proto3" json:"if_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +827,13 @@ func (x *ResolveRequest) GetBrief() bool {
 		return x.Brief
 	}
 	return false
+}
+
+func (x *ResolveRequest) GetIfCurrent() string {
+	if x != nil {
+		return x.IfCurrent
+	}
+	return ""
 }
 
 type ListTakeoversRequest struct {
@@ -3700,14 +3736,15 @@ var File_proto_homeportv1_admin_proto protoreflect.FileDescriptor
 const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1cproto/homeportv1/admin.proto\x12\vhomeport.v1\x1a\x1bproto/homeportv1/data.proto\"\x06\n" +
-	"\x04Done\"m\n" +
+	"\x04Done\"\x85\x01\n" +
 	"\x12ListTenantsRequest\x12)\n" +
 	"\x05owner\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"T\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06latest\x18\x04 \x01(\bR\x06latest\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xdd\x05\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x84\x06\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -3733,7 +3770,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0foutcome_unknown\x18\x14 \x01(\bR\x0eoutcomeUnknown\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x15 \x01(\bR\n" +
-	"incomplete\"\x9e\x01\n" +
+	"incomplete\x12%\n" +
+	"\x0ecurrent_digest\x18\x1e \x01(\tR\rcurrentDigest\"\xc5\x01\n" +
 	"\n" +
 	"StrandedOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
@@ -3741,7 +3779,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x18\n" +
 	"\acurrent\x18\x04 \x01(\fR\acurrent\x12\x19\n" +
 	"\bif_match\x18\x05 \x01(\tR\aifMatch\x12\x1b\n" +
-	"\tif_absent\x18\x06 \x01(\bR\bifAbsent\"\xa1\x01\n" +
+	"\tif_absent\x18\x06 \x01(\bR\bifAbsent\x12%\n" +
+	"\x0enull_documents\x18\a \x03(\tR\rnullDocuments\"\xa1\x01\n" +
 	"\x13ListStrandedRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x16\n" +
@@ -3751,12 +3790,14 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x14ListStrandedResponse\x120\n" +
 	"\x05items\x18\x01 \x03(\v2\x1a.homeport.v1.StrandedWriteR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
-	"\bcomplete\x18\x1e \x01(\bR\bcomplete\"f\n" +
+	"\bcomplete\x18\x1e \x01(\bR\bcomplete\"\x85\x01\n" +
 	"\x0eResolveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
-	"\x05brief\x18\x04 \x01(\bR\x05brief\"\x16\n" +
+	"\x05brief\x18\x04 \x01(\bR\x05brief\x12\x1d\n" +
+	"\n" +
+	"if_current\x18\x05 \x01(\tR\tifCurrent\"\x16\n" +
 	"\x14ListTakeoversRequest\"D\n" +
 	"\x15ListTakeoversResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.TakeoverR\x05items\"\x86\x03\n" +

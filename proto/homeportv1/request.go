@@ -59,6 +59,11 @@ func (r *Request) Token() string {
 	return cmp.Or(r.GetGet().GetAfter(), r.GetList().GetAfter(), r.GetGetTenant().GetAfter())
 }
 
+// Latest reports whether a read must follow a quorum read.
+func (r *Request) Latest() bool {
+	return r.GetGetTenant().GetLatest() || r.GetListTenants().GetLatest()
+}
+
 // Wait returns how long a request asks the server to wait for a token or a log entry.
 func (r *Request) Wait() time.Duration {
 	return time.Duration(cmp.Or(r.GetGet().GetWaitMs(), r.GetList().GetWaitMs(), r.GetGetTenant().GetWaitMs(), r.GetReadLog().GetWaitMs())) * time.Millisecond

@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -71,7 +75,31 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 		described.Ops = append(described.Ops, &pb.StrandedOp{
 			Key: op.Key, Before: before[i], Value: s.decompress(op.Value), Current: current[i], IfMatch: op.IfMatch, IfAbsent: op.IfAbsent,
 		})
+		nameNullDocuments(described.Ops[i])
 	}
+	if item.State == open && !isCreation(item) && !described.CurrentOmitted {
+		described.CurrentDigest = currentDigest(len(current), func(op int) []byte { return current[op] })
+	}
+}
+
+func nameNullDocuments(op *pb.StrandedOp) {
+	names := [...]string{"before", "value", "current"}
+	for i, document := range [...][]byte{op.Before, op.Value, op.Current} {
+		if string(bytes.TrimSpace(document)) == "null" {
+			op.NullDocuments = append(op.NullDocuments, names[i])
+		}
+	}
+}
+
+// currentDigest names the documents that an item's records hold, so that a replay can insist on those that an operator was shown.
+func currentDigest(ops int, document func(op int) []byte) string {
+	sum := sha256.New()
+	for op := range ops {
+		text := document(op)
+		sum.Write(binary.AppendUvarint(nil, uint64(len(text))))
+		sum.Write(text)
+	}
+	return idSpelling.EncodeToString(sum.Sum(nil)[:16])
 }
 
 // documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know.
@@ -91,4 +119,10 @@ func (s *source) documentBefore(w *shardpb.Entry, op int) []byte {
 		before.compressed = documentLeft(earlier.Write, w.Ops[op].Key)
 	}
 	return s.decompress(before.compressed)
+}
+
+// holdsAsShown reports whether stored records have the documents that a currentDigest names.
+func (s *source) holdsAsShown(stored [][]byte, digest string) bool {
+	return !slices.ContainsFunc(stored, isStandIn) &&
+		digest == currentDigest(len(stored), func(op int) []byte { return s.decompress(parseRecord(stored[op]).compressed) })
 }

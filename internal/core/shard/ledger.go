@@ -81,6 +81,13 @@ func TenantOfStranded(id string) (string, bool) {
 	return tenant, ok
 }
 
+// CompareStranded orders the ids of a tenant's items as the ledger lists them: in the order they were written.
+func CompareStranded(a, b string) int {
+	first, _, _ := parseItemID(a)
+	second, _, _ := parseItemID(b)
+	return slices.Compare(first, second)
+}
+
 func itemPosition(item *shardpb.Item) ownership.Position {
 	return stamped(item.Origin, item.Offset, item.Write)
 }

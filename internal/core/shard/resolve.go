@@ -79,6 +79,8 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 		return c.errTenantUndone(item)
 	case v.conflict != noConflict && !r.Request.Force:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
+	case isCreation(item) && r.Request.IfCurrent != "":
+		return pb.Errorf(pb.Code_CODE_INVALID, "a creation has no records, and takes no if_current")
 	case isCreation(item):
 		rs.replayCreation(c, name, item, r.Actor)
 		return nil
@@ -90,6 +92,9 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	before, e := rs.committer.overwritten(c, w.Tenant, w.Ops, nil)
 	if e != nil {
 		return e
+	}
+	if shown := r.Request.IfCurrent; shown != "" && !c.holdsAsShown(before, shown) {
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "a record has changed since the item was read; read it again, and decide on what it holds now")
 	}
 	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
 	if e != nil {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -98,23 +99,24 @@ func (c Cluster) sources(ctx context.Context, names []string) (map[string]source
 	return sources, nil
 }
 
-// describe returns those of the named tenants that a region has, or all that it has.
+// describe returns those of the named tenants that a region has, or all that it has. These are quorum reads, since a
+// follower may lack a write or a whole tenant that its region has acknowledged.
 func describe(ctx context.Context, region *client.Client, names []string) (tenants []*pb.Tenant, _ error) {
 	for _, name := range names {
-		switch t, err := region.Tenant(ctx, name); {
+		switch response, err := region.Do(ctx, latestTenant(name, "")); {
 		case err == nil:
-			tenants = append(tenants, t)
+			tenants = append(tenants, response.GetTenant())
 		case !errors.Is(err, client.ErrTenantNotFound):
 			return nil, err
 		}
 	}
-	if len(names) == 0 {
-		for t, err := range region.Tenants(ctx, 0) {
-			if err != nil {
-				return nil, err
-			}
-			tenants = append(tenants, t)
+	for more, cursor := len(names) == 0, ""; more; more = cursor != "" {
+		page := &pb.ListTenantsRequest{Cursor: cursor, Limit: limits.PageItems, Latest: true}
+		response, err := region.Do(ctx, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: page}})
+		if err != nil {
+			return nil, err
 		}
+		tenants, cursor = append(tenants, response.GetListTenants().GetItems()...), response.GetListTenants().GetNext()
 	}
 	return tenants, nil
 }

@@ -33,7 +33,8 @@ type line struct {
 	Value json.RawMessage
 	Text  string
 
-	home pb.Region
+	home   pb.Region
+	number int // in the input of an import
 }
 
 // member returns where a member of a line's object is decoded to, or nil if lines have none of that name.
@@ -62,9 +63,16 @@ func (l *line) request() *pb.Request {
 	if l.Key != "" {
 		return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: l.Tenant, Ops: []*pb.Op{{Key: l.Key, Value: l.Value}}}}}
 	}
-	// A tenant that was itself created above the highest AfterEpoch has an epoch that the field cannot hold.
 	create := &pb.CreateTenantRequest{Tenant: l.Tenant, Home: l.home, AfterEpoch: uint32(min(l.Epoch, math.MaxUint32))}
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}}
+}
+
+// creatable says why a tenant cannot be created above its line's epoch. The line is still good for a tenant that exists.
+func (l *line) creatable() error {
+	if l.Epoch > math.MaxUint32 {
+		return fmt.Errorf("no tenant can be created above epoch %d; if a lower one will do, create the tenant first", l.Epoch)
+	}
+	return nil
 }
 
 // appendTenant needs to escape no name, since names have only plain characters.
@@ -157,7 +165,7 @@ func lines(r io.Reader) iter.Seq2[*line, error] {
 				yield(nil, fmt.Errorf("line %d: %w", number, err))
 				return
 			}
-			if !yield(l, nil) {
+			if l.number = number; !yield(l, nil) {
 				return
 			}
 		}

@@ -28,6 +28,7 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 		return Totals{}, err
 	}
 	done := counter{progress: c.Progress}
+	var made receipts
 	var mu sync.Mutex
 	var failures []error
 	var working errgroup.Group
@@ -37,7 +38,8 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 			target := *own
 			target.Tenant = name
 			working.Go(func() error {
-				if err := c.restoreTenant(ctx, reader, &target, records, &done); err != nil {
+				if err := c.restoreTenant(ctx, reader, &target, records, &done, &made); err != nil {
+					made.drop(name)
 					mu.Lock()
 					defer mu.Unlock()
 					failures = append(failures, fmt.Errorf("tenant %s: %w", name, err))
@@ -50,25 +52,34 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 		return ctx.Err() == nil && len(failures) < mostFailures
 	})
 	err = errors.Join(working.Wait(), err)
-	return done.totals, errors.Join(append(failures, err)...)
+	undone := c.confirm(ctx, &made)
+	done.totals.Tenants -= len(undone)
+	return done.totals, errors.Join(append(append(failures, undone...), err)...)
 }
 
-func (c Cluster) restoreTenant(ctx context.Context, reader *snapshot.Reader, own *line, wanted map[string][]byte, done *counter) error {
-	t, err := c.ensure(ctx, own)
-	if err == nil && slices.Contains(c.Regions, t.Owner) {
-		t, err = c.Client.In(t.Owner).Tenant(ctx, t.Name) // so that the latest writes are undone too
+func (c Cluster) restoreTenant(ctx context.Context, reader *snapshot.Reader, own *line, wanted map[string][]byte, done *counter, made *receipts) error {
+	if err := c.ensure(ctx, own); err != nil {
+		return err
 	}
+	t, err := c.atOwner(ctx, own.Tenant, "") // so that the latest writes are undone too
 	if err != nil {
 		return err
+	}
+	if slices.Contains(c.Regions, t.Owner) {
+		reader = reader.In(t.Owner)
 	}
 	present, err := reader.Including(ctx, t)
 	if err != nil {
 		return err
 	}
+	// What is left alone is right only for as long as the writes that made it so are in force.
+	made.keep(t.Name, &pb.CommitResponse{Token: present.Token, Seq: present.Seq})
 	for _, b := range differences(present.Records, wanted) {
-		if _, err := c.Client.Commit(ctx, t.Name, b.ops); err != nil {
+		saved, err := c.Client.Commit(ctx, t.Name, b.ops)
+		if err != nil {
 			return err
 		}
+		made.keep(t.Name, saved)
 		puts := len(slices.DeleteFunc(slices.Clone(b.ops), func(op *pb.Op) bool { return op.Value == nil }))
 		done.add(Totals{Records: puts, Deleted: len(b.ops) - puts})
 	}
@@ -76,14 +87,22 @@ func (c Cluster) restoreTenant(ctx context.Context, reader *snapshot.Reader, own
 	return nil
 }
 
-// differences returns the commits that turn one set of records into another.
+// differences returns the commits that turn one set of records into another. The changes that free room come first, so
+// a tenant that fits its quota before and after also fits it in between.
 func differences(present, wanted map[string][]byte) (commits []*batch) {
 	all := maps.Clone(present)
 	maps.Copy(all, wanted)
+	var shrinking, growing []string
 	for _, key := range slices.Sorted(maps.Keys(all)) {
-		if bytes.Equal(present[key], wanted[key]) {
-			continue
+		switch {
+		case bytes.Equal(present[key], wanted[key]):
+		case len(wanted[key]) < len(present[key]):
+			shrinking = append(shrinking, key)
+		default:
+			growing = append(growing, key)
 		}
+	}
+	for _, key := range append(shrinking, growing...) {
 		if len(commits) == 0 || commits[len(commits)-1].full() {
 			commits = append(commits, new(batch))
 		}

@@ -81,10 +81,11 @@ func unknown(id string) error {
 // Choice is the ids of some writes, by tenant, in the order that they are to be resolved.
 type Choice map[string][]string
 
-// Named chooses writes by their ids.
+// Named chooses writes by their ids. Each tenant's come in the order they were written, whatever the order of the ids,
+// or a forced replay would end on an older write.
 func Named(ids []string) (Choice, error) {
 	choice := Choice{}
-	for _, id := range ids {
+	for _, id := range slices.Compact(slices.SortedFunc(slices.Values(ids), shard.CompareStranded)) {
 		tenant, ok := shard.TenantOfStranded(id)
 		if !ok {
 			return nil, unknown(id)

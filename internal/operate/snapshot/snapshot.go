@@ -53,6 +53,9 @@ func NewReader(ctx context.Context, c *client.Client) (*Reader, error) {
 	return &Reader{c, int(status.ShardCount)}, nil
 }
 
+// In returns a reader that asks only one region.
+func (r *Reader) In(region pb.Region) *Reader { return &Reader{r.client.In(region), r.shards} }
+
 // Take returns a snapshot at or after a token, which may be empty.
 func (r *Reader) Take(ctx context.Context, tenant, after string) (s *Snapshot, err error) {
 	for attempt := range attempts {

@@ -37,12 +37,12 @@ func (r *reader) read(j *job) {
 		j.Floor = r.relay.floors[j.Group]
 		j.Latest = j.Latest || j.Floor == 0
 		r.relay.pass(j, nil, errNotHere(j))
-	case j.source != client && (j.Latest || s.AppliedIndex() < j.Floor):
+	case j.GetRequest().Latest() || j.source != client && (j.Latest || s.AppliedIndex() < j.Floor):
 		s.Barrier(func(err error) {
 			switch {
 			case j.answered():
 			case err != nil:
-				r.jobs.decline(j, errNotHere(j))
+				r.relay.pass(j, s, errNotHere(j))
 			default:
 				j.confirmed = s.AppliedIndex()
 				r.readHere(j, s)

@@ -24,6 +24,7 @@ var (
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
 		"StrandedWrite.conflict_key", "StrandedWrite.home", "StrandedWrite.before_omitted", "StrandedWrite.current_omitted",
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedOp.if_match", "StrandedOp.if_absent",
+		"StrandedWrite.current_digest", "StrandedOp.null_documents",
 		"Loss.cleared_by", "Loss.cleared_unix_ms", "LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
 )
 

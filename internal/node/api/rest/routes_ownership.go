@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"encoding/json"
 	"net/http"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -152,13 +153,24 @@ func listStranded(in *input) *pb.Request {
 }
 
 type replay struct {
-	Force flag `json:"force,omitempty" doc:"Replay even over records that have changed since."`
+	Force     flag   `json:"force,omitempty" doc:"Replay even over records that have changed since."`
+	IfCurrent digest `json:"if_current,omitempty" doc:"The item's current_digest. Replay only if its records still hold the documents that came with that, even by force."`
+}
+
+// digest is never empty or null, which would make a guarded replay an unguarded one.
+type digest string
+
+func (d *digest) UnmarshalJSON(value []byte) error {
+	if json.Unmarshal(value, (*string)(d)) != nil || *d == "" {
+		return validate.Invalid("if_current must be an item's current_digest, not %.50s", value)
+	}
+	return nil
 }
 
 func postReplay(in *input) *pb.Request {
 	var body replay
 	in.decode(smallBody, &body)
-	return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: in.text(idParameter), Force: bool(body.Force)}}}
+	return &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: in.text(idParameter), Force: bool(body.Force), IfCurrent: string(body.IfCurrent)}}}
 }
 
 func postDiscard(in *input) *pb.Request {

@@ -17,6 +17,8 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+const longestDigest = 64
+
 // Request refuses a request whose form is wrong, and cuts its wait to the longest allowed. What only
 // the core can read, such as a token or a cursor, is checked for size alone.
 func Request(request *pb.Request) *pb.Error {
@@ -38,7 +40,9 @@ func Request(request *pb.Request) *pb.Error {
 		r := body.GetTenant
 		return cmp.Or(validName("tenant", r.Tenant), validWait(r.After, &r.WaitMs))
 	case *pb.Request_Resolve:
-		return validID(body.Resolve.Id)
+		r := body.Resolve
+		return cmp.Or(validID(r.Id), That(len(r.IfCurrent) <= longestDigest, "if_current must be an item's current_digest"),
+			That(r.IfCurrent == "" || !r.Discard, "a discard overwrites nothing, and takes no if_current"))
 	case *pb.Request_ReadLog:
 		r := body.ReadLog
 		return cmp.Or(Region("origin", r.Origin), validPage(r.Mark, r.Limit), validWait("", &r.WaitMs))

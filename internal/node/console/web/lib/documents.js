@@ -20,7 +20,11 @@ export function parseLedger(text) {
       previous = token;
     }
   }
-  return JSON.parse(quoted + text.slice(copied));
+  const answer = JSON.parse(quoted + text.slice(copied));
+  for (const op of (answer.items ?? [answer]).flatMap(item => item.ops ?? [])) {
+    for (const name of op.null_documents ?? []) op[name] = 'null';
+  }
+  return answer;
 }
 
 /** Reads on to the end of a value, of which `depth` brackets are open already. */

@@ -12,23 +12,23 @@ import { comparison } from './comparison.js';
 const states = { open: 'Open', replayed: 'Replayed', discarded: 'Discarded', superseded: 'Superseded', any: 'All' };
 
 // Refusals that leave one write open, and say nothing of the next.
-const aboutOneWrite = new Set(['precondition_failed', 'conflict', 'tenant_not_found', 'too_large']);
+const aboutOneWrite = new Set(['precondition_failed', 'conflict', 'tenant_not_found', 'too_large', 'quota_exceeded']);
 
 const list = (tenant, state, cursor, limit) => getPage('stranded', { tenant, kind: 'any', state: state !== 'any' && state, cursor, limit }, parseLedger);
 const resolve = (item, how, body) => post(`stranded/${item.id}/${how}`, body, parseLedger);
 
 // An answer leaves out those of these members that are not set.
-const update = (item, fresh) => Object.assign(item, { problem: null, conflict_key: '', before_omitted: false, current_omitted: false }, fresh);
+const update = (item, fresh) => Object.assign(item, { problem: null, conflict_key: '', before_omitted: false, current_omitted: false, current_digest: undefined }, fresh);
 
 export function ledger({ cluster, parameters: { tenant = '', state = 'open', cursor } }) {
   const page = watch(() => list(tenant, state, cursor, 25));
 
-  /** A decided item stays where it is, and its neighbours learn what its records now hold. */
+  /** A decided item stays where it is, and its decided neighbours learn what its records now hold. Open ones are read again. */
   function learn(resolved) {
     const current = new Map(resolved.current_omitted ? [] : resolved.ops.map(op => [op.key, op.current]));
     for (const item of page.value.items.filter(each => each.tenant === resolved.tenant)) {
       if (item.id === resolved.id) update(item, resolved);
-      if (item.current_omitted) continue;
+      if (item.current_omitted || item.state === 'open') continue;
       item.ops = item.ops.map(op => (current.has(op.key) && current.get(op.key) !== op.current ? { ...op, current: current.get(op.key) } : op));
     }
     redraw();
@@ -43,8 +43,8 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
   const learnOne = resolved => judgeAgain(resolved.tenant).then(() => learn(resolved));
   const group = ([name, items]) => h('section.stranded-group', { key: name },
     h('header', h('h2', tenantLink(name)), items.some(item => item.state === 'open') && h('.actions',
-      h('button.quiet', { onclick: () => resolveAll(name, 'replay', learn, judgeAgain) }, 'Replay all…'),
-      h('button.quiet', { onclick: () => resolveAll(name, 'discard', learn, judgeAgain) }, 'Discard all…'))),
+      h('button.quiet', { onclick: () => resolveAll(name, items, 'replay', learn, judgeAgain) }, 'Replay all…'),
+      h('button.quiet', { onclick: () => resolveAll(name, items, 'discard', learn, judgeAgain) }, 'Discard all…'))),
     items.map((item, i) => stranded(item, items.slice(0, i), learnOne)));
   const groups = ({ items, next, complete }) => [
     !complete && h('p.notice.warn', { role: 'status' }, incomplete(cluster.status)),
@@ -94,13 +94,7 @@ function stranded(item, earlier, learn) {
   let advice = prospect(item, earlier);
   if (!open) advice = item.state === 'superseded' ? 'Its client retried it.' : `By ${item.resolved_by}, ${moment(item.resolved_unix_ms)}.`;
 
-  const replay = () => resolve(item, 'replay', {}).then(learn, async problem => {
-    // Before anyone is offered to overwrite the records, they are read again.
-    const again = await list(item.tenant, 'any', item.id, 1).catch(() => null);
-    if (again?.items[0]?.id === item.id) await learn(again.items[0]);
-    item.problem = problem;
-    redraw();
-  });
+  const replay = () => resolve(item, 'replay', {}).then(learn, problem => showRefusal(item, learn, problem));
   return h('article.panel.stranded', { key: item.id },
     h('header',
       h('div',
@@ -114,6 +108,14 @@ function stranded(item, earlier, learn) {
     item.kind !== 'creation' && comparison(item));
 }
 
+/** Before anyone is offered to overwrite the records, they are read again. */
+async function showRefusal(item, learn, problem) {
+  const again = await list(item.tenant, 'any', item.id, 1).catch(() => null);
+  if (again?.items[0]?.id === item.id) await learn(again.items[0]);
+  item.problem = problem;
+  redraw();
+}
+
 const nameOf = item => `${item.kind === 'creation' ? 'the creation' : `seq ${count(item.seq)}`} of ${item.tenant}`;
 
 function discard(item, learn) {
@@ -125,39 +127,56 @@ function discard(item, learn) {
   }));
 }
 
+/** Overwrites only the documents that the page showed when it asked. If one has changed, the page shows the new one. */
 function force(item, learn) {
+  const order = { force: true, if_current: item.current_digest };
+  const refused = problem => (problem.code === 'precondition_failed' ? showRefusal(item, learn, problem) : Promise.reject(problem));
   confirm(() => ({
     name: `Replay ${nameOf(item)} anyway`,
     verb: item.kind === 'creation' ? 'Replay' : 'Overwrite',
     body: () => h('p', item.kind === 'creation'
       ? 'This says that the tenant that has the name now is the same one. It is left as it is, and the stranded writes may then be replayed into it.'
       : `The stranded write replaces whatever its ${item.ops.length > 1 ? 'records hold' : 'record holds'} now, whole. Nothing is merged.`),
-    act: () => resolve(item, 'replay', { force: true }).then(learn),
+    act: () => resolve(item, 'replay', order).then(learn, refused),
   }));
 }
 
-/** Decides all of a tenant's open writes, in the order they were written. It never forces one. */
-function resolveAll(tenant, how, learn, judgeAgain) {
+async function openIds(tenant) {
+  const ids = [];
+  let cursor;
+  do {
+    const page = await list(tenant, 'open', cursor, 100);
+    ids.push(...page.items.map(item => item.id));
+    cursor = page.next;
+  } while (cursor);
+  return ids;
+}
+
+/**
+ * Decides a tenant's open writes, in the order they were written. It never forces one. The writes are chosen and counted
+ * before it asks, so one that reaches the ledger while the dialog is open is left alone.
+ */
+function resolveAll(tenant, onPage, how, learn, judgeAgain) {
   const replays = how === 'replay';
+  const chosen = watch(() => openIds(tenant));
   const run = { done: 0, left: 0, ended: false };
   async function work(open) {
-    let cursor;
-    do {
-      const page = await list(tenant, 'open', cursor, 100);
-      for (const item of page.items) {
-        if (open.aborted) return;
-        try {
-          const resolved = await resolve(item, how, replays ? {} : undefined);
-          run.done++;
-          learn(resolved);
-        } catch (problem) {
-          if (!aboutOneWrite.has(problem.code)) throw problem;
-          run.left++;
-        }
+    for (const id of chosen.value) {
+      if (open.aborted) return;
+      try {
+        const resolved = await resolve({ id }, how, replays ? {} : undefined);
+        run.done++;
+        learn(resolved);
+      } catch (problem) {
+        if (!aboutOneWrite.has(problem.code)) throw problem;
+        run.left++;
       }
-      cursor = page.next;
-    } while (cursor);
+    }
   }
+  const scope = ids => {
+    const unseen = ids.filter(id => !onPage.some(item => item.id === id)).length;
+    return `This is ${plural(ids.length, 'write')}${unseen ? `, including ${count(unseen)} that this page does not show` : ''}. `;
+  };
   const outcome = () => h('.outcome', { role: 'status' },
     h('p', badge(run.problem ? 'failed' : run.ended ? 'done' : 'running'), ` ${plural(run.done, 'write')} ${how}ed.`),
     run.left > 0 && h('p', `${plural(run.left, 'write')} left as they were, since they conflict or have been decided.`),
@@ -167,9 +186,13 @@ function resolveAll(tenant, how, learn, judgeAgain) {
     name: `${replays ? 'Replay' : 'Discard'} all open writes of ${tenant}`,
     verb: replays ? 'Replay all' : 'Discard all',
     phrase: !replays && 'discard all',
-    body: () => h('p', 'This includes any on other pages. ', replays
-      ? 'They are made again in their order. One whose records have changed since is left open.'
-      : 'Their clients were told that they were saved. They stay in the ledger, but can no longer be replayed.'),
+    ready: () => chosen.value !== undefined,
+    body: () => [
+      h('p', chosen.value ? scope(chosen.value) : 'Counting them… ', replays
+        ? 'They are made again in their order. One whose records have changed since is left open.'
+        : 'Their clients were told that they were saved. They stay in the ledger, but can no longer be replayed.'),
+      trouble(chosen.problem),
+    ],
     act() {
       work(open).catch(problem => { run.problem = problem; }).then(() => {
         run.ended = true;
