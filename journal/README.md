@@ -153,6 +153,10 @@ Reviews of `cd3f5b49` reproduced 70 bugs, and later ones are numbered from 71. E
 what that cost and which test shows it.
 
 - [14. A replaced node deleted its keys without asking](bugs/14-a-replaced-node-deleted-its-keys-without-asking.md)
+- [10. A restore trusted a stale copy](bugs/10-restore-trusted-a-stale-copy.md)
+- [11. A restore and an import missed a takeover that undid their work](bugs/11-restore-and-import-missed-a-takeover.md)
+- [12. A backup missed acknowledged writes](bugs/12-a-backup-missed-acknowledged-writes.md)
+- [24. Decisions on the ledger covered what was not shown](bugs/24-decisions-covered-what-was-not-shown.md)
 
 ## Old words and new
 
