@@ -21,7 +21,7 @@ far: [10.0.2.10:7102, 10.0.2.11:7102, 10.0.2.12:7102] # a few nodes of the other
 # The cluster: the same everywhere. The name and the shard count can never change.
 cluster: tidewell
 shards: 48
-witness: 10.0.3.10:7102 # leave it out to run on two sites
+witness: 10.0.3.10:7102 # leave it out to run on two sites; to add or remove it, read docs/runbooks/settings-differ.md
 certs: /etc/homeport/certs
 admin-token-file: /etc/homeport/admin.token
 log-format: json

@@ -157,6 +157,8 @@ what that cost and which test shows it.
 - [11. A restore and an import missed a takeover that undid their work](bugs/11-restore-and-import-missed-a-takeover.md)
 - [12. A backup missed acknowledged writes](bugs/12-a-backup-missed-acknowledged-writes.md)
 - [24. Decisions on the ledger covered what was not shown](bugs/24-decisions-covered-what-was-not-shown.md)
+- [28. One node's settings decided for its region](bugs/28-one-nodes-settings-decided-for-its-region.md)
+- [29. An operator's word was carried out minutes after it was given](bugs/29-a-word-waited-for-hung-disks.md)
 
 ## Old words and new
 

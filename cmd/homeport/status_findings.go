@@ -78,6 +78,8 @@ var risks = []finding{
 		func(r, _ *status) bool { return len(r.NodesSilent) > 0 }},
 	{"disk-lost", "But %[1]s has replicas that are behind; stop none of its nodes.",
 		func(r, _ *status) bool { return r.CopiesBehind > 0 }},
+	{"settings-differ", "But not all nodes have the settings that are in force in %[1]s.",
+		func(r, _ *status) bool { return hasAlarm(r, "the settings of ") }},
 	{"witness-gone", "But %[1]s cannot reach the witness.",
 		func(r, _ *status) bool { return r.Witness == "down" }},
 }

@@ -90,8 +90,17 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		Retention: cmp.Or(c.LogRetention, DefaultLogRetention), BudgetBytes: cmp.Or(c.LogBudgetBytes, DefaultLogBudgetBytes),
 		UndoStepEntries: c.UndoStepEntries, SnapshotPieceBytes: c.SnapshotPieceBytes,
 	})
+	mismatches := func() (alarms []string) {
+		if c.Mismatches != nil {
+			alarms = c.Mismatches()
+		}
+		if refusal := l.SettingsRefused(); refusal != "" {
+			alarms = append(alarms, refusal)
+		}
+		return alarms
+	}
 	r := router.New(m, c.Shards, router.Parts{
-		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, Mismatches: c.Mismatches, PassedBytes: c.PassedBytes,
+		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, Mismatches: mismatches, PassedBytes: c.PassedBytes,
 		TenantCacheBytes: c.TenantCacheBytes, HandoverBytes: c.HandoverBytes, DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
 	})
 	host, err := replica.Open(m, replica.Config{

@@ -464,6 +464,16 @@ var mutants = []mutant{
 		catcher{"internal/core/region/witness", "TestItTellsOfNoVoteThatALateAskMayRelease"},
 	},
 	{
+		"let the leader's own setting say that there is no witness",
+		[]edit{{"region/lease/settings.go", "return k.leaseRecord.GetSettings().TwoSites()", "return k.config.Witness == \"\""}},
+		catcher{"internal/core", "TestALeaderThatLacksTheWitnessSettingActsAsItsRegionAgreed"},
+	},
+	{
+		"concede while the log holds a takeover",
+		[]edit{{"region/lease/uptime.go", " && k.wordProposed == 0", ""}},
+		catcher{"internal/core", "TestARegionConcedesNothingWhileItsLogHoldsATakeover"},
+	},
+	{
 		"let a vouch stand in for the witness",
 		[]edit{{"region/lease/amend.go", "true, c.GetFailoverTerm().IsSurvivor(k.region)", "true, true"}},
 		catcher{"internal/core/region/lease", "TestAVouchDoesNotStandInForAWitnessThatMayYetVote"},

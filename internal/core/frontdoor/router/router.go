@@ -50,7 +50,7 @@ type Parts struct {
 	Usage *quota.Usage
 	// Traffic, if set, reports the node's traffic for the region's status.
 	Traffic func() *pb.NodeTraffic
-	// Mismatches, if set, describes the peers whose release this node cannot work with.
+	// Mismatches, if set, describes the peers whose release this node cannot work with, and its own settings if they are refused.
 	Mismatches func() []string
 }
 

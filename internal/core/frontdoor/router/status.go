@@ -151,6 +151,9 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 		"%s had been down before it took over; if %s had taken over first, %[1]s may write under lower epochs than %[2]s did until they meet", here, other)
 	raise(standing.Vouched && !standing.RemoteDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
+	raise(standing.WordHeldUp, "%s is taking over on an operator's word, and its directory's disks have yet to record that; do not vouch for %s", here, other)
+	raise(standing.WitnessUnsettled, "the settings of %s and %s have yet to agree on whether there is a witness, so a cut would stop both; "+
+		"give every node of both the same", here, other)
 	raise(!standing.LinkUp, "%s cannot be reached", other)
 	raise(status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
 		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))

@@ -23,6 +23,8 @@ type order struct {
 	reason string
 	word   Word
 	given  machine.Instant
+	// rehearsed says that the directory has committed something since. See dropStaleWords.
+	rehearsed bool
 }
 
 // amendment is a lease record to replace the current one.
@@ -36,13 +38,23 @@ type amendment struct {
 	word bool
 	// proposes says that it proposes an epoch bump for this region's restart.
 	proposes bool
+	// rehearses is the order for whose sake it commits a lease record that is unchanged.
+	rehearses *order
 }
 
 // amend returns the next change that the lease record needs, or nil. Each is worked out afresh from the
 // current lease record, so one that is lost with its leader is simply made again by the next.
 func (k *keeper) amend(now machine.Instant) *amendment {
 	c := k.leaseRecord.CloneVT()
+	if c.GetSettings() == nil {
+		return k.firstSettings(now, c)
+	}
+	if a := k.amendSettings(now, c); a != nil {
+		return a
+	}
 	switch {
+	case k.order != nil && !k.order.rehearsed:
+		return &amendment{leaseRecord: c, rehearses: k.order}
 	case k.vouch:
 		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
 		k.confirm(c)
@@ -154,6 +166,9 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 	if a.vouch {
 		k.vouch, k.vouched, k.share.vouchedAt = false, now, proposed
+	}
+	if a.rehearses != nil {
+		a.rehearses.rehearsed = true
 	}
 	if a.proposes {
 		k.proposedEpochBumps = a.leaseRecord.GetReservation().GetProposed()

@@ -3,6 +3,8 @@ package lease
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -43,6 +45,10 @@ type keeper struct {
 	// vouched is when the lease record last took a vouch, or else when this leadership began.
 	vouched machine.Instant
 
+	// wordProposed is when the takeover on an operator's word that is being committed was proposed, or zero. See requests.go.
+	wordProposed machine.Instant
+
+	settling
 	epochBumping
 	wishes
 }
@@ -53,6 +59,7 @@ func newKeeper(c Config, v *view, now machine.Instant) *keeper {
 	return &keeper{
 		config: c, region: v.share.region, share: &v.share, link: &v.link,
 		began: now, awake: now, lastBeat: now, outstanding: now.Add(Longest.WaitOut()), remoteLength: Longest, vouched: now,
+		settling: settling{settingsChanged: now},
 	}
 }
 
@@ -74,6 +81,9 @@ func (k *keeper) observe(now machine.Instant, c *leasepb.LeaseRecord, incarnatio
 	}
 	if c.GetAttempt() != k.leaseRecord.GetAttempt() {
 		k.voteRequested = 0
+	}
+	if c != k.leaseRecord && !proto.Equal(c.GetSettings(), k.leaseRecord.GetSettings()) {
+		k.settingsChanged = now
 	}
 	k.founding = (k.founding || c.GetIncarnation() == 0) && k.share.expires == 0
 	k.leaseRecord, k.incarnation = c, incarnation
@@ -126,7 +136,7 @@ func (k *keeper) grantsItself(now machine.Instant) bool {
 		return now.Sub(k.awake) >= listen // the witness holds the vote, so it gives none to the other region
 	default:
 		// Either there is no witness, or the other region has been down and so cannot ask for its vote.
-		return k.config.Witness == "" || k.leaseRecord.GetAlone()
+		return k.twoSites() || k.leaseRecord.GetAlone()
 	}
 }
 
@@ -149,6 +159,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: k.concedes(),
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
 		Reservation: k.leaseRecord.GetReservation(),
+		Settings:    k.leaseRecord.GetSettings(),
 	}
 }
 
@@ -158,6 +169,9 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 	asked := machine.Instant(a.GetAsked().GetInstant())
 	if asked < k.began {
 		return
+	}
+	if asked >= k.remoteHeard {
+		k.remoteSettings = a.GetSettings()
 	}
 	k.remoteHeard, k.remoteUnsure = max(k.remoteHeard, asked), k.remoteUnsure || a.GetUnsure()
 	k.remoteReservation = k.remoteReservation.Max(a.GetReservation())
@@ -215,5 +229,7 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		RemoteUp:        k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout,
 		Absent:          !k.share.present(now),
 		LinkCut:         k.linkCut(now),
+		Settings:        k.leaseRecord.GetSettings(),
+		WordHeldUp:      k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,
 	}
 }

@@ -89,6 +89,7 @@ func (l *leadership) afterBarrier(f func()) {
 // otherwise take grants from a boot of the witness that has been replaced too.
 func (l *leadership) beat() {
 	s, asked := l.s, l.s.m.Now()
+	l.keeper.proposed, l.keeper.allProposed = s.proposals.of(s.directory.Near(), asked)
 	l.afterBarrier(func() {
 		now := s.m.Now()
 		ask := l.keeper.beat(asked, now)
@@ -97,8 +98,8 @@ func (l *leadership) beat() {
 		for _, peer := range l.remoteTargets(now) {
 			s.send(peer, e)
 		}
-		if s.config.Witness != "" {
-			s.send(machine.Peer{Site: machine.Witness, Address: s.config.Witness}, e)
+		if address := l.keeper.witnessAddress(); address != "" {
+			s.send(machine.Peer{Site: machine.Witness, Address: address}, e)
 		}
 	})
 	l.advance()
@@ -123,6 +124,9 @@ func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
 	case fromRemote && e.GetAsk() != nil:
 		l.remoteLeader = from.Peer
 		l.afterBarrier(func() {
+			if k.leaseRecord.GetSettings() == nil {
+				return // the other region must not go on before it can compare them with its own
+			}
 			answer := k.answer(s.m.Now(), e.GetAsk())
 			s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_RegionAnswer{RegionAnswer: answer}})
 		})
@@ -157,8 +161,11 @@ func (l *leadership) swap() {
 		return
 	}
 	l.swapping = true
+	if a.word && !a.vouch {
+		l.keeper.wordProposed = proposed
+	}
 	s.directory.Swap(leaseRecordName, l.version, codec.Encode(a.leaseRecord), func(err error) {
-		l.swapping = false
+		l.swapping, l.keeper.wordProposed = false, 0
 		if err != nil || s.leadership() != l {
 			return // the next beat starts again from whichever lease record stands
 		}

@@ -102,7 +102,7 @@ func (l *leadership) answerOrder() {
 	case k.current() && k.isSurvivor():
 		l.endOrder(nil)
 	case l.swapping || k.order.word == WitnessStoppedToo || k.overridden(l.s.m.Now()):
-	case k.config.Witness == "":
+	case k.twoSites():
 		l.endOrder(needsConfirmDown(k.region, "there is no witness to vote"))
 	case l.s.m.Now().Sub(k.order.given) < limits.VoteWait:
 	case k.order.word == RegionDown:
@@ -117,6 +117,10 @@ func (l *leadership) answerOrder() {
 
 // dropStaleWords runs before each amendment, so none rests on a word that its giver has given up on.
 // An earlier one that failed may yet be applied.
+//
+// Nothing can be taken out of the directory's log again, and hung disks can keep it there for minutes. So an order first
+// has the directory commit an amendment that changes nothing, and goes ahead only if it is still fresh after that. The disks may yet hang
+// between the two. The region then concedes nothing, so the other, which was down, stays fenced as if the takeover were done.
 func (l *leadership) dropStaleWords(now machine.Instant) {
 	stale := func() *pb.Error {
 		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the directory could not record it in time; look at the status, and send it again")

@@ -30,7 +30,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Config is the same on every node of a region, but for Length.
+// Config is a node's own settings. All but Length count only once the region has agreed on them: see settings.go.
 type Config struct {
 	// Length is that of the leases which this node asks for while it leads the directory. Zero means Default.
 	Length Length
@@ -53,6 +53,10 @@ type Service struct {
 	leading *leadership
 	backlog backlog
 	lapses  uint64
+
+	proposals proposals
+	// refusal is the one that was last logged.
+	refusal string
 }
 
 type view struct {
@@ -63,7 +67,7 @@ type view struct {
 // New starts the service. Call it on the loop.
 func New(m machine.Machine, d *directory.Service, c Config) *Service {
 	c.Length = cmp.Or(c.Length, Default)
-	s := &Service{m: m, directory: d, config: c}
+	s := &Service{m: m, directory: d, config: c, proposals: proposals{}}
 	s.view.share.region = m.Self().Site.Region()
 	s.publish()
 	machine.Receive(m, machine.TopicLease, s.receiveNear)
@@ -86,8 +90,8 @@ func (s *Service) Holds(term uint64) bool {
 func (s *Service) Standing() Standing {
 	v := s.published.Load()
 	failoverTerm, bulletin := v.share.failoverTerm, v.share.bulletin
-	witness := "down"
-	if s.config.Witness == "" {
+	witness, settings := "down", s.agreedSettings(v)
+	if settings.TwoSites() {
 		witness = "none"
 	} else if bulletin.GetWitnessUp() {
 		witness = "up"
@@ -97,6 +101,7 @@ func (s *Service) Standing() Standing {
 		OldLeaseExpired: bulletin.GetOldLeaseExpired(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(), VouchedAt: v.share.vouchedAt,
 		Absent: bulletin.GetAbsent(), EpochBumps: failoverTerm.GetEpochBumps(), Skip: skipOf(failoverTerm, v.share.region),
 		LinkUp: v.link.up(s.m.Now()), RemoteDirectoryUp: bulletin.GetRemoteUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
+		WitnessUnsettled: settings.GetUnsettled(), WordHeldUp: bulletin.GetWordHeldUp(),
 	}
 }
 
@@ -113,6 +118,8 @@ func (s *Service) publish() {
 
 func (s *Service) tick() {
 	now := s.m.Now()
+	s.proposals[s.m.Self().Name] = proposal{s.config.settings(), now}
+	s.logRefusal()
 	if l := s.leadership(); l != nil {
 		l.beat()
 	}
@@ -128,8 +135,9 @@ func (s *Service) probe() {
 		s.send(peer, ping)
 	}
 	// The witness hears only the directory's leader. If that has fallen silent in a cut, nothing else shows that the region runs.
-	if s.config.Witness != "" && s.view.share.expires.Sub(now) < s.config.Length.lasts()/2 && s.rank() < callers {
-		s.send(machine.Peer{Site: machine.Witness, Address: s.config.Witness}, ping)
+	witness := s.agreedSettings(&s.view).WitnessFor(s.config.Witness)
+	if witness != "" && s.view.share.expires.Sub(now) < s.config.Length.lasts()/2 && s.rank() < callers {
+		s.send(machine.Peer{Site: machine.Witness, Address: witness}, ping)
 	}
 }
 
@@ -156,6 +164,7 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 
 func (s *Service) askShare(peer machine.Peer) {
 	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm}
+	ask.Settings = s.config.settings()
 	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
 }
 
@@ -166,6 +175,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 	case *leasepb.Envelope_ShareAsk:
 		share.learn(body.ShareAsk.GetFailoverTerm())
 		share.learnShardsTerm(body.ShareAsk.GetShardsTerm())
+		s.proposals[from.Name] = proposal{body.ShareAsk.GetSettings(), s.m.Now()}
 		offer := share.offer(s.m.Now(), body.ShareAsk)
 		if s.leadership() != nil {
 			offer.Bulletin = share.bulletin

@@ -43,6 +43,10 @@ type Standing struct {
 	LinkCut bool
 	// Witness is "up", "down" or "none".
 	Witness string
+	// WitnessUnsettled says that the regions have yet to agree on whether there is a witness.
+	WitnessUnsettled bool
+	// WordHeldUp says that a takeover on an operator's word waits for the directory's disks, and can no longer be dropped.
+	WordHeldUp bool
 }
 
 // Holder is a node's share of its region's lease. It is safe from any goroutine.

@@ -20,7 +20,7 @@ import (
 // voteRequest returns the grounds, if any, on which the region asks for the witness's vote.
 func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
 	switch {
-	case !k.current() || k.isSurvivor() || k.config.Witness == "":
+	case !k.current() || k.isSurvivor() || k.witnessAddress() == "":
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE
 	case k.order != nil && k.order.word != NoWord:
 		return leasepb.VoteRequest_VOTE_REQUEST_CONFIRMED
@@ -28,7 +28,7 @@ func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE // the other region may be silent and yet be the survivor, on an operator's word
 	case k.order != nil:
 		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
-	case k.config.ManualFailover || k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
+	case k.leaseRecord.GetSettings().GetManualFailover() || k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE
 	case k.remoteLength.Lost(now.Sub(max(k.awake, k.remoteHeard)), now.Sub(k.link.probed)):
 		return leasepb.VoteRequest_VOTE_REQUEST_SILENT
@@ -43,7 +43,7 @@ func (k *keeper) overridden(now machine.Instant) bool {
 	switch {
 	case k.order == nil || k.order.word == NoWord || k.isSurvivor():
 		return false
-	case k.config.Witness == "" || k.hasVote():
+	case k.twoSites() || k.hasVote():
 		return true
 	default:
 		// If the witness answers after all, its vote is safer than the word.
@@ -105,7 +105,7 @@ func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.LeaseRecord) {
 	switch {
 	case !k.share.present(now):
 		missed = skippedIfAbsent
-	case now >= k.share.expires || k.config.Witness != "":
+	case now >= k.share.expires || !k.twoSites():
 		missed = 1
 	}
 	leaveOut(c.FailoverTerm, missed)

@@ -40,7 +40,8 @@ func (s *share) extendUptime(from machine.Instant, lasts time.Duration) {
 // concedes reports whether the other region may go on as if this one had not taken over. It must
 // follow a quorum read. A region that was deposed while it wrote concedes only once its nodes' leases
 // have run out, since the survivor may be a rival that has already done its waiting. One that owes an epoch bump
-// may have taken over and forgotten it.
+// may have taken over and forgotten it. One whose log holds a takeover on an operator's word will have taken over as soon
+// as its disks let it, and a quorum read needs no disk.
 func (k *keeper) concedes() bool {
-	return k.current() && !k.isSurvivor() && !k.leaseRecord.GetLingering() && !k.leaseRecord.GetEpochBumpOwed()
+	return k.current() && !k.isSurvivor() && !k.leaseRecord.GetLingering() && !k.leaseRecord.GetEpochBumpOwed() && k.wordProposed == 0
 }

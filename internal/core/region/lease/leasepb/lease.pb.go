@@ -215,7 +215,9 @@ type LeaseRecord struct {
 	// A vouch ended a wait, and the epoch bump that the wait may have called for is yet to be agreed.
 	EpochBumpOwed bool `protobuf:"varint,11,opt,name=epoch_bump_owed,json=epochBumpOwed,proto3" json:"epoch_bump_owed,omitempty"`
 	// The highest term that a shard of either region was known to have while the failover term's was lower.
-	ShardsTerm    uint64 `protobuf:"varint,12,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
+	ShardsTerm uint64 `protobuf:"varint,12,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
+	// Unset until a leader has heard its region's nodes.
+	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +329,76 @@ func (x *LeaseRecord) GetShardsTerm() uint64 {
 	return 0
 }
 
+func (x *LeaseRecord) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// Settings are those that bear on the right to write.
+type Settings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The witness's address, or empty if there is none.
+	Witness        string `protobuf:"bytes,1,opt,name=witness,proto3" json:"witness,omitempty"`
+	ManualFailover bool   `protobuf:"varint,2,opt,name=manual_failover,json=manualFailover,proto3" json:"manual_failover,omitempty"`
+	// The other region may differ on whether there is a witness. Never set in a node's own settings.
+	Unsettled     bool `protobuf:"varint,3,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Settings) Reset() {
+	*x = Settings{}
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Settings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Settings) ProtoMessage() {}
+
+func (x *Settings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Settings.ProtoReflect.Descriptor instead.
+func (*Settings) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Settings) GetWitness() string {
+	if x != nil {
+		return x.Witness
+	}
+	return ""
+}
+
+func (x *Settings) GetManualFailover() bool {
+	if x != nil {
+		return x.ManualFailover
+	}
+	return false
+}
+
+func (x *Settings) GetUnsettled() bool {
+	if x != nil {
+		return x.Unsettled
+	}
+	return false
+}
+
 // Reservation is how far the regions have come in agreeing a count of epoch bumps, which may not be in any failover term yet.
 type Reservation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -342,7 +414,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +426,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +439,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Reservation) GetProposed() uint64 {
@@ -402,7 +474,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +486,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +499,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Stamp) GetBootId() uint64 {
@@ -464,7 +536,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +548,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +561,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -647,7 +719,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +731,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +744,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Ask) GetStamp() *Stamp {
@@ -742,13 +814,14 @@ type RegionAnswer struct {
 	Unsure bool `protobuf:"varint,5,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// From the answerer's lease record.
 	Reservation   *Reservation `protobuf:"bytes,6,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	Settings      *Settings    `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionAnswer) Reset() {
 	*x = RegionAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +833,7 @@ func (x *RegionAnswer) String() string {
 func (*RegionAnswer) ProtoMessage() {}
 
 func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +846,7 @@ func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionAnswer.ProtoReflect.Descriptor instead.
 func (*RegionAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RegionAnswer) GetAsked() *Stamp {
@@ -818,6 +891,13 @@ func (x *RegionAnswer) GetReservation() *Reservation {
 	return nil
 }
 
+func (x *RegionAnswer) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 type WitnessAnswer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Asked        *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -843,7 +923,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +935,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +948,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WitnessAnswer) GetAsked() *Stamp {
@@ -953,14 +1033,16 @@ type ShareAsk struct {
 	Stamp        *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	FailoverTerm *FailoverTerm          `protobuf:"bytes,2,opt,name=failover_term,json=failoverTerm,proto3" json:"failover_term,omitempty"`
 	// The highest term that the node knows any shard to have.
-	ShardsTerm    uint64 `protobuf:"varint,3,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
+	ShardsTerm uint64 `protobuf:"varint,3,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
+	// The node's own.
+	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShareAsk) Reset() {
 	*x = ShareAsk{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1054,7 @@ func (x *ShareAsk) String() string {
 func (*ShareAsk) ProtoMessage() {}
 
 func (x *ShareAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1067,7 @@ func (x *ShareAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareAsk.ProtoReflect.Descriptor instead.
 func (*ShareAsk) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShareAsk) GetStamp() *Stamp {
@@ -1009,6 +1091,13 @@ func (x *ShareAsk) GetShardsTerm() uint64 {
 	return 0
 }
 
+func (x *ShareAsk) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // Share passes on what is left of the region's lease.
 type Share struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -1028,7 +1117,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1129,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1142,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Share) GetAsked() *Stamp {
@@ -1108,13 +1197,17 @@ type Bulletin struct {
 	RemoteUp        bool                   `protobuf:"varint,5,opt,name=remote_up,json=remoteUp,proto3" json:"remote_up,omitempty"`
 	Absent          bool                   `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
 	LinkCut         bool                   `protobuf:"varint,15,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From the lease record.
+	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
+	// A takeover on an operator's word has been in the directory's log for seconds, and is not yet committed.
+	WordHeldUp    bool `protobuf:"varint,41,opt,name=word_held_up,json=wordHeldUp,proto3" json:"word_held_up,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1219,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1232,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Bulletin) GetOldLeaseExpired() bool {
@@ -1191,6 +1284,20 @@ func (x *Bulletin) GetLinkCut() bool {
 	return false
 }
 
+func (x *Bulletin) GetSettings() *Settings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Bulletin) GetWordHeldUp() bool {
+	if x != nil {
+		return x.WordHeldUp
+	}
+	return false
+}
+
 var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
@@ -1209,7 +1316,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"epochBumps\x12\x18\n" +
 	"\askipped\x18\b \x01(\x04R\askipped\x12\x1f\n" +
 	"\vtakeover_id\x18\t \x01(\x06R\n" +
-	"takeoverId\"\x92\x03\n" +
+	"takeoverId\"\xc8\x03\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1223,7 +1330,12 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	" \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x12&\n" +
 	"\x0fepoch_bump_owed\x18\v \x01(\bR\repochBumpOwed\x12\x1f\n" +
 	"\vshards_term\x18\f \x01(\x04R\n" +
-	"shardsTerm\"Y\n" +
+	"shardsTerm\x124\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"k\n" +
+	"\bSettings\x12\x18\n" +
+	"\awitness\x18\x01 \x01(\tR\awitness\x12'\n" +
+	"\x0fmanual_failover\x18\x02 \x01(\bR\x0emanualFailover\x12\x1c\n" +
+	"\tunsettled\x18\x03 \x01(\bR\tunsettled\"Y\n" +
 	"\vReservation\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x04R\bproposed\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\x04R\x06shared\x12\x16\n" +
@@ -1252,14 +1364,15 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06length\x18\n" +
 	" \x01(\x03R\x06lengthB\n" +
 	"\n" +
-	"\b_backlog\"\x8b\x02\n" +
+	"\b_backlog\"\xc1\x02\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
 	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
 	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12=\n" +
-	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\"\xb0\x03\n" +
+	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x124\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xb0\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1273,12 +1386,13 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\voutstanding\x18\v \x01(\x03R\voutstanding\x12(\n" +
 	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01B\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_other_backlog\"\x9b\x01\n" +
+	"\x0e_other_backlog\"\xd1\x01\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1f\n" +
 	"\vshards_term\x18\x03 \x01(\x04R\n" +
-	"shardsTerm\"\xa8\x02\n" +
+	"shardsTerm\x124\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xa8\x02\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
@@ -1287,7 +1401,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x11continuous_uptime\x18\x05 \x01(\x03R\x10continuousUptime\x12 \n" +
 	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01B\f\n" +
 	"\n" +
-	"_vouch_age\"\xd9\x01\n" +
+	"_vouch_age\"\xb1\x02\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -1296,7 +1410,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"witness_up\x18\x04 \x01(\bR\twitnessUp\x12\x1b\n" +
 	"\tremote_up\x18\x05 \x01(\bR\bremoteUp\x12\x16\n" +
 	"\x06absent\x18\x06 \x01(\bR\x06absent\x12\x19\n" +
-	"\blink_cut\x18\x0f \x01(\bR\alinkCut*s\n" +
+	"\blink_cut\x18\x0f \x01(\bR\alinkCut\x124\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12 \n" +
+	"\fword_held_up\x18) \x01(\bR\n" +
+	"wordHeldUp*s\n" +
 	"\vVoteRequest\x12\x15\n" +
 	"\x11VOTE_REQUEST_NONE\x10\x00\x12\x17\n" +
 	"\x13VOTE_REQUEST_SILENT\x10\x01\x12\x18\n" +
@@ -1316,54 +1433,59 @@ func file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(VoteRequest)(0),       // 0: homeport.lease.VoteRequest
 	(*FailoverTerm)(nil),   // 1: homeport.lease.FailoverTerm
 	(*LeaseRecord)(nil),    // 2: homeport.lease.LeaseRecord
-	(*Reservation)(nil),    // 3: homeport.lease.Reservation
-	(*Stamp)(nil),          // 4: homeport.lease.Stamp
-	(*Envelope)(nil),       // 5: homeport.lease.Envelope
-	(*Ask)(nil),            // 6: homeport.lease.Ask
-	(*RegionAnswer)(nil),   // 7: homeport.lease.RegionAnswer
-	(*WitnessAnswer)(nil),  // 8: homeport.lease.WitnessAnswer
-	(*ShareAsk)(nil),       // 9: homeport.lease.ShareAsk
-	(*Share)(nil),          // 10: homeport.lease.Share
-	(*Bulletin)(nil),       // 11: homeport.lease.Bulletin
-	(homeportv1.Region)(0), // 12: homeport.v1.Region
+	(*Settings)(nil),       // 3: homeport.lease.Settings
+	(*Reservation)(nil),    // 4: homeport.lease.Reservation
+	(*Stamp)(nil),          // 5: homeport.lease.Stamp
+	(*Envelope)(nil),       // 6: homeport.lease.Envelope
+	(*Ask)(nil),            // 7: homeport.lease.Ask
+	(*RegionAnswer)(nil),   // 8: homeport.lease.RegionAnswer
+	(*WitnessAnswer)(nil),  // 9: homeport.lease.WitnessAnswer
+	(*ShareAsk)(nil),       // 10: homeport.lease.ShareAsk
+	(*Share)(nil),          // 11: homeport.lease.Share
+	(*Bulletin)(nil),       // 12: homeport.lease.Bulletin
+	(homeportv1.Region)(0), // 13: homeport.v1.Region
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
-	12, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
+	13, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
 	1,  // 1: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
-	3,  // 2: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
-	6,  // 3: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	7,  // 4: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	8,  // 5: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	9,  // 6: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	10, // 7: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	4,  // 8: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	4,  // 9: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	4,  // 10: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	4,  // 11: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 12: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 13: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	4,  // 14: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	4,  // 15: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 16: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	3,  // 17: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	4,  // 18: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 19: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	4,  // 20: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	4,  // 21: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 22: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	4,  // 23: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 24: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	11, // 25: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	4,  // 2: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
+	3,  // 3: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
+	7,  // 4: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	8,  // 5: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	9,  // 6: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	10, // 7: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	11, // 8: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	5,  // 9: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	5,  // 10: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	5,  // 11: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	5,  // 12: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 13: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 14: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	5,  // 15: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	5,  // 16: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 17: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	4,  // 18: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	3,  // 19: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	5,  // 20: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 21: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	5,  // 22: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	5,  // 23: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 24: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	3,  // 25: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	5,  // 26: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 27: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	12, // 28: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	3,  // 29: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }
@@ -1371,7 +1493,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 	if File_internal_core_region_lease_leasepb_lease_proto != nil {
 		return
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5].OneofWrappers = []any{
 		(*Envelope_Ask)(nil),
 		(*Envelope_RegionAnswer)(nil),
 		(*Envelope_WitnessAnswer)(nil),
@@ -1381,16 +1503,16 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		(*Envelope_Ping)(nil),
 		(*Envelope_Pong)(nil),
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5].OneofWrappers = []any{}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_lease_proto_rawDesc), len(file_internal_core_region_lease_leasepb_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
