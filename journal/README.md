@@ -159,6 +159,7 @@ what that cost and which test shows it.
 - [24. Decisions on the ledger covered what was not shown](bugs/24-decisions-covered-what-was-not-shown.md)
 - [28. One node's settings decided for its region](bugs/28-one-nodes-settings-decided-for-its-region.md)
 - [29. An operator's word was carried out minutes after it was given](bugs/29-a-word-waited-for-hung-disks.md)
+- [65. A revoked secret was honoured](bugs/65-a-revoked-secret-was-honoured.md)
 
 ## Old words and new
 

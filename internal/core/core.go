@@ -69,6 +69,7 @@ type Config struct {
 
 // Core is a running node, less its listeners.
 type Core struct {
+	region    pb.Region
 	host      *replica.Host
 	directory *directory.Service
 	lease     *lease.Service
@@ -126,15 +127,18 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	}
 	link.CallRoll = host.CallRoll
 	r.Start(host, failover.New(m, d, l, r))
-	core := &Core{host: host, directory: d, lease: l, router: r}
+	core := &Core{region: m.Self().Site.Region(), host: host, directory: d, lease: l, router: r}
 	d.SetAlone(core.alone)
 	d.Start(host)
 	return core, nil
 }
 
-func (c *Core) alone() bool {
+// alone reports whether a region that was away may judge callers without asking the other. Unless it has a lease or an operator's
+// word, the other may have gone on without it, and have been the only place where a secret could be revoked.
+func (c *Core) alone() (alone, vouched bool) {
 	standing := c.lease.Standing()
-	return !standing.Waiting && !standing.RemoteDirectoryUp
+	inCharge := c.lease.Holds(standing.Term) || standing.Vouched && standing.Deposed != c.region
+	return inCharge && !standing.Waiting && !standing.RemoteDirectoryUp, standing.Vouched
 }
 
 // Submit answers requests that are valid and authorized; see router.Router.Submit. Safe from any goroutine.

@@ -141,7 +141,10 @@ func (StrandedConflict) EnumDescriptor() ([]byte, []int) {
 }
 
 type Done struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Set on a revocation or a rotation that the other region has not recorded yet. That region may still honour
+	// the old secret, and so may this one if it loses its disks first.
+	Provisional   bool `protobuf:"varint,1,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,6 +177,13 @@ func (x *Done) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Done.ProtoReflect.Descriptor instead.
 func (*Done) Descriptor() ([]byte, []int) {
 	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Done) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
 }
 
 type ListTenantsRequest struct {
@@ -3735,8 +3745,9 @@ var File_proto_homeportv1_admin_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1cproto/homeportv1/admin.proto\x12\vhomeport.v1\x1a\x1bproto/homeportv1/data.proto\"\x06\n" +
-	"\x04Done\"\x85\x01\n" +
+	"\x1cproto/homeportv1/admin.proto\x12\vhomeport.v1\x1a\x1bproto/homeportv1/data.proto\"(\n" +
+	"\x04Done\x12 \n" +
+	"\vprovisional\x18\x01 \x01(\bR\vprovisional\"\x85\x01\n" +
 	"\x12ListTenantsRequest\x12)\n" +
 	"\x05owner\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +

@@ -474,6 +474,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestARegionConcedesNothingWhileItsLogHoldsATakeover"},
 	},
 	{
+		"take a confirmed lease record for a current list of credentials",
+		[]edit{{"region/directory/credential_lease.go", " && (vouched || !st.mayHaveForgotten())", " && (vouched || true)"}},
+		catcher{"internal/core", "TestAMomentOfLinkRevivesNoRevokedSecret"},
+	},
+	{
 		"let a vouch stand in for the witness",
 		[]edit{{"region/lease/amend.go", "true, c.GetFailoverTerm().IsSurvivor(k.region)", "true, true"}},
 		catcher{"internal/core/region/lease", "TestAVouchDoesNotStandInForAWitnessThatMayYetVote"},

@@ -168,7 +168,7 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
 	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows. A takeover that was lost with them "+
-		"puts writes that were provisionally called stranded back in force; see `homeport losses`", status.LossesOpen)
+		"puts writes that were provisionally called stranded back in force, and a provisional revocation of a credential may be undone; see `homeport losses`", status.LossesOpen)
 	return alarms
 }
 

@@ -132,6 +132,10 @@ func (v *surveys) report() *routerpb.Answer {
 	if v.mismatches != nil {
 		a.Alarms = append(a.Alarms, v.mismatches()...)
 	}
+	if v.directory.AwaitsCredentials() {
+		a.Alarms = append(a.Alarms, fmt.Sprintf("%s refuses every token but the bootstrap one until it has recorded what %s revoked. "+
+			"Mend the link, or its directory's disks. Or, if it was not taken over, see `homeport vouch`", v.region.Name(), v.region.Other().Name()))
+	}
 	for _, node := range v.host.Awaited() {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. Start it, on an empty disk "+
 			"if its own is gone. Or, if each has only one of three missing, see `homeport vouch disks --region %s`", node, v.region.Name()))

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -19,6 +20,12 @@ import (
 //     a secret revoked in the other region meanwhile, so the controller catches up before it grants again.
 //  4. A node that was frozen drops its credential lease, though it has not run out. The other region does not wait
 //     for this one before it acknowledges a revocation.
+//  5. A controller renews nothing while it knows of a revocation that it has not committed. A barrier needs no disk, so
+//     it would otherwise go on granting for as long as its disks hang.
+//  6. A directory that may have forgotten revocations grants nothing until it has recorded that it has caught up.
+
+// caughtUpName names the document that has the nonce of the last restart after which the directory caught up on credentials.
+const caughtUpName = "credentials/caught-up"
 
 // grantor is the controller's part in that.
 type grantor struct {
@@ -30,6 +37,8 @@ type grantor struct {
 	spreading      []spreading
 	// forgotten is when the last credential lease ends among the nodes that are not members and have stopped calling.
 	forgotten machine.Instant
+	// recording says that the document caughtUpName is being written.
+	recording bool
 }
 
 // catchUp is a controller's attempt to learn what the other region revoked while this one was away.
@@ -45,12 +54,21 @@ type spreading struct {
 	version uint64
 	// expires is when every credential lease that was granted before the change has run out.
 	expires machine.Instant
-	done    func(error)
+	// revoked has the entries that the change revoked. The other region has until remoteBy to show that it has them.
+	revoked  []*credential
+	remoteBy machine.Instant
+	done     func(provisional bool, err error)
 }
 
-// SetAlone names the source of whether the region is confirmed and cannot hear the other's directory.
-// It then goes on with the credentials that it has, as it must in a cut.
-func (s *Service) SetAlone(alone func() bool) { s.alone = alone }
+// SetAlone names the source of whether the region may go on with the credentials that it has, as it must in a cut,
+// and of whether an operator has vouched for its disks.
+func (s *Service) SetAlone(alone func() (alone, vouched bool)) { s.alone = alone }
+
+// AwaitsCredentials reports whether this node leads the directory, and has waited for some seconds to learn what the other region revoked.
+func (s *Service) AwaitsCredentials() bool {
+	st := s.controller
+	return st != nil && st.grantor.catchUp != nil && s.m.Now().Sub(st.grantor.catchUp.began) >= 2*remoteWait
+}
 
 // Credential returns the credential whose secret has this hash, or nil if it is unknown or revoked.
 // The answer means nothing unless trusted is true. Safe from any goroutine.
@@ -97,13 +115,18 @@ func (st *controller) renewCredentialLease(asked machine.Instant) {
 		st.noticeFreeze()
 		now := st.m.Now()
 		switch {
-		case now < g.until:
-			g.until = asked.Add(credentialLeaseLength(len(st.roll())))
+		case now < g.until && !st.mayHaveForgotten():
+			if g.catchUp = nil; len(revokedIn(st.mergeCredentials())) == 0 {
+				g.until = asked.Add(credentialLeaseLength(len(st.roll())))
+			}
 		case g.catchUp == nil || now.Sub(g.renewed) > silence(0):
 			// After a pause, an answer or a silence from before it says nothing, so the attempt starts again.
 			g.catchUp = &catchUp{began: now, nonce: st.random()}
 			st.pull(st.link.source)
-		case st.caughtUp(now):
+		case !st.caughtUp(now):
+		case st.mayHaveForgotten():
+			st.recordCaughtUp()
+		default:
 			g.until, g.catchUp = asked.Add(credentialLeaseLength(len(st.roll()))), nil
 			st.updateAll()
 		}
@@ -115,13 +138,34 @@ func (st *controller) renewCredentialLease(asked machine.Instant) {
 //
 // Silence alone is not enough for a directory that restarted as a whole. Its disks may be old, and
 // lack a revocation that both regions once had; so it waits, like its shards, for the other region
-// or for an operator's word.
+// or for an operator's word. That its lease record was confirmed says nothing of its credentials.
 func (st *controller) caughtUp(now machine.Instant) bool {
 	c := st.grantor.catchUp
 	if !st.census.over || !isEmpty(st.mergeCredentials()) {
 		return false
 	}
-	return c.answered || now.Sub(c.began) >= remoteWait && st.alone()
+	alone, vouched := st.alone()
+	return c.answered || now.Sub(c.began) >= remoteWait && alone && (vouched || !st.mayHaveForgotten())
+}
+
+// mayHaveForgotten reports whether the directory has yet to catch up on credentials since it last restarted on unproved disks.
+func (st *controller) mayHaveForgotten() bool {
+	recorded, _ := st.Document(caughtUpName)
+	nonce, _ := binary.Uvarint(recorded)
+	return nonce != st.Restart().Nonce
+}
+
+func (st *controller) recordCaughtUp() {
+	if g := &st.grantor; !g.recording {
+		g.recording = true
+		_, version := st.Document(caughtUpName)
+		// After a failure, the next tick tries again.
+		st.Swap(caughtUpName, version, binary.AppendUvarint(nil, st.Restart().Nonce), func(error) { g.recording = false })
+	}
+}
+
+func revokedIn(change *clusterMap) []*credential {
+	return slices.DeleteFunc(slices.Clone(change.GetCredentials()), func(c *credential) bool { return !c.Revoked })
 }
 
 func (st *controller) updateAll() {
@@ -137,7 +181,7 @@ func (st *controller) grant(c *contact) int64 {
 	st.noticeFreeze()
 	now := st.m.Now()
 	left := st.grantor.until.Sub(now)
-	if left <= 0 || !st.publishedAll() {
+	if left <= 0 || !st.publishedAll() || st.mayHaveForgotten() {
 		return 0
 	}
 	c.credentialLeaseEnd = max(c.credentialLeaseEnd, now.Add(withDrift(left)))
@@ -158,23 +202,36 @@ func (s *Service) nonceFor(asked uint64) uint64 {
 }
 
 // spread calls done once no node can judge a caller by an older cluster map than the committed one.
-func (st *controller) spread(done func(error)) {
+// What was revoked is provisional unless the other region has shown that it has recorded that too.
+func (st *controller) spread(revoked []*credential, done func(provisional bool, err error)) {
 	if !st.current() {
-		done(ErrUnknown)
+		done(false, ErrUnknown)
 		return
 	}
-	expires := st.m.Now().Add(withDrift(credentialLeaseLength(len(st.roll()))))
-	st.grantor.spreading = append(st.grantor.spreading, spreading{st.clusterMap().Version, expires, done})
+	now := st.m.Now()
+	st.grantor.spreading = append(st.grantor.spreading, spreading{
+		version: st.clusterMap().Version, expires: now.Add(withDrift(credentialLeaseLength(len(st.roll())))),
+		revoked: revoked, remoteBy: min(now.Add(pullGap), st.link.heard.Add(2*pullGap)), done: done,
+	})
 	st.finishSpreading()
 }
 
 func (st *controller) finishSpreading() {
 	now := st.m.Now()
 	st.grantor.spreading = slices.DeleteFunc(st.grantor.spreading, func(s spreading) bool {
-		if now < min(s.expires, st.credentialLeaseEndsBefore(s.version)) {
+		ends := st.credentialLeaseEndsBefore(s.version)
+		if len(s.revoked) > 0 {
+			// An earlier controller may have granted to a node that is no member, and that this one has never heard.
+			ends = max(ends, st.began.Add(withDrift(credentialLeaseLength(len(st.roll())))))
+		}
+		if now < min(s.expires, ends) {
 			return false
 		}
-		st.m.Soon(func() { s.done(nil) })
+		provisional := len(s.revoked) > 0 && len(newer(st.remote.clusterMap.Credentials, s.revoked)) > 0
+		if provisional && now < s.remoteBy {
+			return false
+		}
+		st.m.Soon(func() { s.done(provisional, nil) })
 		return true
 	})
 }

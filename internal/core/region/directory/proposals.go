@@ -107,6 +107,6 @@ func (st *controller) resign() {
 		a.finish(ErrNotLeader)
 	}
 	for _, s := range st.grantor.spreading {
-		s.done(ErrUnknown)
+		s.done(false, ErrUnknown)
 	}
 }

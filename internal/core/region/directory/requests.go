@@ -1,7 +1,9 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -15,13 +17,6 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		return
 	}
 	acknowledge := func(err error) { reply(outcomeOf(err)) }
-	acknowledgeOnceSpread := func(err error) {
-		if err == nil {
-			st.spread(acknowledge)
-		} else {
-			acknowledge(err)
-		}
-	}
 	switch r := r.Body.(type) {
 	case *pb.Request_ListNodes:
 		reply(&pb.Response{Body: &pb.Response_ListNodes{ListNodes: st.listNodes()}})
@@ -49,11 +44,11 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		st.order(s.auditRecord(actor, "upgrade finish", s.config.Version), acknowledge, st.finishUpgrade)
 	case *pb.Request_PutCredential:
 		c := r.PutCredential.GetCredential()
-		st.order(s.auditRecord(actor, "credential put", strings.TrimSpace(c.GetName()+" "+c.GetRole()+" "+c.GetTenant())), acknowledgeOnceSpread,
+		st.orderCredential(s.auditRecord(actor, "credential put", strings.TrimSpace(c.GetName()+" "+c.GetRole()+" "+c.GetTenant())), c.GetName(), reply,
 			func() (*clusterMap, error) { return st.putCredential(c) })
 	case *pb.Request_RevokeCredential:
 		name := r.RevokeCredential.GetName()
-		st.order(s.auditRecord(actor, "credential revoke", name), acknowledgeOnceSpread,
+		st.orderCredential(s.auditRecord(actor, "credential revoke", name), name, reply,
 			func() (*clusterMap, error) { return st.revokeCredential(name) })
 	default:
 		reply(pb.Errorf(pb.Code_CODE_INVALID, "that is not a request for the directory").Response())
@@ -78,6 +73,25 @@ func (st *controller) order(record *pb.AuditRecord, done func(error), change fun
 			done(err)
 		},
 	})
+}
+
+// orderCredential changes a name's credentials, and answers once that has spread. It looks at all that is revoked of that name, and
+// not at the change alone, since the repeat of a rotation changes nothing.
+func (st *controller) orderCredential(record *pb.AuditRecord, name string, reply func(*pb.Response), change func() (*clusterMap, error)) {
+	st.order(record, func(err error) {
+		if err != nil || !st.current() {
+			reply(refusal(cmp.Or(err, ErrUnknown)))
+			return
+		}
+		revoked := slices.DeleteFunc(revokedIn(st.clusterMap()), func(c *credential) bool { return c.Name != name })
+		st.spread(revoked, func(provisional bool, err error) {
+			response := outcomeOf(err)
+			if provisional {
+				response.GetDone().Provisional = true
+			}
+			reply(response)
+		})
+	}, change)
 }
 
 func outcomeOf(err error) *pb.Response {

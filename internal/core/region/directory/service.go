@@ -75,7 +75,7 @@ type Service struct {
 	credentialLeaseUntil, ranAt atomic.Int64
 	// voidUntil is the latest end of any grant that was asked for before this node last froze.
 	voidUntil machine.Instant
-	alone     func() bool
+	alone     func() (alone, vouched bool)
 }
 
 // New returns a service that knows what the node knew when it last ran. It does nothing until Start.
@@ -96,7 +96,7 @@ func New(m machine.Machine, c Config) *Service {
 	s.saved = clusterMapFile{m: m, fs: c.FS, path: filepath.Join(c.Dir, clusterMapsFile)}
 	s.agent = agent{Service: s, ticket: s.random()}
 	s.bootstrapper = bootstrapper{Service: s, answers: map[string]*directorypb.Tell{}}
-	s.alone = func() bool { return true }
+	s.alone = func() (bool, bool) { return true, true }
 	s.view.Store(&view{nearMap: &clusterMap{}, remoteMap: &clusterMap{}})
 	saved := s.saved.load()
 	s.near.publish(amended(&clusterMap{}, saved.Near), s.random())

@@ -20,7 +20,7 @@ var (
 	renamed = map[protoreflect.FullName]string{"homeport.v1.Tenant.name": "tenant"}
 	hidden  = set("Credential.secret_hash", "CommitResponse.span", "Op.if_match", "Op.if_absent")
 	// omittedIfEmpty are fields that only some answers have.
-	omittedIfEmpty = set("Tenant.history", "CommitResponse.etag", "Op.value", "Credential.tenant", "DigestResponse.by_tenant",
+	omittedIfEmpty = set("Done.provisional", "Tenant.history", "CommitResponse.etag", "Op.value", "Credential.tenant", "DigestResponse.by_tenant",
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
 		"StrandedWrite.conflict_key", "StrandedWrite.home", "StrandedWrite.before_omitted", "StrandedWrite.current_omitted",
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedOp.if_match", "StrandedOp.if_absent",

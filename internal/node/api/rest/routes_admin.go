@@ -110,7 +110,8 @@ func (newCredential) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Sche
 var secretPattern = regexp.MustCompile(`^[!-~]{20,256}$`)
 
 type secret struct {
-	Secret string `json:"secret" doc:"The bearer token. It is not kept, and cannot be shown again."`
+	Secret      string `json:"secret" doc:"The bearer token. It is not kept, and cannot be shown again."`
+	Provisional bool   `json:"provisional,omitempty" doc:"The other region has not yet recorded the end of the old secret."`
 }
 
 func putCredential(in *input) *pb.Request {
@@ -123,9 +124,13 @@ func putCredential(in *input) *pb.Request {
 		Name: in.text(credentialParameter), Role: body.Role, Tenant: body.Tenant, SecretHash: hash[:]}}}}
 }
 
-func answerSecret(w http.ResponseWriter, in *input, _ *pb.Response) {
+func answerSecret(w http.ResponseWriter, in *input, response *pb.Response) {
 	w.Header().Set("Cache-Control", "no-store")
-	respondJSON(w, http.StatusOK, extend([]byte("{}"), "secret", in.secret))
+	body := []byte("{}")
+	if response.GetDone().GetProvisional() {
+		body = []byte(`{"provisional":true}`)
+	}
+	respondJSON(w, http.StatusOK, extend(body, "secret", in.secret))
 }
 
 func revokeCredential(in *input) *pb.Request {
