@@ -822,7 +822,10 @@ func TestALostRecordDoesNotKeepLaterWritesFromTheOtherRegion(t *testing.T) {
 	c.spoilEverywhere("new y", east)
 	c.restartInTurn(east)
 	c.heal()
-	c.eventually("West has the last write", func() bool { return c.do(west, get("acme", "z", "")).GetGet() != nil })
+	c.eventually("West has the last write", func() bool {
+		read := c.do(west, get("acme", "z", ""))
+		return read.GetGet() != nil && read.GetAnsweredBy() != east
+	})
 	c.expect(pb.Code_CODE_UNAVAILABLE, west, get("acme", "y", ""))
 }
 
