@@ -1017,12 +1017,12 @@ var mutants = []mutant{
 	},
 	{
 		"trust credentials again without asking the other region",
-		[]edit{{"region/directory/credential_lease.go", "case now < g.until:", "case true:"}},
+		[]edit{{"region/directory/credential_lease.go", "case now < g.until && !st.mayHaveForgotten():", "case true:"}},
 		catcher{"internal/core", "TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile"},
 	},
 	{
 		"trust the credentials on old disks in a cut",
-		[]edit{{"region/directory/credential_lease.go", " && st.alone()", ""}},
+		[]edit{{"region/directory/credential_lease.go", " && alone && (vouched || !st.mayHaveForgotten())", " && (alone || vouched || true)"}},
 		catcher{"internal/core", "TestARegionThatRestartsInACutJudgesNoSecretUntilItIsVouchedFor"},
 	},
 	{
