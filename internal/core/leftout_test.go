@@ -16,13 +16,12 @@ func leaveOutAReplica(t *testing.T) (c *cluster, away *node) {
 	c = newClusterOf(t, 4, manualFailover, func(c *core.Config) { c.Shards, c.LogRetention, c.ReplaceAfter = 1, time.Second, 10*time.Second })
 	c.create("acme", east)
 	c.must(east, put("acme", "lost", scrambled("lost"), ""))
-	for n := range 80 {
-		c.must(east, put("acme", "early", alike("early", n), ""))
-	}
+	dictionary := c.adoptDictionary(east, "orders")
+	c.putCompressed(east, dictionary, "acme", "early", alike("early", 0))
 	c.pushOutOfTheRaftLog()
 	c.cut()
 	away, old := c.leader(east, 0), c.disks(east)
-	c.must(east, put("acme", "a", alike("late", 0), ""))
+	c.putCompressed(east, dictionary, "acme", "a", alike("late", 0))
 	c.kill(east)
 	for i, n := range c.nodes[east] {
 		if n != away {

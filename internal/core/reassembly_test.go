@@ -518,13 +518,13 @@ func TestAnOperatorCanGiveUpAYoungShardByStartingOnEmptyFolders(t *testing.T) {
 // The dictionary is in no log, and no write that needs it has crossed the link or is in a checkpoint.
 func TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach(t *testing.T) {
 	c := oneShard(t)
-	document := c.adoptDictionary()
+	dictionary, document := c.adoptDictionary(east, "orders"), alike("a", 1)
 	for range fillers {
 		c.must(east, put("acme", strings.Repeat("k", 200), "", ""))
 	}
 	c.checkpoint()
 	c.cut()
-	c.must(east, put("acme", "a", document, ""))
+	c.putCompressed(east, dictionary, "acme", "a", document)
 	sound := c.disks(east)
 	c.spoilManifests()
 	c.start(east)

@@ -121,19 +121,18 @@ func TestATenantThatWasCreatedAfterALostEntryComesBackWithItsWrites(t *testing.T
 	equal(c, "the record", string(c.must(west, get("zeta", "a", "")).GetGet().Value), `1`)
 }
 
-// Enough has been written for the shard to compress with a dictionary, which it adopts after the entry that is lost, and for
-// the writes to be filed in several pieces.
+// The shard adopts a dictionary after the entry that is lost. Enough is written for the writes to be filed in several pieces.
 func TestWritesAfterALostEntryAreDecompressedWithADictionaryThatWasGivenUpToo(t *testing.T) {
 	c := oneShard(t)
 	c.cut()
 	c.must(east, put("acme", "lost", scrambled("lost"), ""))
 	const writes = 900
 	document := func(i int) string {
-		return fmt.Sprintf(`{"status":"awaiting the buyer's confirmation","warehouse":"north","notes":[%s,%s,%s]}`,
-			scrambled(fmt.Sprint(i)), scrambled(fmt.Sprint(-i)), scrambled(fmt.Sprint(i, i)))
+		return fmt.Sprintf(`[%s%s]`, strings.Repeat(alike("east", i)+",", 4), scrambled(fmt.Sprint(i)))
 	}
+	dictionary := c.adoptDictionary(east, "orders")
 	for i := range writes {
-		c.must(east, put("acme", fmt.Sprint(i), document(i), ""))
+		c.putCompressed(east, dictionary, "acme", fmt.Sprint(i), document(i))
 	}
 	c.loseEntry(east, "lost")
 	c.heal()
@@ -190,28 +189,15 @@ func TestWritesThatCrossedTheLinkAfterALostEntryAreNotFiledThoughTheLogIsTrimmed
 	c.wantLedger("a:open")
 }
 
-// adoptDictionary writes enough for East to train one, and returns another document that it would compress with that.
-func (c *cluster) adoptDictionary() string {
-	document := func(i int) string {
-		return fmt.Sprintf(`{"number":%d,"status":"awaiting the buyer's confirmation","warehouse":"north","currency":"EUR"}`, i)
-	}
-	commit := put("acme", "0", document(0), "")
-	for i := range 60 {
-		commit.GetCommit().Ops = append(commit.GetCommit().Ops, &pb.Op{Key: fmt.Sprint(i + 1), Value: []byte(document(i + 1))})
-	}
-	c.must(east, commit)
-	return document(100)
-}
-
 // West has the lost entry, so East is re-seeded. But no write that was compressed with East's dictionary has crossed the link.
 func TestWritesAfterALostEntryAreDecompressedWithADictionaryFromBeforeAReseed(t *testing.T) {
 	c := oneShard(t)
-	document := c.adoptDictionary()
+	dictionary, document := c.adoptDictionary(east, "orders"), alike("a", 1)
 	c.checkpoint()
 	c.must(east, put("acme", scrambled("lost")[:100], "", ""))
 	c.converge()
 	c.cut()
-	c.must(east, put("acme", "a", document, ""))
+	c.putCompressed(east, dictionary, "acme", "a", document)
 	c.loseEntry(east, "lost")
 	c.heal()
 	takeovers := &pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}}
@@ -255,11 +241,11 @@ func TestTheWriteOfARuinedReplicaThatWasRebuiltElsewhereGoesToTheLedger(t *testi
 		c.Shards, c.MemoryBytes, c.VouchAfter, c.ReplaceAfter, c.Witness = 1, 64<<20, time.Second, 5*time.Second, ""
 	})
 	c.create("acme", east)
-	document := c.adoptDictionary()
+	dictionary, document := c.adoptDictionary(east, "orders"), alike("a", 1)
 	c.checkpoint()
 	c.cut()
 	away, old := c.nodes[east][0], c.disks(east)
-	c.must(east, put("acme", "a", document, ""))
+	c.putCompressed(east, dictionary, "acme", "a", document)
 	c.kill(east)
 	c.spoilShardZero(away, func(_ string, data []byte) { clear(data) })
 	c.heal()

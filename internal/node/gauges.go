@@ -158,7 +158,8 @@ func (s sink) node(v *core.Vitals) {
 	s.gauge("homeport_store_stalled", "1 while syncs hang or are very slow.", truth(v.Pressure.Stalled))
 	s.gauge("homeport_store_strained", "1 while compaction is behind.", truth(v.Pressure.Strained))
 	if v.Pressure.DiskTotal > 0 {
-		s.gauge("homeport_disk_free_bytes", "Room on the data folder's disk.", float64(v.Pressure.DiskFree))
+		step := max(v.Pressure.DiskTotal>>10, 1) // Anybody may scrape, and must not see what one write took.
+		s.gauge("homeport_disk_free_bytes", "Room on the data folder's disk, to a thousandth of its size.", float64(v.Pressure.DiskFree/step*step))
 		s.gauge("homeport_disk_size_bytes", "Size of the data folder's disk.", float64(v.Pressure.DiskTotal))
 	}
 }

@@ -48,7 +48,7 @@ type result struct {
 func (s *Shard) change(b storage.Batch) *change {
 	w := &s.work
 	return &change{
-		source: source{keys: s.bank(w.state), from: b, dictionaries: &s.dictionaries}, workspace: w,
+		source: source{keys: s.bank(w.state), from: b, dictionaries: w.bankDictionaries}, workspace: w,
 		shard: s, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
 	}
 }

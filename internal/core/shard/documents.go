@@ -15,16 +15,18 @@ import (
 // regions keep the same bytes. So each must have the other's dictionaries. A dictionary rides in the
 // first entry of the outbox that needs it, is stored whether or not that entry is stranded, and is
 // never dropped. Salvage alone can arrive without the entries before it, and so is sent decompressed.
+//
+// No new write needs a dictionary (package compression says why). All that follows is for the records, the
+// entries and the Raft logs that earlier versions left.
 
 // sentDictionaries is how many a shard remembers having sent. To send one again is harmless.
 const sentDictionaries = 8
 
-// dictionaries are those that a shard has found in its own store, as they were needed.
+// dictionaries are those that a shard has found in one bank of its store, as they were needed. An ID has only 32 bits, and
+// names one dictionary only within a bank. So whenever a bank is opened, after a re-seed or a snapshot, the shard starts a new list.
 type dictionaries struct {
 	// found is replaced, never changed, and has the latest first. One that is lost to a race is found again.
-	found atomic.Pointer[[]*compression.Handle]
-	// current is the one that was last compressed with. It is kept even if the library drops it.
-	current atomic.Pointer[compression.Dictionary]
+	found   atomic.Pointer[[]*compression.Handle]
 	library *compression.Library // the node's
 }
 
@@ -111,7 +113,7 @@ func (c *change) keepDictionary(stored []byte) bool {
 	return true
 }
 
-// useDictionary has the shard's leaders compress with a new one.
+// useDictionary applies a command that an earlier version proposed, whose later commits need the dictionary.
 func (c *change) useDictionary(stored []byte) {
 	if c.shardState.Writable() && c.keepDictionary(stored) {
 		c.state.Dictionary, c.restated = uint32(compression.IDOf(stored)), true

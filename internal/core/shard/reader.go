@@ -102,7 +102,7 @@ func (s *Shard) look(read func(*reading)) bool { return new(reading).look(s, rea
 func (r *reading) look(s *Shard, read func(*reading)) bool {
 	r.shard, r.view, r.answer, r.documents = s, s.behind.Load(), Final, r.documents[:0]
 	r.remote = false
-	r.source = source{keys: r.view.keys, from: s.group.Store(), dictionaries: &s.dictionaries}
+	r.source = source{keys: r.view.keys, from: s.group.Store(), dictionaries: r.view.dictionaries}
 	if !r.view.ready {
 		return false
 	}

@@ -47,8 +47,8 @@ type Shard struct {
 	delivery *shardpb.Delivery // for the next proposal
 	logged   uint64            // bytes, since it last proposed a tick
 
-	dictionaries dictionaries
-	trainer      trainer
+	library      *compression.Library
+	dictionaries *dictionaries // of the bank in use
 
 	pending      map[uint64]func(Result)
 	proposer     uint64 // random, and the high bits of the ID of each of this replica's proposals
@@ -96,7 +96,7 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *co
 		region: m.Self().Site.Region(), prefix: group.ID().Prefix(), tenantMemory: memory,
 		pending: map[uint64]func(Result){}, proposer: m.Random()>>proposalBits | 1, lastProposal: m.Random(),
 	}
-	s.dictionaries.library, s.idempotencyRecords = library, &bloomFilter{partial: true}
+	s.library, s.dictionaries, s.idempotencyRecords = library, &dictionaries{library: library}, &bloomFilter{partial: true}
 	s.state = &shardpb.State{ShardState: ownership.NewShardState(s.region)}
 	s.keys = s.bank(s.state)
 	s.tenants.Store(newTenantCache(s.keys, memory, 0))
@@ -165,7 +165,7 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 func refused(e *pb.Error) Result { return Result{Response: e.Response()} }
 
 func (s *Shard) source(from storage.Reader) *source {
-	return &source{keys: s.keys, from: from, dictionaries: &s.dictionaries}
+	return &source{keys: s.keys, from: from, dictionaries: s.dictionaries}
 }
 
 // Changed implements replica.StateMachine.

@@ -11,12 +11,13 @@ import (
 type view struct {
 	*ownership.ShardState
 	keys           keys
+	dictionaries   *dictionaries // of the same bank
 	ready, leading bool
 	takeovers      []*takeoverRecord
 	losses         []*shardpb.LossRecord
 	strandedOpen   uint64
 	strandedStates uint32
-	// dictionary is the one to compress with.
+	// dictionary is the last that the shard compressed with.
 	dictionary compression.ID
 	// idempotencyGeneration is the newest.
 	idempotencyGeneration uint32
@@ -54,7 +55,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	if a := s.ShardState(); restated {
 		state := s.state.CloneVT()
 		v.ShardState, v.takeovers, v.strandedOpen, v.strandedStates = state.ShardState, state.Takeovers, state.StrandedOpen, state.StrandedStates
-		v.keys, v.ready, v.leading = s.keys, s.status.Ready, s.status.Leading
+		v.keys, v.dictionaries, v.ready, v.leading = s.keys, s.dictionaries, s.status.Ready, s.status.Leading
 		v.losses, v.idempotencyGeneration, v.dictionary = state.Losses, state.IdempotencyGeneration, compression.ID(state.Dictionary)
 	} else {
 		v.ShardState = &ownership.ShardState{

@@ -26,6 +26,8 @@ type workspace struct {
 
 	bloomFilter *bloomFilter // of idempotency records
 
+	bankDictionaries *dictionaries
+
 	holes *replica.Holes // see reassembled.go
 
 	finished *change // between Apply and Applied
@@ -73,7 +75,7 @@ func (s *Shard) Loaded() {
 func (s *Shard) adoptState(restated bool) {
 	from := s.work.state
 	if restated {
-		s.state, s.keys = from.CloneVT(), s.bank(from)
+		s.state, s.keys, s.dictionaries = from.CloneVT(), s.bank(from), s.work.bankDictionaries
 		return
 	}
 	a := s.state.ShardState
@@ -98,6 +100,8 @@ func (s *Shard) bank(state *shardpb.State) keys {
 // until the loop has had them rebuilt.
 func (bs *banks) openBank(c *change) {
 	c.keys = c.shard.bank(c.state)
+	c.bankDictionaries = &dictionaries{library: c.shard.library}
+	c.dictionaries = c.bankDictionaries
 	bs.logs.tails = tails{outbox: tail{series: c.log(c.here)}, inbox: tail{series: c.log(c.here.Other())}, undo: tail{series: c.undos()}}
 	c.bloomFilter, bs.ledger.filed = &bloomFilter{partial: true}, &bloomFilter{partial: true}
 	c.loadTenants()

@@ -8,11 +8,13 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/common/expfmt"
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/rest"
+	"tidewell.dev/homeport/internal/node/auth"
 	"tidewell.dev/homeport/internal/node/console"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -39,8 +41,10 @@ func ServeStrangers(server *http.Server, listener net.Listener, security *tls.Co
 func (s *Server) metricsHandler() http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		from := httpConnectionOf(r.Context()).raw
+		readsAll := false
 		if authorization := r.Header.Get("Authorization"); authorization != "" {
-			_, _, _ = s.authenticate(r.Context(), from, authorization)
+			_, caller, refusal := s.authenticate(r.Context(), from, authorization)
+			readsAll = refusal == nil && caller.Role != auth.Tenant
 		}
 		if from.isStranger() { // A page takes milliseconds, so those who may yet show a token go first.
 			from.hadItsChance()
@@ -55,7 +59,9 @@ func (s *Server) metricsHandler() http.HandlerFunc {
 		}
 		var page bytes.Buffer
 		for _, family := range families {
-			_, _ = expfmt.MetricFamilyToText(&page, family) // Gather has checked it, and a buffer cannot fail.
+			if readsAll || !countsBytesSent(family.GetName()) {
+				_, _ = expfmt.MetricFamilyToText(&page, family) // Gather has checked it, and a buffer cannot fail.
+			}
 		}
 		from.hold(page.Cap())
 		defer from.hold(-page.Cap())
@@ -63,6 +69,12 @@ func (s *Server) metricsHandler() http.HandlerFunc {
 		w.Header().Set("Content-Length", strconv.Itoa(page.Len()))
 		_, _ = w.Write(page.Bytes())
 	}
+}
+
+// countsBytesSent reports whether a metric moves by the exact size of each write. On a quiet node that tells how long another tenant's
+// document is, and how well it compressed. So only those who may read every tenant are shown it.
+func countsBytesSent(metric string) bool {
+	return metric == "homeport_peer_bytes_total" || strings.HasPrefix(metric, "process_network_")
 }
 
 // overHTTP is the server as a [rest.Node].

@@ -10,8 +10,7 @@ import (
 //
 //   - A small commit that a client brings to its leader is compressed by the goroutine that brought it.
 //   - A large commit is compressed by a worker, and only once it is admitted, so that a flood which is shed costs little.
-//   - A small commit from another node is compressed on the loop, since waking a worker would cost more,
-//     unless the dictionary must first be read.
+//   - A small commit from another node is compressed on the loop, since waking a worker would cost more.
 const (
 	mostCompressedOnArrival = 16 << 10
 	// The loop never compresses a large document, because it could have to wait for an encoder that workers hold.
@@ -40,7 +39,7 @@ func (w *writer) compress(j *job, s *shard.Shard, done func()) bool {
 	commit := j.GetRequest().GetCommit()
 	switch {
 	case commit == nil || j.compressed != nil:
-	case commit.SizeVT() <= mostCompressedOnLoop && s.CompressesFromMemory():
+	case commit.SizeVT() <= mostCompressedOnLoop:
 		j.compressed = s.Compress(commit)
 	default:
 		var compressed *shard.CompressedCommit

@@ -4,8 +4,11 @@
 // records, unsaved changes and the cache then all hold the compressed bytes, no compaction compresses them
 // again, and a read decompresses only what it returns.
 //
-// A few hundred bytes of JSON repeat nothing of their own; what they repeat is each other. So small
-// documents are coded with a Dictionary that was trained on their like, and large ones with zstd.
+// Large documents are compressed with zstd, each by itself, and small ones stay plain. So what a document
+// becomes depends on no other document.
+//
+// Earlier versions coded small documents with a Dictionary that a shard had trained on all its tenants' documents.
+// That let a tenant measure its neighbours' data, and choose a dictionary's name. Such documents can still be read.
 //
 // Invariants:
 //   - Decompress returns exactly the bytes that were compressed, whatever they were, with any dictionary.
@@ -31,7 +34,7 @@ const (
 	tagZstd       = 2 // then a frame
 )
 
-// LargeBytes is the size from which a document is compressed without a dictionary.
+// LargeBytes is the size from which a document is compressed.
 const LargeBytes = 4 << 10
 
 // ErrMalformed is returned for bytes that this package did not write.
@@ -53,7 +56,8 @@ var (
 	})
 )
 
-// Compress returns a document's compressed form, which may be the document itself. d may be nil.
+// Compress returns a document's compressed form, which may be the document itself. d is nil, except in tests that need
+// a document as earlier versions stored it.
 func Compress(d *Dictionary, document []byte) []byte {
 	start := func(tag byte) []byte {
 		return binary.AppendUvarint(append(make([]byte, 0, 16+len(document)/2), tag), uint64(len(document)))

@@ -176,18 +176,9 @@ func BenchmarkDecompressCold(b *testing.B) {
 	}
 }
 
-func TestALibrarySharesADictionaryOnlyAmongLikeDocuments(t *testing.T) {
+func TestALibraryParsesADictionaryOnce(t *testing.T) {
 	var l compression.Library
-	first := l.Improve(nil, orders(1, 200))
-	if first == nil || l.Improve(nil, orders(2, 200)) != first {
-		t.Fatal("like documents did not get the same dictionary")
-	}
-	if l.Improve(first, orders(3, 200)) != nil {
-		t.Error("a dictionary was replaced for nothing")
-	}
-	if other := l.Improve(first, contacts(1, 200)); other == nil || other == first {
-		t.Error("unlike documents got no dictionary of their own")
-	}
+	first := compression.Train(orders(1, 200))
 	one, _, _ := l.Parse(first.Bytes())
 	if again, _, _ := l.Parse(bytes.Clone(first.Bytes())); one == nil || again != one {
 		t.Error("a dictionary is in memory twice")

@@ -7,6 +7,8 @@ import (
 	"slices"
 )
 
+// Train is how earlier versions made dictionaries. The tests use it to show that whatever those stored can be read.
+
 // rounds is enough for phrases to grow to their longest, and then settle.
 const rounds = 7
 
@@ -153,4 +155,42 @@ func cost(costs *[symbols]float64, of []uint16) (bits float64) {
 		bits += costs[s]
 	}
 	return bits
+}
+
+// histogram counts symbols.
+type histogram [symbols]int
+
+// widths returns code lengths for the counted symbols, leaving the rarest to the escape. All start at
+// the longest; then, while there is room in the code, it shortens the one that saves the most bits for
+// the room that it takes.
+func (h histogram) widths() (widths [symbols]uint8) {
+	total := 0
+	for _, count := range h {
+		total += count
+	}
+	coded := []int{escape}
+	h[escape] = 1
+	for s, count := range h[:escape] {
+		if count > 1 && count<<(longestCode+2) > total && len(coded) < 1<<(longestCode-1) {
+			coded = append(coded, s)
+		} else {
+			h[escape] += count
+		}
+	}
+	for _, s := range coded {
+		widths[s] = longestCode
+	}
+	for room := 1<<longestCode - len(coded); ; {
+		best, bestWorth := -1, 0
+		for _, s := range coded {
+			if worth := h[s] << widths[s]; worth > bestWorth && widths[s] > 1 && 1<<(longestCode-widths[s]) <= room {
+				best, bestWorth = s, worth
+			}
+		}
+		if best < 0 {
+			return widths
+		}
+		room -= 1 << (longestCode - widths[best])
+		widths[best]--
+	}
 }
