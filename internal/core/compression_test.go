@@ -27,7 +27,9 @@ func (c *cluster) proposeAsBefore(region pb.Region, command *shardpb.Command) {
 	for s := range c.leader(region, 0).core.Replicas {
 		s.Propose(command, func(r shard.Result) { result = &r })
 	}
-	c.eventually("the command is applied", func() bool { return result != nil })
+	if !c.RunUntil(time.Minute, func() bool { return result != nil }) {
+		c.Fatal("the command was not applied")
+	}
 	if e := result.Response.GetError(); e != nil {
 		c.Fatal(e)
 	}

@@ -8,8 +8,12 @@ import (
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 
+	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/vfs"
 )
+
+// floorBytes is what deletes must leave of a disk of 8 GiB.
+const floorBytes = 64 << 20
 
 func TestAFullDiskTakesDeletes(t *testing.T) {
 	c := newCluster(t)
@@ -39,7 +43,7 @@ func TestDeletesTakeAFullDisksRoomOnlySlowly(t *testing.T) {
 		c.must(east, put("acme", fmt.Sprint(i), c.noise(recordBytes), ""))
 	}
 	for _, n := range c.nodes[east] {
-		n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: room, TotalBytes: 8 << 30})
+		n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: floorBytes + room, TotalBytes: 8 << 30})
 	}
 	c.Run(2 * time.Second)
 	deleted := 0
@@ -60,6 +64,62 @@ func TestDeletesTakeAFullDisksRoomOnlySlowly(t *testing.T) {
 	c.Run(2 * time.Second)
 	equal(c, "whether the first deletes left half of the room", deleted > 0 && deleted*recordBytes < room/2, true)
 	c.eventually("all are deleted", func() bool { return deleted == records })
+}
+
+// leaveRoom has a region's disks of 8 GiB report so many bytes free, whatever is written, and waits until they have been measured.
+func (c *cluster) leaveRoom(region pb.Region, bytes uint64) {
+	for _, n := range c.nodes[region] {
+		n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 8 << 30})
+	}
+	c.Run(2 * time.Second)
+}
+
+// The writes come all at once, so neither a measurement nor a checkpoint is made between them.
+func TestWritesThatAreNotYetOnTheDiskCountAsUsed(t *testing.T) {
+	const recordBytes, room = 100 << 10, 1 << 20
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	c.leaveRoom(east, 8<<30/16+room)
+	saved, began := 0, c.Now()
+	for i := 0; c.Now() < began+500*time.Millisecond && i < 40; i++ {
+		switch e := c.do(east, put("acme", fmt.Sprint(i), c.noise(recordBytes), "")).GetError(); {
+		case e == nil:
+			saved++
+		case e.Code != pb.Code_CODE_DISK_FULL || e.OutcomeUnknown:
+			t.Fatal(e)
+		}
+	}
+	if saved == 0 || 2*saved*recordBytes > room { // Each is a record, and an entry of the outbox.
+		t.Fatalf("%d writes of %d bytes were accepted, with room for %d bytes", saved, recordBytes, room)
+	}
+}
+
+func TestDeletesAreRefusedBelowAFloor(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.must(east, put("acme", "a", "1", ""))
+	c.leaveRoom(east, floorBytes-1<<20)
+	for _, key := range []string{"a", "absent"} {
+		if e := c.do(east, put("acme", key, "", "")).GetError(); e.GetCode() != pb.Code_CODE_DISK_FULL || e.OutcomeUnknown {
+			t.Fatalf("the delete of %q got %v", key, e)
+		}
+	}
+	c.must(east, get("acme", "a", ""))
+	c.leaveRoom(east, floorBytes+1<<20)
+	c.must(east, put("acme", "a", "", ""))
+}
+
+func TestTheOtherRegionsWritesDoNotTakeTheLastOfADisk(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", west)
+	c.converge()
+	c.leaveRoom(east, floorBytes/4)
+	c.must(west, put("acme", "a", "1", ""))
+	c.Run(5 * time.Second)
+	equal(c, "the writes that East has", c.tenant(east, "acme").Seq, 0)
+	c.leaveRoom(east, floorBytes-1<<20)
+	c.converge()
+	equal(c, "the writes that East has", c.tenant(east, "acme").Seq, 1)
 }
 
 // noise returns a document that takes about so many bytes, however it is compressed.

@@ -130,6 +130,9 @@ func (s *Shard) Barrier(done func(error)) { s.group.Barrier(done) }
 // DiskFull reports whether this node's disk has no room to spare.
 func (s *Shard) DiskFull() bool { return s.group.Pressure().DiskFull }
 
+// Room returns what this node's disk can still take.
+func (s *Shard) Room() replica.Room { return s.group.Room() }
+
 // LedAt returns the latest instant at which this replica is known to have led, or zero.
 func (s *Shard) LedAt() machine.Instant { return s.group.LedAt() }
 

@@ -208,10 +208,13 @@ const (
 // While an owner's messages that are half received take more than its share, one of its connections is read at a time,
 // and the other large messages wait in the kernel. If all were read side by side, the memory would be full before any
 // was whole. Nothing is set aside for bytes that have not come, so a client that stalls holds only what it has sent.
+//
+// A stranger never waits for that. The wait would count as the node's time, so the lobby could not close it, and strangers who
+// queued behind each other would keep the whole pool. Those who send much are closed instead, if the pool is full (see evict).
 func (c *connection) receive(from io.Reader, p []byte, rest int) (int, error) {
 	c.mu.Lock()
 	o, privileged, credit := c.owner, c.privilege != nil, c.credit
-	free := o == nil || c.inbound <= smallInbound || o.inbound.Load() <= o.pool.share()
+	free := o == nil || o.pool.kind == gate.Stranger || c.inbound <= smallInbound || o.inbound.Load() <= o.pool.share()
 	c.mu.Unlock()
 	if free {
 		if privileged {

@@ -5,9 +5,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/system/quiet"
@@ -103,6 +106,53 @@ func TestStrangersWhoStallMakeRoomAndSilentOnesNeedNone(t *testing.T) {
 	for _, conn := range slow {
 		d.expectAnswer("a caller who was slow to speak", conn)
 	}
+}
+
+// Each sends enough in tiny frames to pass for a large message that is half received, and together they pass their address's share.
+func TestStrangersWhoBeginLargeMessagesAreNotMadeToQueue(t *testing.T) {
+	table, open := opener()
+	first, second := open("192.0.2.1", "", 0), open("192.0.2.1", "", 0)
+	for _, c := range []*connection{first, second} {
+		defer c.Close()
+		c.arrived(max(int(table.strangers.share()), smallInbound) + 1)
+	}
+	read := make(chan error, 2)
+	go func() {
+		for _, c := range []*connection{first, second} {
+			_, err := c.receive(strings.NewReader("x"), make([]byte, 1), 0)
+			read <- err
+		}
+	}()
+	for range 2 {
+		select {
+		case err := <-read:
+			must(0, err)
+		case <-time.After(time.Minute):
+			t.Fatal("a stranger waits for another, and the lobby takes that for the node's time")
+		}
+	}
+}
+
+func TestStrangersWhoTrickleTinyFramesMakeRoom(t *testing.T) {
+	d := startSmallDoor(t, nil)
+	d.connections.strangers.limit *= 8
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go d.ServeGRPCOn(listener)
+	const settings, tiny = "\x00\x00\x00\x04\x00\x00\x00\x00\x00", "\x00\x00\x01\x00\x00\x00\x00\x00\x01x"
+	for range 10 * smallDoorStrangers {
+		conn := must(net.Dial("tcp", listener.Addr().String()))
+		defer conn.Close()
+		must(io.WriteString(conn, http2.ClientPreface+settings+strings.Repeat(tiny, 600)))
+		go func() {
+			for err := error(nil); err == nil; time.Sleep(200 * time.Millisecond) {
+				_, err = io.WriteString(conn, tiny)
+			}
+		}()
+		time.Sleep(5 * time.Millisecond)
+	}
+	honest := d.send(honestRequest)
+	must(0, honest.SetDeadline(time.Now().Add(30*time.Second)))
+	d.expectAnswer("a caller behind them", honest)
 }
 
 func TestAStrangersDeadlineDoesNotRunWhileTheNodeIsLate(t *testing.T) {

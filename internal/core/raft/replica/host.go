@@ -107,10 +107,11 @@ type Host struct {
 	receiving    int // snapshots
 	warnOfRoomAt ticks
 
-	readyUntil atomic.Int64 // an Instant
-	pressure   atomic.Pointer[Pressure]
-	probing    bool
-	liveBytes  map[engine.SpaceID]uint64
+	readyUntil    atomic.Int64 // an Instant
+	pressure      atomic.Pointer[Pressure]
+	proposedBytes int64 // since the node started
+	probing       bool
+	liveBytes     map[engine.SpaceID]uint64
 
 	// working is held for reading by work off the loop, so that Close can wait for it.
 	working sync.RWMutex

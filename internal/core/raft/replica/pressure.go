@@ -7,6 +7,7 @@ import (
 // Pressure is how the node's disk is coping.
 type Pressure struct {
 	// DiskFull comes early: there is still room for replication and compaction, and for deletes, but not for clients' other writes.
+	// What waits for a checkpoint counts as used. See room.go.
 	DiskFull bool
 	// OnReserve says that the node started on a disk too full to spare its reserve. See reserve.go.
 	OnReserve bool
@@ -20,6 +21,8 @@ type Pressure struct {
 	DiskFree, DiskTotal uint64
 	// ReserveBytes is the part of DiskFree that only a restart can use.
 	ReserveBytes uint64
+
+	accepted accepted // just before the disk was measured
 }
 
 // greatestDebt is what checkpoints add to the debt when they are as far behind as can be.
@@ -46,6 +49,7 @@ func (h *Host) probeDisk() {
 	}
 	h.probing = true
 	was, stats := p, engine.Stats{}
+	p.accepted = h.accepted()
 	var exhausted error
 	h.offLoop(func() error {
 		stats = h.store.Engine().Stats()
@@ -97,7 +101,7 @@ func (h *Host) tendRoom(p *Pressure) (err error) {
 	f := h.folder
 	if disk, unknown := f.fs.GetDiskUsage(f.dir); unknown == nil {
 		p.DiskFree, p.DiskTotal, p.ReserveBytes = disk.AvailBytes+h.reserve.held, disk.TotalBytes, h.reserve.held
-		p.DiskFull = diskFull(p.DiskFree, p.DiskTotal, p.DiskFull)
+		p.DiskFull = diskFull(p.DiskFree-min(uint64(p.accepted.unsaved), p.DiskFree), p.DiskTotal, p.DiskFull)
 		p.OnReserve, err = h.reserve.renew(disk)
 	}
 	return err

@@ -78,6 +78,9 @@ func (s *stream) accept(b *mirrorpb.Beat) {
 			s.peer.data.Kick()
 			return
 		}
+		if s.shard.Room().Inbox < 0 {
+			return // The peer shard keeps it, and sends it again. Should its own disks fill, it refuses its clients.
+		}
 		s.accepted = expected + uint64(len(batch.Entries)) - 1
 		s.held, s.heldSize = append(s.held, batch), s.heldSize+batch.SizeVT()
 		s.feed()

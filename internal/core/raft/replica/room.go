@@ -1,0 +1,56 @@
+package replica
+
+import "math"
+
+// A disk is measured once a second, and shows only what has been written. But a write is accepted long before it is all on
+// the disk: its record and its entry of the outbox stay in memory until a checkpoint, which may bring 160 MiB at once.
+// A node that judged by the measurement alone would accept writes that it has no room to save, and stop when it tried.
+// So all that it has accepted counts as used.
+
+// DiskCopies is how often a proposal's bytes come to lie on a disk: in the Raft log, in a record, and in an outbox or an inbox.
+const DiskCopies = 3
+
+// accepted is what a node had taken on at some moment.
+type accepted struct {
+	unsaved int64 // bytes that were waiting for a checkpoint
+	logged  int64 // bytes since the node started. A proposal counts when it is made, and again in the log.
+}
+
+func (h *Host) accepted() accepted {
+	return accepted{unsaved: int64(h.store.Unsaved()), logged: h.proposedBytes + h.logs.appended}
+}
+
+// Room is how many more bytes of each kind a disk can take. A figure is negative once the disk is past that kind's limit.
+type Room struct {
+	// Writes stop first, and leave room for deletes, which take some before they free any.
+	Writes, Deletes int64
+	// Inbox is for the other region's entries. They stop last, since each that arrives lets that region free its own disks.
+	Inbox int64
+}
+
+// floorBytes is the room that nothing from a client may take, besides the reserve. Checkpoints, compactions, elections and the
+// lease need it.
+func floorBytes(total uint64) int64 { return int64(min(total/64, 64<<20)) }
+
+// MeasuredRoom is the room that the disk had when it was measured.
+func (p Pressure) MeasuredRoom() Room { return p.roomWithout(0) }
+
+func (p Pressure) roomWithout(owed int64) Room {
+	if p.DiskTotal == 0 {
+		return Room{math.MaxInt64, math.MaxInt64, math.MaxInt64}
+	}
+	free, floor := int64(p.DiskFree)-owed, floorBytes(p.DiskTotal)
+	usable := free - int64(p.ReserveBytes)
+	return Room{Writes: free - int64(leastFreeBytes(p.DiskTotal)), Deletes: usable - floor, Inbox: usable - floor/2}
+}
+
+// Room is what the disk will have once all that the node has accepted is on it. It errs on the low side, until the next measurement.
+func (h *Host) Room() Room {
+	p, now := h.pressure.Load(), h.accepted()
+	logged := now.logged - p.accepted.logged
+	// A small proposal can leave much to save, such as the undo of a delete.
+	return p.roomWithout(max(p.accepted.unsaved+DiskCopies*logged, now.unsaved+logged))
+}
+
+// Room is that of the replica's node.
+func (g *Group) Room() Room { return g.host.Room() }
