@@ -160,6 +160,10 @@ what that cost and which test shows it.
 - [28. One node's settings decided for its region](bugs/28-one-nodes-settings-decided-for-its-region.md)
 - [29. An operator's word was carried out minutes after it was given](bugs/29-a-word-waited-for-hung-disks.md)
 - [65. A revoked secret was honoured](bugs/65-a-revoked-secret-was-honoured.md)
+- [01. Two tenants could alter a third's records](bugs/01-dictionaries-of-one-name.md)
+- [49. Clients' own requests filled the disks and stopped the nodes](bugs/49-requests-filled-the-disks.md)
+- [63. A tenant could learn a neighbour's values](bugs/63-a-shared-dictionary-showed-a-neighbours-data.md)
+- [66. Strangers locked everybody out](bugs/66-strangers-locked-out-new-connections.md)
 
 ## Old words and new
 

@@ -10,6 +10,8 @@ scrape_configs:
     scheme: https
     tls_config:
       ca_file: /etc/prometheus/homeport-ca.crt
+    # With an application's token, a scrape also gets the bytes that nodes send, and is not slowed by a flood of strangers.
+    # authorization: {credentials_file: /etc/prometheus/homeport.token}
     static_configs:
       - labels: {site: east}
         targets: [10.0.1.10:7100, 10.0.1.11:7100, 10.0.1.12:7100]

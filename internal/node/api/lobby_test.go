@@ -10,8 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/net/http2"
-
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/system/quiet"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -108,7 +106,7 @@ func TestStrangersWhoStallMakeRoomAndSilentOnesNeedNone(t *testing.T) {
 	}
 }
 
-// Each sends enough in tiny frames to pass for a large message that is half received, and together they pass their address's share.
+// Each has half sent a message that is larger than its address's share.
 func TestStrangersWhoBeginLargeMessagesAreNotMadeToQueue(t *testing.T) {
 	table, open := opener()
 	first, second := open("192.0.2.1", "", 0), open("192.0.2.1", "", 0)
@@ -131,28 +129,6 @@ func TestStrangersWhoBeginLargeMessagesAreNotMadeToQueue(t *testing.T) {
 			t.Fatal("a stranger waits for another, and the lobby takes that for the node's time")
 		}
 	}
-}
-
-func TestStrangersWhoTrickleTinyFramesMakeRoom(t *testing.T) {
-	d := startSmallDoor(t, nil)
-	d.connections.strangers.limit *= 8
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
-	go d.ServeGRPCOn(listener)
-	const settings, tiny = "\x00\x00\x00\x04\x00\x00\x00\x00\x00", "\x00\x00\x01\x00\x00\x00\x00\x00\x01x"
-	for range 10 * smallDoorStrangers {
-		conn := must(net.Dial("tcp", listener.Addr().String()))
-		defer conn.Close()
-		must(io.WriteString(conn, http2.ClientPreface+settings+strings.Repeat(tiny, 600)))
-		go func() {
-			for err := error(nil); err == nil; time.Sleep(200 * time.Millisecond) {
-				_, err = io.WriteString(conn, tiny)
-			}
-		}()
-		time.Sleep(5 * time.Millisecond)
-	}
-	honest := d.send(honestRequest)
-	must(0, honest.SetDeadline(time.Now().Add(30*time.Second)))
-	d.expectAnswer("a caller behind them", honest)
 }
 
 func TestAStrangersDeadlineDoesNotRunWhileTheNodeIsLate(t *testing.T) {

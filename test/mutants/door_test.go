@@ -1,0 +1,15 @@
+package mutants
+
+// doorMutants each let one caller harm the others.
+var doorMutants = []mutant{
+	{
+		"door: keep the dictionaries of a bank that was replaced",
+		[]edit{{"shard/workspace.go", "c.bankDictionaries = &dictionaries{library: c.shard.library}", "c.bankDictionaries = c.shard.dictionaries"}},
+		catcher{"internal/core", "TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces"},
+	},
+	{
+		"door: judge a disk by its last measurement",
+		[]edit{{"raft/replica/room.go", "int64(p.DiskFree)-owed,", "int64(p.DiskFree),"}},
+		catcher{"internal/core", "TestWritesThatAreNotYetOnTheDiskCountAsUsed"},
+	},
+}
