@@ -13,3 +13,5 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestWritesThatAreNotYetOnTheDiskCountAsUsed"},
 	},
 }
+
+func init() { mutants = append(mutants, doorMutants...) }
