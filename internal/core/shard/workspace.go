@@ -75,7 +75,8 @@ func (s *Shard) Loaded() {
 func (s *Shard) adoptState(restated bool) {
 	from := s.work.state
 	if restated {
-		s.state, s.keys, s.dictionaries = from.CloneVT(), s.bank(from), s.work.bankDictionaries
+		s.state, s.keys = from.CloneVT(), s.bank(from)
+		s.dictionaries = s.work.bankDictionaries
 		return
 	}
 	a := s.state.ShardState
