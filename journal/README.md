@@ -164,6 +164,15 @@ what that cost and which test shows it.
 - [49. Clients' own requests filled the disks and stopped the nodes](bugs/49-requests-filled-the-disks.md)
 - [63. A tenant could learn a neighbour's values](bugs/63-a-shared-dictionary-showed-a-neighbours-data.md)
 - [66. Strangers locked everybody out](bugs/66-strangers-locked-out-new-connections.md)
+- [20. A region on old disks took over, and stranded writes that both regions had](bugs/20-a-takeover-stranded-writes-that-both-regions-had.md)
+- [25. A group went on from one stale replica without waiting to be confirmed](bugs/25-a-group-went-on-from-one-stale-replica.md)
+- [27. A restarted shard was confirmed by a peer shard that did not show all that it had](bugs/27-a-shard-was-confirmed-by-a-peer-that-had-more-to-come.md)
+- [30. A restarted directory did not wait out its own nodes' leases](bugs/30-a-restarted-directory-forgot-its-own-leases.md)
+- [31. An order to take over stood in for a vouch](bugs/31-an-order-to-take-over-stood-in-for-a-vouch.md)
+- [32. A re-seed was given up, and epochs were counted from the old records](bugs/32-a-reseed-was-given-up-under-old-epochs.md)
+- [33. A failover asked for a false vouch](bugs/33-a-failover-asked-for-a-false-vouch.md)
+- [34. After old or lost disks, numbers were given out again](bugs/34-numbers-were-given-out-again.md)
+- [35. A creation ignored the epoch of the stranded one that it repeated](bugs/35-a-creation-ignored-a-stranded-epoch.md)
 
 ## Old words and new
 

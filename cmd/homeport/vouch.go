@@ -10,7 +10,8 @@ end in the ledger.`,
 	"disks": `You are saying that the disks of the nodes now up in %[1]s are current. Their shards will go on
 without the absent nodes. If one of those disks is an old copy, the writes that it shared only with an
 absent node will be lost. If %[1]s has taken over from %[2]s while %[2]s was re-seeding it, those shards
-will go on with what they had before, and report a loss window.`,
+will go on with what they had before, and report a loss window. If %[1]s restarted and has not caught up
+with %[2]s, it may then take over without what only %[2]s has, even writes that were acknowledged as both.`,
 }
 
 func vouchCommand() *cobra.Command {
@@ -22,7 +23,8 @@ func vouchCommand() *cobra.Command {
   region   it cannot reach the other region, and either restarted as a whole on disks that it cannot
            prove current, or lost its lease and has no witness to renew it
   disks    machines rebooted while one of a shard's three is missing for good, or shards were being
-           re-seeded by a region that is gone for good`,
+           re-seeded, or catching up after a power loss, from a region that is gone for good,
+           or a region that lost power must take over before the other has confirmed it`,
 		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",
 		ValidArgs: []string{"region", "disks"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),

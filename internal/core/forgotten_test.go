@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
@@ -161,7 +162,7 @@ func TestARaiseChangesNeitherTheTokenNorTheRecordThatAReadShows(t *testing.T) {
 	c.converge()
 	c.dropFrom(west, carriesEntries)
 	c.restartWestInDoubt()
-	c.Run(5 * time.Second)
+	c.Run(lease.Longest.WaitOut() + 5*time.Second)
 	raised := c.must(west, get("bolt", "a", written.Token)).GetGet()
 	behind := c.must(east, get("bolt", "a", raised.Token)).GetGet()
 	equal(c, "the epoch in West", raised.Epoch, written.Epoch+1_000_000)
@@ -177,7 +178,7 @@ func TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay(t *testing.T) 
 	c := twoSitesWithATenantEach(t)
 	c.dropFrom(west, carriesEntries)
 	c.restartWestInDoubt()
-	c.Run(5 * time.Second)
+	c.Run(lease.Longest.WaitOut() + 5*time.Second)
 	c.freeze(west)
 	earlier := c.takeOverAfterAStall(east)
 	equal(c, "the millions in acme's epoch", earlier["acme"]/1_000_000, 1)

@@ -38,7 +38,21 @@ func TestTheSurvivorGoesOnAfterTwoOfItsMachinesStall(t *testing.T) {
 	c.epochOfAWrite(west, "acme")
 }
 
-func TestTheSurvivorGoesOnAfterTwoOfItsMachinesReboot(t *testing.T) {
+func TestTheSurvivorGoesOnAfterTwoOfItsProcessesRestart(t *testing.T) {
+	c := newSurvivor(t, 12)
+	directory := c.nodes[west][:2]
+	for _, n := range directory {
+		n.crash()
+		c.Run(10 * time.Second)
+	}
+	for _, n := range directory {
+		c.startNode(west, n, n.disk)
+	}
+	c.epochOfAWrite(west, "acme")
+}
+
+// The two disks may be old, and the third machine may have missed what only they had.
+func TestTheSurvivorGoesOnWithAVouchAfterTwoOfItsMachinesReboot(t *testing.T) {
 	c := newSurvivor(t, 12)
 	directory := c.nodes[west][:2]
 	for _, n := range directory {
@@ -48,6 +62,10 @@ func TestTheSurvivorGoesOnAfterTwoOfItsMachinesReboot(t *testing.T) {
 	for _, n := range directory {
 		c.startNode(west, n, n.disk)
 	}
+	c.Run(20 * time.Second)
+	equal(c, "that West takes a write", c.do(west, put("acme", "a", "1", "")).GetError() == nil, false)
+	equal(c, "that the status names the way out", c.hasAlarm(west, "`homeport vouch`"), true)
+	c.must(west, vouch("region"))
 	c.epochOfAWrite(west, "acme")
 }
 

@@ -134,8 +134,9 @@ func (c *cluster) loseAnIncarnation() (lost string) {
 	old := c.disks(east)
 	c.cut()
 	_, others := c.leaderOf(east, "acme")
-	for _, n := range others {
-		c.restartNode(east, n)
+	for _, n := range others { // On proved disks, which begins an incarnation and needs nobody's word.
+		n.crash()
+		c.startNode(east, n, n.disk)
 	}
 	c.Run(5 * time.Second)
 	for range 10 {

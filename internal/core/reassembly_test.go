@@ -769,7 +769,7 @@ func TestAReplicaThatMissedTheReseedPreservesItsRaftLog(t *testing.T) {
 	c.heal()
 	c.awaitSurrender() // A stopped shard gives way only while all three of its nodes are up.
 	late := c.nodes[east][slices.IndexFunc(c.nodes[east], func(n *node) bool {
-		return slices.ContainsFunc(slices.Collect(n.core.Replicas), func(s *shard.Shard) bool { return s.Status().Leader != n.name })
+		return slices.ContainsFunc(slices.Collect(n.core.Replicas), func(s *shard.Shard) bool { return s.Status().Leader != n.name && !s.ShardState().Damaged })
 	})]
 	late.kill()
 	if names, _ := late.disk.List(preservedFolder); len(names) > 0 {

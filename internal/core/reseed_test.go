@@ -74,7 +74,7 @@ func TestAVouchLetsAnOrphanedReseedGoOnWithItsRecords(t *testing.T) {
 			c.must(east, get("acme", "a", early))
 			c.expect(pb.Code_CODE_NOT_FOUND, east, get("acme", "0", ""))
 			next := c.must(east, put("acme", "b", "1", "")).GetCommit()
-			equal(c, "epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{5, 2})
+			equal(c, "epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{10_005, 2})
 
 			c.restartWith(west, nil)
 			c.converge()
@@ -117,8 +117,9 @@ func TestAReseedAfterAnUnheardRejoinUsesNoOffsetAgain(t *testing.T) {
 	c.eventually("east has rejoined", func() bool { return c.tenant(east, "acme").GetOwner() == west })
 	c.isolate(east)
 	_, others := c.leaderOf(east, "acme")
-	for _, n := range others {
-		c.restartNode(east, n)
+	for _, n := range others { // On proved disks, which begins an incarnation and needs nobody's word.
+		n.crash()
+		c.startNode(east, n, n.disk)
 	}
 	c.Run(5 * time.Second)
 	page := c.must(east, readLog(0, "")).GetReadLog()

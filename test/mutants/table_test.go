@@ -212,7 +212,7 @@ var mutants = []mutant{
 	},
 	{
 		"serve from old disks because the region is the survivor",
-		[]edit{{"region/failover/decide.go", "f.peerGone() && compared &&", "f.peerGone() && (compared || f.Standing.OldLeaseExpired && f.Standing.Survivor == a.Region) &&"}},
+		[]edit{{"region/failover/decide.go", "return f.PeerSilent && f.Standing.Vouched &&", "return f.peerGone() && f.Standing.OldLeaseExpired || f.PeerSilent && f.Standing.Vouched &&"}},
 		catcher{"internal/core", "TestASurvivorOnOldDisksServesNothingHoweverBrieflyItWasAway"},
 	},
 	{
@@ -444,6 +444,46 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestARegionThatRestartsOnProvedDisksListensBeforeItServes"},
 	},
 	{
+		"trust a stale replica because it stayed up",
+		[]edit{{"raft/replica/propose.go", "owed.whole || owed.lossy", "owed.whole"}},
+		catcher{"internal/core", "TestAShardThatGoesOnFromAStaleReplicaDoesNotWriteATenantThatItGaveAway"},
+	},
+	{
+		"let a replica that stayed up use an earlier vouch",
+		[]edit{{"shard/mirror/upkeep.go", "k.opened = now", "_ = now"}},
+		catcher{"internal/core", "TestAnEarlierVouchDoesNotCoverAShardThatGoesOnFromAStaleReplica"},
+	},
+	{
+		"confirm a peer shard from memory",
+		[]edit{{"shard/mirror/hello.go", "Echo: s.shard.ShardState().PeerIncarnation", "Echo: s.peerShardIncarnation"}},
+		catcher{"internal/core", "TestAReplacedLeaderDoesNotConfirmARestartedPeerShard"},
+	},
+	{
+		"take a batch from before the peer shard's restart",
+		[]edit{{"shard/inbox.go", "case b.InboxKey != a.InboxKey:", "case false:"}},
+		catcher{"internal/core", "TestAShardTakesNoEntriesFromARunOfItsPeerThatItHasConfirmedTheEndOf"},
+	},
+	{
+		"concede while a forgotten lease may run",
+		[]edit{{"region/lease/amend.go", "return !k.needsEpochBump() ||", "return true ||"}},
+		catcher{"internal/core", "TestARestartedDirectoryWaitsOutTheLeasesOfItsOwnNodes"},
+	},
+	{
+		"take over without the entries that were forgotten",
+		[]edit{{"region/failover/decide.go", "case due && a.Behind() &&", "case false &&"}},
+		catcher{"internal/core", "TestAShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad"},
+	},
+	{
+		"count epochs from old records",
+		[]edit{{"shard/takeover.go", "forgotten = epochsOfOldRecords", "forgotten = 0"}},
+		catcher{"internal/core", "TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp"},
+	},
+	{
+		"take over unconfirmed with no word for the disks",
+		[]edit{{"region/lease/unconfirmed.go", "case !k.disksVouched:", "case false:"}},
+		catcher{"internal/core", "TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords"},
+	},
+	{
 		"take any disks for proved",
 		[]edit{{"shard/takeover.go", "a.Proved = !r.Lossy && ", "a.Proved = "}},
 		catcher{"internal/core", "TestAProvedRestartDoesNotEndTheWaitOfAnUnprovedOne"},
@@ -490,7 +530,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave no more terms out for having been down",
-		[]edit{{"region/lease/takeover.go", "missed = skippedIfAbsent", "missed = 1"}},
+		[]edit{{"region/lease/takeover.go", "missed = skippedIfAbsent\n", "missed = 1\n"}},
 		catcher{"internal/core/region/lease", "TestOfTwoTrueRivalsTheLaterWins"},
 	},
 	{

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
@@ -91,7 +92,8 @@ func (r *run) anyNode(region pb.Region, matches func(*process) bool) bool {
 	return slices.ContainsFunc(r.running(region), matches)
 }
 
-// hiccup stops the region, or two of its machines, in a way that leaves no doubt about its disks. It returns when that is over.
+// hiccup stops the region, or two of its machines, and returns when that is over. Only if the two lose power is there any doubt about
+// the disks, and only then does an operator step in.
 func (f *fault) hiccup() {
 	victims, powerLoss := f.nodes[f.region], false
 	if f.chance(0.5) {
@@ -112,8 +114,21 @@ func (f *fault) hiccup() {
 	for _, p := range victims {
 		restart(p)
 	}
-	f.await("the end of a hiccup", func() error { return f.ready(f.running(f.region)) })
+	f.await("the end of a hiccup", func() error {
+		if powerLoss && !frozen && f.waitsForConfirmation() {
+			if f.anyNode(f.region.Other(), f.rules) {
+				return nil // It has been taken over, so no word is true, and none is needed.
+			}
+			return errors.New(f.clients.record(f.clients.ask(f.region, vouchFor("region"))).String())
+		}
+		return f.ready(f.running(f.region))
+	})
 	f.world.Run(time.Second) // a node that lost power has then armed its watermark
+}
+
+func (f *fault) waitsForConfirmation() bool {
+	return f.anyNode(f.region, func(p *process) bool { return p.core.Vitals().Standing.Waiting }) ||
+		f.anyReplica(f.region, func(s *shard.Shard) bool { return s.ShardState().Waiting })
 }
 
 // hiccupsAlone demands that a survivor goes on with no operator, after a hiccup before its takeover or after it.

@@ -222,6 +222,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		c.useDictionary(body.Dictionary)
 	case *shardpb.Command_Reconcile:
 		ap.recovery.reconcile(c, body.Reconcile)
+	case *shardpb.Command_PeerRestart:
+		ap.recovery.notePeerRestart(c, body.PeerRestart)
 	case *shardpb.Command_Vouch:
 		ap.recovery.vouch(c, body.Vouch)
 	case *shardpb.Command_Takeover:

@@ -66,6 +66,18 @@ func (s *source) errTenantUndone(write *shardpb.Item) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "the creation of tenant %q was undone; %s, and then replay this write again", tenant, remedy)
 }
 
+// strandedEpoch returns the highest epoch among a tenant's items of the ledger, open or closed. It reads one item of each epoch.
+func (s *source) strandedEpoch(tenant string) (epoch uint64) {
+	for found := true; found; {
+		found = false
+		s.scan(s.item(itemPrefix(tenant, epoch+1, 0)), s.item(append([]byte(tenant), 1)), func(key, _ []byte) bool {
+			epoch, found = placeOf(s.rest(key)).epoch, true
+			return false
+		})
+	}
+	return epoch
+}
+
 // replayCreation creates the tenant again. This region owns it, whatever its home, as it does the
 // tenants of a takeover: so its writes can follow at once, even while the other region is away.
 func (rs *resolver) replayCreation(c *change, name []byte, item *shardpb.Item, actor string) {

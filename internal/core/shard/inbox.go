@@ -30,6 +30,8 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 		return refusedBatch("it is in this region's own name")
 	case b.Term != a.Term:
 		return refusedBatch("it is of another term")
+	case b.InboxKey != a.InboxKey:
+		return refusedBatch("it was sent before the other region last restarted")
 	case !a.Readable() || a.Halted:
 		return refusedBatch("the inbox is closed")
 	case b.First != a.Inbox.End+1 || b.Follows != a.Inbox.Head().Incarnation:

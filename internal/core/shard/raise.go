@@ -11,6 +11,10 @@ import (
 // passes whatever was forgotten. It is even, so the owner stays the same.
 const epochsPerBump = 1_000_000
 
+// epochsOfOldRecords is what a takeover adds for the moves that its records may have forgotten, when neither the peer shard nor an operator
+// has said that they are current. It is far below epochsPerBump, since raisedEpoch would take that much for a bump that was allowed for.
+const epochsOfOldRecords = 10_000
+
 // raisedEpoch returns the tenant's epoch once it allows for that count of epoch bumps. The epoch itself says how
 // many it allows for already. So a raise may be repeated, by either region, and before or after a move or a
 // takeover: every order gives the same epoch. To raise too far would be no safer than to raise too little,

@@ -48,6 +48,19 @@ func (o *outboxWriter) announceRestart(c *change) {
 	}
 }
 
+// notePeerRestart must be applied before this shard confirms a restarted peer shard. That one compares its outbox with this
+// inbox, to learn whether it has forgotten anything, so the inbox must by then have all that it will ever take of the earlier run:
+//
+//  1. East hands a tenant to West, and comes back on disks from before that.
+//  2. The move is late on the link, or West is still committing it, or East hears a leader that West has replaced.
+//  3. East finds nothing missing and writes the tenant. So does West, which has the move.
+//
+// A replaced leader cannot commit this command. Batches that are earlier in the log are applied before it, and later ones
+// are refused unless they carry the new key, which no earlier run can have heard.
+func (rc *recovery) notePeerRestart(c *change, r *shardpb.PeerRestart) {
+	c.shardState.PeerIncarnation, c.shardState.InboxKey, c.restated = r.Incarnation, r.InboxKey, true
+}
+
 func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {
 	switch a := c.shardState; {
 	case v.Incarnation != a.Incarnation || a.Phase > ownership.Phase_PHASE_UNDOING:
@@ -84,8 +97,9 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	case ownership.CarryOn:
 		return
 	case ownership.Confirm:
+		forgotNothing := (a.Proved || !a.Waiting) && !a.Behind()
 		rc.confirm(c)
-		a.MayHaveShown = peerShard.Outbox.End
+		a.MayHaveShown, a.ForgotNothing = peerShard.Outbox.End, forgotNothing
 	case ownership.Rejoin:
 		a.Term, a.ForkOffset, a.Phase = peerShard.Term, peerShard.ForkOffset, ownership.Phase_PHASE_UNDOING
 		a.Outbox.StrandPast(peerShard.ForkOffset, ownership.Term(peerShard.Term))
@@ -94,7 +108,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
-		rc.takeOver(c, ownership.Term(max(a.Term, peerShard.Term)).NextRound(c.here), reasonReseed, nil)
+		rc.takeOver(c, ownership.Term(max(a.Term, peerShard.Term)).NextRound(c.here), reasonReseed, nil, 0)
 	}
 	c.restated = true
 }
@@ -119,17 +133,22 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 		// tokens of that time are known for lost only under a later one.
 		term = term.NextRound(c.here)
 	}
-	rc.takeOver(c, term, t.Reason, loss)
+	var forgotten uint64
+	if t.OldRecords {
+		forgotten = epochsOfOldRecords
+	}
+	rc.takeOver(c, term, t.Reason, loss, forgotten)
 }
 
 // takeOver claims every tenant of the other region in one entry. The fork offset is wherever the inbox is
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
-func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow) {
+func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow, forgotten uint64) {
 	a := c.shardState
 	// A shard that was itself deposed cannot know what the other region did with its tenants
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
-	// It goes one epoch further for each term whose takeover its records lack, to pass any that those used.
-	missed := rc.missedTerms(c, term)
+	// It goes one epoch further for each term whose takeover its records lack, to pass any that those used,
+	// and past as many epochs as its records may have forgotten.
+	missed := rc.missedTerms(c, term) + forgotten
 	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || missed > 0
 	if !a.ForkOpen() {
 		a.ForkOffset = a.Inbox.End

@@ -205,7 +205,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 	otherDeposed := w.lease.Standing().Deposed == w.region.Other()
 	switch body := j.GetRequest().GetBody().(type) {
 	case *pb.Request_CreateTenant:
-		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed}
+		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed, AboveStranded: true}
 		create.Actor, create.RoomBytes = j.Actor, uint64(w.handoverBytes)
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
 	case *pb.Request_SetQuota:

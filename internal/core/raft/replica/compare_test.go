@@ -90,7 +90,7 @@ func TestTwoEmptyReplicasRecoverFromTheThird(t *testing.T) {
 	c.start(c.nodes[:2]...)
 	c.write(1)
 	c.settle()
-	c.wantRestarts(true, false)
+	c.wantRestarts(true, true) // the third may have been behind
 }
 
 // strandWrite leaves a write on a alone, which is down: c never had it, and b is back from an older disk.
@@ -123,7 +123,7 @@ func TestVouchingGoesOnWithoutTheThird(t *testing.T) {
 	c.node("b").owed[0] = before
 	c.node("b").host.VouchDisks()
 	c.write(5)
-	c.wantRestarts(true, false)
+	c.wantRestarts(true, true)
 
 	// It returns after all, with entries that it applied and the others replaced.
 	c.start(c.node("a"))

@@ -93,7 +93,10 @@ func (pl *pipeline) proposeRestart() {
 	if pl.lead == nil || pl.verifier.owed.term == 0 || pl.lead.restarted {
 		return
 	}
-	data := []byte{kindRestart, byte(flagIf(pl.verifier.owed.whole, flagWhole) | flagIf(pl.verifier.owed.lossy, flagLossy))}
+	// A voter that stayed up answers for nothing if entries may be lost. Say c is cut off while a and b commit a move, and those two
+	// then come back empty. The group goes on from c, and has forgotten as much as if all three were on old disks.
+	owed := pl.verifier.owed
+	data := []byte{kindRestart, byte(flagIf(owed.whole || owed.lossy, flagWhole) | flagIf(owed.lossy, flagLossy))}
 	pl.lead.restarted = pl.node.Propose(binary.BigEndian.AppendUint64(data, pl.host.m.Random()|1)) == nil
 	pl.lead.branched = pl.lead.branched || pl.lead.restarted
 }

@@ -78,7 +78,8 @@ type Entry struct {
 type Restart struct {
 	// Nonce is random and not zero.
 	Nonce uint64
-	// Whole says that no voter stayed up throughout.
+	// Whole says that no voter can answer for the group: none stayed up throughout, or the Restart is Lossy.
+	// The state machine then waits until the other region has confirmed it.
 	Whole bool
 	// Lossy says that it could not be proved that the group still has every entry that it had committed.
 	Lossy bool

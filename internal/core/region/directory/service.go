@@ -155,7 +155,7 @@ func (s *Service) Leader() (machine.Peer, bool) {
 // Status returns that of this node's replica of the directory. It is zero if the node has none.
 func (s *Service) Status() replica.Status { return s.status }
 
-// Restart returns the last applied restart in which no voter stayed up, and the disks were not proved current.
+// Restart returns the last applied restart in which the directory may have lost entries.
 func (s *Service) Restart() replica.Restart {
 	if s.state == nil || s.state.counters.RestartNonce == 0 {
 		return replica.Restart{}

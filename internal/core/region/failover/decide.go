@@ -14,7 +14,7 @@ type Facts struct {
 	HoldsLease bool
 	// PeerSilent says that the leader has listened for its peer shard, and heard nothing for a while.
 	PeerSilent bool
-	// Opened is when the leader's replica was opened.
+	// Opened is when the leader's replica was opened or, if later, when it saw the shard's other replicas restart.
 	Opened machine.Instant
 	// DisksVouchedIn is the term in which an operator said that this region's disks are all that is left, or zero.
 	DisksVouchedIn uint64
@@ -37,7 +37,9 @@ const (
 	Resume
 	// TakeOver takes the other region's tenants.
 	TakeOver
-	// TakeOverUnseeded does so too, but first gives up a re-seed, and with it whatever only the other region had.
+	// TakeOverWithWhatIsLeft does so from records that may be old, and gives up whatever only the other region had.
+	TakeOverWithWhatIsLeft
+	// TakeOverUnseeded is the same for a shard that must first give up a re-seed.
 	TakeOverUnseeded
 )
 
@@ -56,9 +58,13 @@ func Decide(f Facts) Decision {
 		return Resume
 	case due && !f.HoldsLease:
 		return Wait // The region may have been down since it decided, and the other truly told so.
+	case due && a.MayBeOld() && f.allThatIsLeft():
+		return TakeOverWithWhatIsLeft
+	case due && a.Behind() && !f.mayGoOnAlone():
+		return CarryOn // To take over would strand writes that were acknowledged because both regions had them.
 	case due && (a.Readable() || f.mayGoOnAlone() && a.MayTakeOver()):
 		return TakeOver
-	case due && f.peerGone() && f.DisksVouchedIn == f.Standing.Term && a.AwaitsSeed():
+	case due && f.peerGone() && f.allThatIsLeft() && a.AwaitsSeed():
 		return TakeOverUnseeded
 	default:
 		return CarryOn
@@ -74,12 +80,18 @@ func (f Facts) takeoverDue() bool {
 
 func (f Facts) peerGone() bool { return f.PeerSilent && !f.Standing.LinkUp }
 
+// HeldBack reports whether a takeover waits for a silent peer shard, because the records may be old.
+func (f Facts) HeldBack() bool { return f.takeoverDue() && f.Shard.MayBeOld() && f.PeerSilent }
+
+// allThatIsLeft reports whether an operator has given up whatever only the peer shard has.
+func (f Facts) allThatIsLeft() bool { return f.PeerSilent && f.DisksVouchedIn == f.Standing.Term }
+
 // mayGoOnAlone reports whether an operator's word stands in for the peer shard's.
 //
 // A restarted shard may be missing writes, so it normally waits for its peer shard to confirm it. If that is gone, it goes
 // on only on an operator's word. Not even its own takeover is enough: these disks could be older than writes that it has
-// since acknowledged, or sent to the peer shard, and a later takeover would strand those. The word is a vouch, or, for a
-// shard that had compared logs with its peer shard and was rejoining, the order to take over.
+// since acknowledged, or sent to the peer shard, and a later takeover would strand those. An order to take over is no such word,
+// even for a shard that was rejoining: its disks may have been copied during a rejoin of long ago.
 //
 // A vouch holds even if the link is up, since the peer shard's replicas may be waiting for a machine that will never return.
 // What they hold cannot confirm this shard in its place: see model/blackout.pml.
@@ -87,10 +99,7 @@ func (f Facts) peerGone() bool { return f.PeerSilent && !f.Standing.LinkUp }
 // The region's vouch stands until the other region answers, which may be days. It speaks only of the disks that there were when it
 // was given, so a replica that has opened since may not use it: its shard may have written meanwhile, and come back on old disks.
 func (f Facts) mayGoOnAlone() bool {
-	a := f.Shard
-	vouched := f.Standing.Vouched && f.Standing.VouchedAt > f.Opened
-	compared := f.takeoverDue() && a.CatchingUp() && !f.Standing.Elected
-	return f.PeerSilent && vouched || f.peerGone() && compared && !a.Hollow && a.Phase != ownership.Phase_PHASE_SURRENDERED
+	return f.PeerSilent && f.Standing.Vouched && f.Standing.VouchedAt > f.Opened
 }
 
 // provedCurrent reports whether a restarted shard needs nobody's word.

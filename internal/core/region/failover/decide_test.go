@@ -11,26 +11,28 @@ import (
 // A circumstance changes the facts of a healthy shard in West, which has a lease and hears its peer shard.
 type circumstance func(*Facts)
 
-func peerSilent(f *Facts)   { f.PeerSilent = true }
-func cut(f *Facts)          { f.PeerSilent, f.Standing.LinkUp = true, false }
-func noLease(f *Facts)      { f.HoldsLease = false }
-func noWitness(f *Facts)    { f.Standing.Witness = "none" }
-func deposed(f *Facts)      { f.Standing.Deposed = pb.West }
-func restarted(f *Facts)    { f.Shard.Waiting = true }
-func proved(f *Facts)       { f.Shard.Proved = true }
-func empty(f *Facts)        { f.Shard.Hollow = true }
-func undoing(f *Facts)      { f.Shard.Phase = ownership.Phase_PHASE_UNDOING }
-func undoLost(f *Facts)     { f.UndoLost = true }
-func surrendered(f *Facts)  { f.Shard.Phase = ownership.Phase_PHASE_SURRENDERED }
-func seeding(f *Facts)      { f.Shard.Phase = ownership.Phase_PHASE_SEEDING }
-func vouched(f *Facts)      { f.Standing.Vouched, f.Standing.VouchedAt = true, f.Opened+1 }
-func reopened(f *Facts)     { f.Opened = f.Standing.VouchedAt + 1 }
-func disksVouched(f *Facts) { f.DisksVouchedIn = f.Standing.Term }
-func nextTerm(f *Facts)     { f.Standing.Term++ }
-func oldLeaseOn(f *Facts)   { f.Standing.OldLeaseExpired = false }
-func onAnOrder(f *Facts)    { f.Standing.Elected = false }
-func followed(f *Facts)     { f.Shard.Term = uint64(ownership.TermOf(f.Standing.Term, pb.West)) }
-func miscounted(f *Facts)   { f.Standing.Skip = lease.Skip{ID: 7, From: 1} }
+func peerSilent(f *Facts)    { f.PeerSilent = true }
+func cut(f *Facts)           { f.PeerSilent, f.Standing.LinkUp = true, false }
+func noLease(f *Facts)       { f.HoldsLease = false }
+func noWitness(f *Facts)     { f.Standing.Witness = "none" }
+func deposed(f *Facts)       { f.Standing.Deposed = pb.West }
+func restarted(f *Facts)     { f.Shard.Waiting = true }
+func proved(f *Facts)        { f.Shard.Proved = true }
+func empty(f *Facts)         { f.Shard.Hollow = true }
+func undoing(f *Facts)       { f.Shard.Phase = ownership.Phase_PHASE_UNDOING }
+func undoLost(f *Facts)      { f.UndoLost = true }
+func surrendered(f *Facts)   { f.Shard.Phase = ownership.Phase_PHASE_SURRENDERED }
+func seeding(f *Facts)       { f.Shard.Phase = ownership.Phase_PHASE_SEEDING }
+func vouched(f *Facts)       { f.Standing.Vouched, f.Standing.VouchedAt = true, f.Opened+1 }
+func reopened(f *Facts)      { f.Opened = f.Standing.VouchedAt + 1 }
+func disksVouched(f *Facts)  { f.DisksVouchedIn = f.Standing.Term }
+func nextTerm(f *Facts)      { f.Standing.Term++ }
+func oldLeaseOn(f *Facts)    { f.Standing.OldLeaseExpired = false }
+func onAnOrder(f *Facts)     { f.Standing.Elected = false }
+func followed(f *Facts)      { f.Shard.Term = uint64(ownership.TermOf(f.Standing.Term, pb.West)) }
+func miscounted(f *Facts)    { f.Standing.Skip = lease.Skip{ID: 7, From: 1} }
+func behind(f *Facts)        { f.Shard.MayHaveShown = f.Shard.Inbox.End + 1 }
+func forgotNothing(f *Facts) { f.Shard.ForgotNothing = true }
 
 // wasRejoining leaves the shard in the term of East's takeover, which its inbox has yet to bring.
 func wasRejoining(f *Facts) { f.Shard.Term = uint64(ownership.TermOf(2, pb.East)) }
@@ -58,6 +60,11 @@ func TestDecide(t *testing.T) {
 		{"the shard has taken over already", given{cut, westWon, followed}, CarryOn},
 		{"the takeover was counted from an earlier term than the shard's", given{cut, wasRejoining, westWon, miscounted}, CarryOn},
 
+		{"a shard that may have forgotten entries does not take over without them", given{cut, behind, westWon}, CarryOn},
+		{"not even on an order", given{cut, behind, westWon, onAnOrder}, CarryOn},
+		{"it does if its disks are all that is left", given{cut, behind, westWon, disksVouched}, TakeOverWithWhatIsLeft},
+		{"one on proved disks only lags, and takes over", given{cut, behind, forgotNothing, westWon}, TakeOver},
+
 		{"a deposed shard has writes to undo", given{deposed, undoing}, Rejoin},
 		{"it undoes them before it takes over in turn", given{cut, undoing, westWon}, Rejoin},
 		{"it has lost what would undo them", given{deposed, undoing, undoLost}, Wait},
@@ -68,10 +75,11 @@ func TestDecide(t *testing.T) {
 		{"a vouch holds though the link is up", given{peerSilent, restarted, vouched}, Resume},
 		{"a vouch is not used while the peer shard answers", given{restarted, vouched}, CarryOn},
 		{"a vouch does not cover a replica that opened after it", given{cut, restarted, vouched, reopened}, CarryOn},
-		{"an order to take over ends the wait of a shard that was rejoining", given{cut, restarted, wasRejoining, westWon, onAnOrder}, Resume},
-		{"the witness's vote is no such order", given{cut, restarted, wasRejoining, westWon}, CarryOn},
-		{"the order is not used while the link is up", given{peerSilent, restarted, wasRejoining, westWon, onAnOrder}, CarryOn},
-		{"the order does not cover empty disks", given{cut, restarted, empty, wasRejoining, westWon, onAnOrder}, CarryOn},
+		{"an order to take over does not end the wait of a shard that was rejoining", given{cut, restarted, wasRejoining, westWon, onAnOrder}, CarryOn},
+		{"nor does the witness's vote", given{cut, restarted, wasRejoining, westWon}, CarryOn},
+		{"it takes over if its disks are all that is left", given{cut, restarted, westWon, disksVouched}, TakeOverWithWhatIsLeft},
+		{"that word is not used while the peer shard answers", given{restarted, westWon, disksVouched}, CarryOn},
+		{"that word does not cover empty disks", given{cut, restarted, empty, westWon, disksVouched}, CarryOn},
 
 		{"proved disks and a lease need no word", given{cut, restarted, proved}, Resume},
 		{"proved disks listen for the peer shard first", given{restarted, proved}, CarryOn},

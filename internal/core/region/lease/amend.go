@@ -9,6 +9,8 @@ import (
 type wishes struct {
 	order *order
 	vouch bool
+	// disksVouched says that an operator has spoken for the region's disks. See unconfirmed.go.
+	disksVouched bool
 	// settled is a term under which every shard has settled.
 	settled uint64
 	// outranked is a term in which some shard cannot take over, and outrankedSince is when that was first reported.
@@ -68,12 +70,14 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case k.mustPropose() && now.Sub(k.awake) >= listen:
 		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextEpochBumps()})
 		return &amendment{leaseRecord: c, what: "proposed an epoch bump, since a takeover may have been forgotten", proposes: true}
+	case k.waiting() && k.order != nil && k.refusesUnconfirmed(k.order.word) == nil:
+		return k.takeOverUnconfirmed(now, c)
 	case k.waiting():
 		return k.endWait(now, c)
 	case !k.current():
 		k.adopt(c)
 		return &amendment{leaseRecord: c, what: "learned of a later failover term"}
-	case c.GetEpochBumpOwed() && k.epochBumpAgreed():
+	case c.GetEpochBumpOwed() && k.epochBumpAgreed() && k.forgottenLeasesOver(now):
 		k.countEpochBump(c)
 		return &amendment{leaseRecord: c, what: "agreed an epoch bump that a vouch had put off"}
 	case k.isSurvivor() && k.settled == c.GetFailoverTerm().GetTerm():
@@ -101,12 +105,24 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 // even for a survivor whose vote it holds: it knows nothing of what the region wrote after these disks were copied.
 func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	// The witness or a node may know of a failover term that both directories have missed.
-	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() {
+	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) {
 		return nil
 	}
 	k.confirm(c)
 	k.countEpochBump(c)
 	return &amendment{leaseRecord: c, what: "confirmed by the other region"}
+}
+
+// forgottenLeasesOver reports whether no node of this region can still write under a takeover that the directory has forgotten.
+//
+//  1. West takes over, and grants its own lease. Its directory then comes back on disks from before that.
+//  2. The machines of one of West's shards stayed up, out of reach, and hold that lease for some seconds more.
+//  3. If West conceded at once, East would write the shard's tenants while those machines still did.
+//
+// Every such lease counts from before this leadership. There is none if the other region has a lease of its own.
+// A region that knows itself for the survivor concedes nothing for as long in any case.
+func (k *keeper) forgottenLeasesOver(now machine.Instant) bool {
+	return !k.needsEpochBump() || k.share.failoverTerm.IsSurvivor(k.region) || now.Sub(k.began) >= Longest.WaitOut()
 }
 
 // confirm ends the wait. Old disks may hold a vote or an operator's word that has ended since, so

@@ -20,7 +20,7 @@ type keeper struct {
 	link   *link
 
 	leaseRecord *leasepb.LeaseRecord
-	// incarnation is the nonce of the directory's last whole restart on disks that were not proved current.
+	// incarnation is the nonce of the directory's last restart in which it may have lost entries.
 	incarnation uint64
 
 	// began is when this leadership did. Since awake, no two beats were a Gap apart.
@@ -91,7 +91,7 @@ func (k *keeper) observe(now machine.Instant, c *leasepb.LeaseRecord, incarnatio
 	k.share.learnShardsTerm(c.GetShardsTerm())
 }
 
-// waiting reports whether the directory restarted as a whole on unproved disks, and may have forgotten anything.
+// waiting reports whether the directory restarted on unproved disks, and may have forgotten anything.
 func (k *keeper) waiting() bool { return k.leaseRecord.GetIncarnation() != k.incarnation }
 
 // current reports whether the lease record is confirmed, and nobody has told of a later failover term.

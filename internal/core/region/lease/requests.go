@@ -35,9 +35,8 @@ func (s *Service) TakeOver(reason string, word Word, done func(*pb.Error)) {
 	switch {
 	case l == nil:
 		done(notLeading())
-	case l.keeper.waiting():
-		done(pb.Errorf(pb.Code_CODE_CONFLICT, "%s restarted as a whole and nobody has confirmed that its disks are current; "+
-			"vouch for the region first", l.keeper.region.Name()))
+	case l.keeper.refusesUnconfirmed(word) != nil:
+		done(l.keeper.refusesUnconfirmed(word))
 	case l.ordered != nil:
 		done(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another failover is being decided; try again in a moment"))
 	default:
@@ -125,7 +124,7 @@ func (l *leadership) dropStaleWords(now machine.Instant) {
 	stale := func() *pb.Error {
 		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the directory could not record it in time; look at the status, and send it again")
 	}
-	if k := l.keeper; k.order != nil && !k.isSurvivor() && now.Sub(k.order.given) >= WordLasts {
+	if k := l.keeper; k.order != nil && (k.waiting() || !k.isSurvivor()) && now.Sub(k.order.given) >= WordLasts {
 		l.endOrder(stale())
 	}
 	if l.keeper.vouch && now.Sub(l.vouchGiven) >= WordLasts {

@@ -100,11 +100,16 @@ func (k *keeper) mustRetake(now machine.Instant) bool {
 // absent may also have been taken over on a word, by a region whose lease had lapsed and which therefore left
 // a term out itself, perhaps more than once. Each term is worth an epoch, and a move may have taken one more, so it
 // leaves out many. Of two true rivals the later then wins, unless the earlier had been down too.
+//
+// One that was vouched for after a restart, and has not met the other since, leaves out half as many. If the word was mistaken it passes
+// the takeover that it missed, and if it was true a later rival still passes it.
 func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.LeaseRecord) {
 	var missed uint64
 	switch {
 	case !k.share.present(now):
 		missed = skippedIfAbsent
+	case c.GetEpochBumpOwed():
+		missed = skippedIfAbsent / 2
 	case now >= k.share.expires || !k.twoSites():
 		missed = 1
 	}

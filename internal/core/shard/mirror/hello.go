@@ -29,7 +29,7 @@ func (s *stream) greet() {
 
 func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 	return &mirrorpb.Hello{
-		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.peerShardIncarnation, IsReply: isReply, Expected: s.expected(),
+		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.shard.ShardState().PeerIncarnation, IsReply: isReply, Expected: s.expected(),
 		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
 		CannotSeed: s.shard.CannotSeed(),
 		Losses:     shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
@@ -53,6 +53,8 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	}
 	s.lagProbes.receive(sent.decode(h.Delivered))
 	s.hearLosses(h, sent)
+	s.hearInboxKey(peerShard.InboxKey)
+	s.recordRestart(peerShard)
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
 	if shard.Judge(a, reconcile) != ownership.CarryOn && !s.reconciling {
 		s.reconciling = true
@@ -63,6 +65,30 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	if !reconciled && s.agreed && h.Expected <= a.Outbox.End+1 {
 		// It is still committing what the last leader sent. Should that fail, it reports a gap.
 		s.next = max(s.next, h.Expected)
+	}
+}
+
+// recordRestart commits the incarnation of a peer shard that waits to be confirmed, and only then answers it.
+func (s *stream) recordRestart(peerShard *ownership.ShardState) {
+	if s.recording || !peerShard.Waiting && !peerShard.Regaining() || peerShard.Incarnation == s.shard.ShardState().PeerIncarnation {
+		return
+	}
+	s.recording = true
+	restart := &shardpb.PeerRestart{Incarnation: peerShard.Incarnation, InboxKey: s.m.Random() | 1}
+	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_PeerRestart{PeerRestart: restart}}, func(shard.Result) {
+		if s.recording = false; !s.ended {
+			s.dropHeld() // they would be refused
+			s.greet()
+		}
+	})
+}
+
+// hearInboxKey sends again what is in flight, if the peer shard would now refuse it.
+func (s *stream) hearInboxKey(key uint64) {
+	if key != s.peerShardInboxKey {
+		s.peerShardInboxKey = key
+		s.rewind(0)
+		s.agreed = false
 	}
 }
 

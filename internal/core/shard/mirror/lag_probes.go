@@ -22,8 +22,10 @@ const (
 // lagProbes is what one replica of a shard knows of lag, in both directions. Lag probes are made by leaders, and
 // kept by every replica of both regions, so that they outlive a leader and even a region.
 type lagProbes struct {
-	shard  *shard.Shard
-	opened machine.Instant
+	shard *shard.Shard
+	// opened is when the replica was opened or, if later, when it saw its shard restart around it. incarnation is the last that it saw.
+	opened      machine.Instant
+	incarnation uint64
 	// received is of the peer shard's log. delivered is of the outbox, for a peer shard that comes back knowing nothing.
 	received, delivered trail
 	// returning is set by an outage of this region, and lasts until lag is normal again (catchup.go).

@@ -146,6 +146,9 @@ func (mr *Mirror) Applied(sh *shard.Shard, appended [][]byte) {
 
 func (mr *Mirror) heartbeat() {
 	standing := mr.lease.Standing()
+	for _, k := range mr.replicas {
+		k.noticeRestart(mr.m.Now())
+	}
 	for _, s := range slices.Clone(mr.streams) {
 		s.heartbeat(standing)
 	}

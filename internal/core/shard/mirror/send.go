@@ -189,7 +189,7 @@ func (s *stream) launch(entries [][]byte, strandedBy uint64) *shardpb.Batch {
 		size += len(entries[n])
 	}
 	b := shard.NewBatch(s.shard.ShardState(), s.next, slices.Clone(entries[:n]))
-	b.StrandedBy = strandedBy
+	b.StrandedBy, b.InboxKey = strandedBy, s.peerShardInboxKey
 	if len(s.flights) == 0 {
 		s.progressed = s.m.Now()
 	}

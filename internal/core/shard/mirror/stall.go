@@ -114,6 +114,7 @@ func (mr *Mirror) Alarms() (alarms []string) {
 	stalled := map[string][]uint32{}
 	for _, s := range mr.streams {
 		alarms = append(alarms, s.standInAlarms()...)
+		alarms = append(alarms, s.takeoverAlarms()...)
 		if mr.m.Now().Sub(s.movedAt) >= stallAlarmAfter {
 			stalled[s.peerName()] = append(stalled[s.peerName()], s.shard.ID)
 		}

@@ -30,13 +30,16 @@ type stream struct {
 	peerShardRaftTerm    uint64
 	peerShardIncarnation uint64
 	peerShardEnd         uint64
+	peerShardInboxKey    uint64
 	// introduced says that a hello has gone by the lane that data takes. A peer shard ignores a stranger's data.
 	introduced bool
 	// agreed says that the peer shard's last word was that it is open, in this term, with an inbox that this outbox can continue.
 	agreed bool
 	// reconciling says that a proposal to act on its shard state is out.
 	reconciling bool
-	roundTrip   roundTrip
+	// recording says that a proposal to record its restart is out.
+	recording bool
+	roundTrip roundTrip
 
 	sender
 	receiver
@@ -145,7 +148,7 @@ func (s *stream) heartbeat(standing lease.Standing) {
 func (s *stream) beat() *mirrorpb.Beat {
 	a := s.shard.ShardState()
 	b := &mirrorpb.Beat{
-		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(),
+		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(), InboxKey: a.InboxKey,
 		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.shard.LedAt()), Starved: s.starved(),
 		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: len(s.held) > 0,
 	}
@@ -155,6 +158,7 @@ func (s *stream) beat() *mirrorpb.Beat {
 
 func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 	s.heard, s.peerStarved = s.m.Now(), b.Starved
+	s.hearInboxKey(b.InboxKey)
 	s.hearAppetite(b)
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)
 	if a := s.shard.ShardState(); b.Term == a.Term && b.Open && a.Readable() {

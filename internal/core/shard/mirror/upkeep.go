@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"fmt"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/failover"
@@ -28,17 +29,28 @@ type upkeep struct {
 }
 
 // VouchDisks is an operator's word that this region's disks are all that is left. Where the region
-// has taken over from a survivor that was re-seeding a shard, the shard stops waiting for it.
+// has taken over from one that was re-seeding a shard, or had yet to confirm it or to send it what it had forgotten, the shard stops waiting for that.
 //
 // This is not replica.Host.Vouched, which is about machines here and lasts for a time. Giving up a
 // re-seed loses what the survivor wrote. So the word reaches only shards that were already waiting as it was
 // given, in that term, and is void once the peer shard is heard.
 func (mr *Mirror) VouchDisks() {
+	mr.lease.VouchDisks()
 	standing := mr.lease.Standing()
 	for _, s := range mr.streams {
-		if standing.Deposed == mr.region.Other() && !standing.LinkUp && s.shard.ShardState().AwaitsSeed() {
+		if a := s.shard.ShardState(); standing.Deposed == mr.region.Other() && (a.MayBeOld() || !standing.LinkUp && a.AwaitsSeed()) {
 			s.vouchedFor = standing.Term
 		}
+	}
+}
+
+// noticeRestart keeps a replica that stayed up from using a vouch that was given before its shard lost entries.
+func (k *lagProbes) noticeRestart(now machine.Instant) {
+	if a := k.shard.ShardState(); k.shard.Status().Ready {
+		if a.Waiting && k.incarnation != 0 && k.incarnation != a.Incarnation {
+			k.opened = now
+		}
+		k.incarnation = a.Incarnation
 	}
 }
 
@@ -56,9 +68,11 @@ func (s *stream) tend(standing lease.Standing) {
 	case failover.Resume:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: s.shard.ShardState().Incarnation}}})
 	case failover.TakeOver:
-		s.takeOver(standing, 0)
+		s.takeOver(standing, &shardpb.Takeover{})
+	case failover.TakeOverWithWhatIsLeft:
+		s.takeOver(standing, &shardpb.Takeover{OldRecords: true})
 	case failover.TakeOverUnseeded:
-		s.takeOver(standing, s.m.Random()|1)
+		s.takeOver(standing, &shardpb.Takeover{OldRecords: true, VouchedIncarnation: s.m.Random() | 1})
 	case failover.CarryOn:
 		s.routine(standing)
 	}
@@ -77,6 +91,16 @@ func (s *stream) facts(standing lease.Standing) failover.Facts {
 	}
 }
 
+// takeoverAlarms says what keeps the shard from following its region's takeover, if only the peer shard or an operator can end that.
+func (s *stream) takeoverAlarms() []string {
+	if !s.facts(s.mirror.lease.Standing()).HeldBack() {
+		return nil
+	}
+	here, other := s.mirror.region.Name(), s.mirror.region.Other().Name()
+	return []string{fmt.Sprintf("some shards do not take over, since they restarted and may lack writes that both regions had. Start %s again; "+
+		"if these disks are current, or are all that is left, see `homeport vouch disks --region %s`", other, here)}
+}
+
 // routine proposes the most urgent of the tasks that change no owner.
 func (s *stream) routine(standing lease.Standing) {
 	switch a := s.shard.ShardState(); {
@@ -89,11 +113,9 @@ func (s *stream) routine(standing lease.Standing) {
 	}
 }
 
-func (s *stream) takeOver(standing lease.Standing, vouchedIncarnation uint64) {
-	takeover := &shardpb.Takeover{
-		Term: uint64(ownership.TermOf(standing.Term, standing.Survivor)), Reason: standing.Reason,
-		Id: standing.Skip.ID, CountedFrom: standing.Skip.From, VouchedIncarnation: vouchedIncarnation,
-	}
+func (s *stream) takeOver(standing lease.Standing, takeover *shardpb.Takeover) {
+	takeover.Term, takeover.Reason = uint64(ownership.TermOf(standing.Term, standing.Survivor)), standing.Reason
+	takeover.Id, takeover.CountedFrom = standing.Skip.ID, standing.Skip.From
 	s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 }
 

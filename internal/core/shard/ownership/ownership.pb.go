@@ -412,8 +412,14 @@ type ShardState struct {
 	Entrusted *Entrusted `protobuf:"bytes,43,opt,name=entrusted,proto3" json:"entrusted,omitempty"`
 	// Set only in a summary: the dictionary that new writes are compressed with, if no entry of the outbox has carried it yet.
 	UnsentDictionary uint32 `protobuf:"fixed32,44,opt,name=unsent_dictionary,json=unsentDictionary,proto3" json:"unsent_dictionary,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The incarnation of the peer shard that last asked to be confirmed. Only that one can be.
+	PeerIncarnation uint64 `protobuf:"fixed64,120,opt,name=peer_incarnation,json=peerIncarnation,proto3" json:"peer_incarnation,omitempty"`
+	// Drawn afresh with each peer_incarnation. The inbox takes only batches that carry it.
+	InboxKey uint64 `protobuf:"fixed64,121,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	// The restart that set may_have_shown was on proved disks, so the inbox lacks nothing that it once had.
+	ForgotNothing bool `protobuf:"varint,122,opt,name=forgot_nothing,json=forgotNothing,proto3" json:"forgot_nothing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -586,6 +592,27 @@ func (x *ShardState) GetUnsentDictionary() uint32 {
 	return 0
 }
 
+func (x *ShardState) GetPeerIncarnation() uint64 {
+	if x != nil {
+		return x.PeerIncarnation
+	}
+	return 0
+}
+
+func (x *ShardState) GetInboxKey() uint64 {
+	if x != nil {
+		return x.InboxKey
+	}
+	return 0
+}
+
+func (x *ShardState) GetForgotNothing() bool {
+	if x != nil {
+		return x.ForgotNothing
+	}
+	return false
+}
+
 type Entrusted struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	OutboxOffset      uint64                 `protobuf:"varint,1,opt,name=outbox_offset,json=outboxOffset,proto3" json:"outbox_offset,omitempty"`
@@ -686,7 +713,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
 	"\tcreations\x18\b \x01(\x04R\tcreations\x12\x16\n" +
 	"\x06quotas\x18P \x01(\x04R\x06quotas\x12\x12\n" +
-	"\x04lost\x18Z \x01(\bR\x04lost\"\xde\x05\n" +
+	"\x04lost\x18Z \x01(\bR\x04lost\"\xcd\x06\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -713,7 +740,10 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\vtakeover_id\x18* \x01(\x06R\n" +
 	"takeoverId\x12;\n" +
 	"\tentrusted\x18+ \x01(\v2\x1d.homeport.ownership.EntrustedR\tentrusted\x12+\n" +
-	"\x11unsent_dictionary\x18, \x01(\aR\x10unsentDictionary\"\xaf\x01\n" +
+	"\x11unsent_dictionary\x18, \x01(\aR\x10unsentDictionary\x12)\n" +
+	"\x10peer_incarnation\x18x \x01(\x06R\x0fpeerIncarnation\x12\x1b\n" +
+	"\tinbox_key\x18y \x01(\x06R\binboxKey\x12%\n" +
+	"\x0eforgot_nothing\x18z \x01(\bR\rforgotNothing\"\xaf\x01\n" +
 	"\tEntrusted\x12#\n" +
 	"\routbox_offset\x18\x01 \x01(\x04R\foutboxOffset\x12-\n" +
 	"\x12outbox_incarnation\x18\x02 \x01(\x06R\x11outboxIncarnation\x12!\n" +

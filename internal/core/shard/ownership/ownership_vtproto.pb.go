@@ -131,6 +131,9 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.TakeoverId = m.TakeoverId
 	r.Entrusted = m.Entrusted.CloneVT()
 	r.UnsentDictionary = m.UnsentDictionary
+	r.PeerIncarnation = m.PeerIncarnation
+	r.InboxKey = m.InboxKey
+	r.ForgotNothing = m.ForgotNothing
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -424,6 +427,34 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForgotNothing {
+		i--
+		if m.ForgotNothing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.InboxKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InboxKey))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc9
+	}
+	if m.PeerIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PeerIncarnation))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.UnsentDictionary != 0 {
 		i -= 4
@@ -806,6 +837,15 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.UnsentDictionary != 0 {
 		n += 6
+	}
+	if m.PeerIncarnation != 0 {
+		n += 10
+	}
+	if m.InboxKey != 0 {
+		n += 10
+	}
+	if m.ForgotNothing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1833,6 +1873,46 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnsentDictionary = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerIncarnation", wireType)
+			}
+			m.PeerIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PeerIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgotNothing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForgotNothing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2961,6 +3041,46 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnsentDictionary = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PeerIncarnation", wireType)
+			}
+			m.PeerIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PeerIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 121:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 122:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgotNothing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ForgotNothing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

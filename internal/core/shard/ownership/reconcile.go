@@ -21,7 +21,7 @@ const (
 	TakeOver
 )
 
-// Reconcile judges a peer shard's state, b. It is fresh if the peer shard gave it knowing this shard's incarnation.
+// Reconcile judges a peer shard's state, b. It is fresh if the peer shard gave it after committing this shard's incarnation.
 //
 // A shard state may arrive very late, so a shard only ever judges itself, and only by what stays true:
 // if the peer shard once held an entry of this log that is not here now, this shard has lost it.

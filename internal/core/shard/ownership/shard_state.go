@@ -31,6 +31,14 @@ func (a *ShardState) Readable() bool { return a.Phase == Phase_PHASE_SOUND && !a
 // Regaining reports whether the inbox may hold less than it did before the shard restarted.
 func (a *ShardState) Regaining() bool { return a.Inbox.End < a.MayHaveShown }
 
+// Behind reports whether the inbox may lack entries that it had acknowledged before it restarted, and is to be sent them again.
+func (a *ShardState) Behind() bool { return a.Regaining() && !a.ForgotNothing && !a.Halted }
+
+// MayBeOld reports whether the records would do for a takeover, but that they may lack what the shard once had.
+func (a *ShardState) MayBeOld() bool {
+	return a.MayTakeOver() && (a.Behind() || a.Waiting && !a.Proved || a.Phase == Phase_PHASE_SURRENDERED)
+}
+
 // Writable reports whether it may add to its outbox. A deposed shard may not until its inbox has
 // brought it the takeover, since until then its records say that it still owns tenants.
 func (a *ShardState) Writable() bool { return a.Readable() && !a.Halted && !a.CatchingUp() }

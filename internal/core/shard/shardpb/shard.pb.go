@@ -130,6 +130,7 @@ type Command struct {
 	//	*Command_Rescue
 	//	*Command_PreserveLog
 	//	*Command_Restore
+	//	*Command_PeerRestart
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -394,6 +395,15 @@ func (x *Command) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Command) GetPeerRestart() *PeerRestart {
+	if x != nil {
+		if x, ok := x.Body.(*Command_PeerRestart); ok {
+			return x.PeerRestart
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -527,6 +537,10 @@ type Command_Restore struct {
 	Restore *Restore `protobuf:"bytes,97,opt,name=restore,proto3,oneof"`
 }
 
+type Command_PeerRestart struct {
+	PeerRestart *PeerRestart `protobuf:"bytes,120,opt,name=peer_restart,json=peerRestart,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -570,6 +584,8 @@ func (*Command_Rescue) isCommand_Body() {}
 func (*Command_PreserveLog) isCommand_Body() {}
 
 func (*Command_Restore) isCommand_Body() {}
+
+func (*Command_PeerRestart) isCommand_Body() {}
 
 // LostRecord names a record by the operation that replaces it, and by its checksum.
 type LostRecord struct {
@@ -703,7 +719,9 @@ type Create struct {
 	// The credential that asked.
 	Actor string `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Unless zero, the memory that the leader has for handing over a shard's tenants. Replicas must agree on it, even while their budgets differ.
-	RoomBytes     uint64 `protobuf:"varint,6,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	RoomBytes uint64 `protobuf:"varint,6,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
+	// It begins above the epochs of the name's stranded writes. Only commands of earlier releases lack this.
+	AboveStranded bool `protobuf:"varint,120,opt,name=above_stranded,json=aboveStranded,proto3" json:"above_stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +796,13 @@ func (x *Create) GetRoomBytes() uint64 {
 		return x.RoomBytes
 	}
 	return 0
+}
+
+func (x *Create) GetAboveStranded() bool {
+	if x != nil {
+		return x.AboveStranded
+	}
+	return false
 }
 
 type SetQuota struct {
@@ -972,7 +997,9 @@ type Batch struct {
 	// The term that stranded all these entries, if one did.
 	StrandedBy uint64 `protobuf:"varint,5,opt,name=stranded_by,json=strandedBy,proto3" json:"stranded_by,omitempty"`
 	// Each an Entry.
-	Entries       [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	Entries [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The receiver's, as the sender last heard it.
+	InboxKey      uint64 `protobuf:"fixed64,120,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1049,6 +1076,66 @@ func (x *Batch) GetEntries() [][]byte {
 	return nil
 }
 
+func (x *Batch) GetInboxKey() uint64 {
+	if x != nil {
+		return x.InboxKey
+	}
+	return 0
+}
+
+// PeerRestart records that the peer shard has restarted, and closes the inbox to all that it sent before.
+type PeerRestart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	InboxKey      uint64                 `protobuf:"fixed64,2,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerRestart) Reset() {
+	*x = PeerRestart{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerRestart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerRestart) ProtoMessage() {}
+
+func (x *PeerRestart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerRestart.ProtoReflect.Descriptor instead.
+func (*PeerRestart) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PeerRestart) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *PeerRestart) GetInboxKey() uint64 {
+	if x != nil {
+		return x.InboxKey
+	}
+	return 0
+}
+
 // Tick is how time reaches a shard: as much as its leader saw pass.
 type Tick struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,7 +1158,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1170,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1183,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -1165,7 +1252,7 @@ func (x *Tick) GetOutboxLost() bool {
 type Reconcile struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	PeerShard *ownership.ShardState  `protobuf:"bytes,1,opt,name=peer_shard,json=peerShard,proto3" json:"peer_shard,omitempty"`
-	// This shard's incarnation, as the peer shard knew it.
+	// This shard's incarnation, as the peer shard had recorded it.
 	Echo uint64 `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The rejoin that is under way cannot be finished, since some write or what undoes it is lost.
 	UndoLost      bool `protobuf:"varint,3,opt,name=undo_lost,json=undoLost,proto3" json:"undo_lost,omitempty"`
@@ -1175,7 +1262,7 @@ type Reconcile struct {
 
 func (x *Reconcile) Reset() {
 	*x = Reconcile{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1274,7 @@ func (x *Reconcile) String() string {
 func (*Reconcile) ProtoMessage() {}
 
 func (x *Reconcile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1287,7 @@ func (x *Reconcile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconcile.ProtoReflect.Descriptor instead.
 func (*Reconcile) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Reconcile) GetPeerShard() *ownership.ShardState {
@@ -1234,7 +1321,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1333,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1346,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -1276,15 +1363,17 @@ type Takeover struct {
 	// Set on an operator's word that a re-seed will never end: the shard goes on under this incarnation.
 	VouchedIncarnation uint64 `protobuf:"fixed64,3,opt,name=vouched_incarnation,json=vouchedIncarnation,proto3" json:"vouched_incarnation,omitempty"`
 	// If it leaves out terms: its name, and the term that they were counted from. See lease.Skip.
-	Id            uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
-	CountedFrom   uint64 `protobuf:"varint,5,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`
+	Id          uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
+	CountedFrom uint64 `protobuf:"varint,5,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`
+	// Set on an operator's word that these disks are all that is left. They may be older than epochs that were used.
+	OldRecords    bool `protobuf:"varint,120,opt,name=old_records,json=oldRecords,proto3" json:"old_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1385,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1398,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1347,6 +1436,13 @@ func (x *Takeover) GetCountedFrom() uint64 {
 	return 0
 }
 
+func (x *Takeover) GetOldRecords() bool {
+	if x != nil {
+		return x.OldRecords
+	}
+	return false
+}
+
 // Step is a bounded part of a long task, whose progress is in the State.
 type Step struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1360,7 +1456,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1468,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1481,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Step) GetBallast() []byte {
@@ -1425,7 +1521,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1533,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1546,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -1519,7 +1615,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1627,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1640,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Rescue) GetItems() []*Item {
@@ -1576,7 +1672,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1684,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1697,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -1674,7 +1770,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1782,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1795,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Restore) GetKeys() [][]byte {
@@ -1735,7 +1831,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1843,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1856,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -1830,7 +1926,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1842,7 +1938,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1855,7 +1951,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -2055,7 +2151,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2163,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2176,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -2120,7 +2216,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2228,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2241,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Handover) GetTenant() string {
@@ -2211,7 +2307,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2319,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2332,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -2287,7 +2383,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2395,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2408,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -2387,7 +2483,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2495,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2508,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -2457,7 +2553,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2565,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2578,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -2519,7 +2615,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2627,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2640,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -2578,7 +2674,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2686,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2699,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -2676,7 +2772,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2784,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2797,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -2943,7 +3039,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3051,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3064,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -3005,7 +3101,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3113,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3126,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -3083,7 +3179,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3191,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3204,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -3166,7 +3262,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3178,7 +3274,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3191,7 +3287,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -3233,7 +3329,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3245,7 +3341,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3258,7 +3354,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -3284,7 +3380,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3392,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3405,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -3329,7 +3425,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3437,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3450,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -3375,8 +3471,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xe3\n" +
-	"\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xa5\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -3406,7 +3501,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x120\n" +
 	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x129\n" +
 	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x123\n" +
-	"\arestore\x18a \x01(\v2\x17.homeport.shard.RestoreH\x00R\arestore\x12*\n" +
+	"\arestore\x18a \x01(\v2\x17.homeport.shard.RestoreH\x00R\arestore\x12@\n" +
+	"\fpeer_restart\x18x \x01(\v2\x1b.homeport.shard.PeerRestartH\x00R\vpeerRestart\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
@@ -3421,7 +3517,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0edocument_bytes\x18\x04 \x01(\rR\rdocumentBytes\"6\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xc4\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xeb\x01\n" +
 	"\x06Create\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
@@ -3430,7 +3526,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"afterEpoch\x12\x14\n" +
 	"\x05actor\x18\x05 \x01(\tR\x05actor\x12\x1d\n" +
 	"\n" +
-	"room_bytes\x18\x06 \x01(\x04R\troomBytes\"i\n" +
+	"room_bytes\x18\x06 \x01(\x04R\troomBytes\x12%\n" +
+	"\x0eabove_stranded\x18x \x01(\bR\raboveStranded\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
 	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\x90\x01\n" +
@@ -3442,7 +3539,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"V\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
-	"\x05actor\x18\x02 \x01(\tR\x05actor\"\xb3\x01\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\"\xd0\x01\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3450,7 +3547,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\afollows\x18\x04 \x01(\x06R\afollows\x12\x1f\n" +
 	"\vstranded_by\x18\x05 \x01(\x04R\n" +
 	"strandedBy\x12\x18\n" +
-	"\aentries\x18\x06 \x03(\fR\aentries\"\xa3\x02\n" +
+	"\aentries\x18\x06 \x03(\fR\aentries\x12\x1b\n" +
+	"\tinbox_key\x18x \x01(\x06R\binboxKey\"L\n" +
+	"\vPeerRestart\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
+	"\tinbox_key\x18\x02 \x01(\x06R\binboxKey\"\xa3\x02\n" +
 	"\x04Tick\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
@@ -3470,13 +3571,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1b\n" +
 	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\")\n" +
 	"\x05Vouch\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x9a\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xbb\x01\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
 	"\x13vouched_incarnation\x18\x03 \x01(\x06R\x12vouchedIncarnation\x12\x0e\n" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12!\n" +
-	"\fcounted_from\x18\x05 \x01(\x04R\vcountedFrom\":\n" +
+	"\fcounted_from\x18\x05 \x01(\x04R\vcountedFrom\x12\x1f\n" +
+	"\vold_records\x18x \x01(\bR\n" +
+	"oldRecords\":\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\"\x96\x02\n" +
@@ -3706,7 +3809,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -3717,109 +3820,111 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Move)(nil),                       // 6: homeport.shard.Move
 	(*Resolve)(nil),                    // 7: homeport.shard.Resolve
 	(*Batch)(nil),                      // 8: homeport.shard.Batch
-	(*Tick)(nil),                       // 9: homeport.shard.Tick
-	(*Reconcile)(nil),                  // 10: homeport.shard.Reconcile
-	(*Vouch)(nil),                      // 11: homeport.shard.Vouch
-	(*Takeover)(nil),                   // 12: homeport.shard.Takeover
-	(*Step)(nil),                       // 13: homeport.shard.Step
-	(*Salvage)(nil),                    // 14: homeport.shard.Salvage
-	(*Rescue)(nil),                     // 15: homeport.shard.Rescue
-	(*Seed)(nil),                       // 16: homeport.shard.Seed
-	(*Restore)(nil),                    // 17: homeport.shard.Restore
-	(*LostValue)(nil),                  // 18: homeport.shard.LostValue
-	(*Entry)(nil),                      // 19: homeport.shard.Entry
-	(*Undo)(nil),                       // 20: homeport.shard.Undo
-	(*Handover)(nil),                   // 21: homeport.shard.Handover
-	(*Resolution)(nil),                 // 22: homeport.shard.Resolution
-	(*Item)(nil),                       // 23: homeport.shard.Item
-	(*Watch)(nil),                      // 24: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 25: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 26: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 27: homeport.shard.Namesakes
-	(*State)(nil),                      // 28: homeport.shard.State
-	(*Replay)(nil),                     // 29: homeport.shard.Replay
-	(*TakeoverRecord)(nil),             // 30: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 31: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 32: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 33: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 34: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 35: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 36: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 37: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 38: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 39: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 40: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 41: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 42: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 43: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 44: homeport.v1.Loss
+	(*PeerRestart)(nil),                // 9: homeport.shard.PeerRestart
+	(*Tick)(nil),                       // 10: homeport.shard.Tick
+	(*Reconcile)(nil),                  // 11: homeport.shard.Reconcile
+	(*Vouch)(nil),                      // 12: homeport.shard.Vouch
+	(*Takeover)(nil),                   // 13: homeport.shard.Takeover
+	(*Step)(nil),                       // 14: homeport.shard.Step
+	(*Salvage)(nil),                    // 15: homeport.shard.Salvage
+	(*Rescue)(nil),                     // 16: homeport.shard.Rescue
+	(*Seed)(nil),                       // 17: homeport.shard.Seed
+	(*Restore)(nil),                    // 18: homeport.shard.Restore
+	(*LostValue)(nil),                  // 19: homeport.shard.LostValue
+	(*Entry)(nil),                      // 20: homeport.shard.Entry
+	(*Undo)(nil),                       // 21: homeport.shard.Undo
+	(*Handover)(nil),                   // 22: homeport.shard.Handover
+	(*Resolution)(nil),                 // 23: homeport.shard.Resolution
+	(*Item)(nil),                       // 24: homeport.shard.Item
+	(*Watch)(nil),                      // 25: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 26: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 27: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 28: homeport.shard.Namesakes
+	(*State)(nil),                      // 29: homeport.shard.State
+	(*Replay)(nil),                     // 30: homeport.shard.Replay
+	(*TakeoverRecord)(nil),             // 31: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 32: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 33: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 34: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 35: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 36: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 37: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 38: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 39: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 40: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 41: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 42: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 43: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 44: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 45: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	36, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	37, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
 	7,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	9,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	10, // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
-	11, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	12, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	13, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
-	14, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	16, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	34, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	35, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	10, // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	11, // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
+	12, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	13, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
+	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	17, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	35, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	36, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	13, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	15, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	13, // 17: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	17, // 18: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	3,  // 19: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,  // 20: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	37, // 21: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	38, // 22: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	37, // 23: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	39, // 24: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	37, // 25: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	40, // 26: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	19, // 27: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	37, // 28: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	23, // 29: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	28, // 30: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	18, // 31: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	0,  // 32: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	41, // 33: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	20, // 34: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	21, // 35: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	22, // 36: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	42, // 37: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	23, // 38: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	37, // 39: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	37, // 40: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	37, // 41: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	37, // 42: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	37, // 43: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	43, // 44: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	19, // 45: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	37, // 46: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	43, // 47: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	25, // 48: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	26, // 49: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	40, // 50: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	30, // 51: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	31, // 52: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	33, // 53: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	32, // 54: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	42, // 55: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	29, // 56: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	42, // 57: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	44, // 58: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	33, // 59: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	16, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	14, // 17: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	18, // 18: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	9,  // 19: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	3,  // 20: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,  // 21: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	38, // 22: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	39, // 23: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	38, // 24: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	40, // 25: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	38, // 26: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	41, // 27: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	20, // 28: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	38, // 29: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	24, // 30: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	29, // 31: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	19, // 32: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	0,  // 33: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	42, // 34: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	21, // 35: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	22, // 36: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	23, // 37: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	43, // 38: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	24, // 39: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	38, // 40: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	38, // 41: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	38, // 42: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	38, // 43: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	38, // 44: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	44, // 45: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	20, // 46: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	38, // 47: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	44, // 48: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	26, // 49: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	27, // 50: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	41, // 51: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	31, // 52: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	32, // 53: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	34, // 54: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	33, // 55: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	43, // 56: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	30, // 57: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	43, // 58: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	45, // 59: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	34, // 60: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3850,16 +3955,17 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Rescue)(nil),
 		(*Command_PreserveLog)(nil),
 		(*Command_Restore)(nil),
+		(*Command_PeerRestart)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[18].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -205,7 +205,7 @@ type Hello struct {
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	RaftTerm   uint64                 `protobuf:"varint,2,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
 	ShardState *ownership.ShardState  `protobuf:"bytes,3,opt,name=shard_state,json=shardState,proto3" json:"shard_state,omitempty"`
-	// The receiver's incarnation, as last heard.
+	// The receiver's incarnation, as the sender's log has recorded it.
 	Echo    uint64 `protobuf:"fixed64,4,opt,name=echo,proto3" json:"echo,omitempty"`
 	IsReply bool   `protobuf:"varint,5,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
 	// The offset that it would accept next. That is past its inbox while batches are on their way there.
@@ -342,7 +342,9 @@ type Beat struct {
 	OutboxIncarnation uint64 `protobuf:"fixed64,11,opt,name=outbox_incarnation,json=outboxIncarnation,proto3" json:"outbox_incarnation,omitempty"`
 	LedAt             int64  `protobuf:"varint,12,opt,name=led_at,json=ledAt,proto3" json:"led_at,omitempty"`
 	// The receiver has written entries that have not arrived, and none has for a while.
-	Starved       bool `protobuf:"varint,15,opt,name=starved,proto3" json:"starved,omitempty"`
+	Starved bool `protobuf:"varint,15,opt,name=starved,proto3" json:"starved,omitempty"`
+	// What the receiver's batches must carry.
+	InboxKey      uint64 `protobuf:"fixed64,120,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -466,6 +468,13 @@ func (x *Beat) GetStarved() bool {
 		return x.Starved
 	}
 	return false
+}
+
+func (x *Beat) GetInboxKey() uint64 {
+	if x != nil {
+		return x.InboxKey
+	}
+	return 0
 }
 
 // LagProbe says that a log had got no further than an entry at a reading of the sender's clock.
@@ -1137,7 +1146,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\breceived\x18\x14 \x01(\v2\x19.homeport.mirror.LagProbeR\breceived\x122\n" +
 	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x1f\n" +
 	"\vcannot_seed\x18< \x01(\bR\n" +
-	"cannotSeed\"\x9a\x03\n" +
+	"cannotSeed\"\xb7\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1153,7 +1162,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	" \x01(\bR\aholding\x12-\n" +
 	"\x12outbox_incarnation\x18\v \x01(\x06R\x11outboxIncarnation\x12\x15\n" +
 	"\x06led_at\x18\f \x01(\x03R\x05ledAt\x12\x18\n" +
-	"\astarved\x18\x0f \x01(\bR\astarved\"N\n" +
+	"\astarved\x18\x0f \x01(\bR\astarved\x12\x1b\n" +
+	"\tinbox_key\x18x \x01(\x06R\binboxKey\"N\n" +
 	"\bLagProbe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x0e\n" +

@@ -145,6 +145,7 @@ func (m *Beat) CloneVT() *Beat {
 	r.OutboxIncarnation = m.OutboxIncarnation
 	r.LedAt = m.LedAt
 	r.Starved = m.Starved
+	r.InboxKey = m.InboxKey
 	if rhs := m.Batches; rhs != nil {
 		tmpContainer := make([]*shardpb.Batch, len(rhs))
 		for k, v := range rhs {
@@ -744,6 +745,14 @@ func (m *Beat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InboxKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InboxKey))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc1
 	}
 	if m.Starved {
 		i--
@@ -1661,6 +1670,9 @@ func (m *Beat) SizeVT() (n int) {
 	}
 	if m.Starved {
 		n += 2
+	}
+	if m.InboxKey != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2900,6 +2912,16 @@ func (m *Beat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Starved = bool(v != 0)
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5175,6 +5197,16 @@ func (m *Beat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Starved = bool(v != 0)
+		case 120:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

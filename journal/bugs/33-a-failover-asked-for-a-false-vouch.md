@@ -1,0 +1,14 @@
+# 33. A failover asked for a false vouch
+
+**How it showed.** East lost power, and West took over, wrote and died. A failover to East was refused with "vouch for the region first". That word says that West has not taken over, so it was false, and East then wrote under lower epochs than West had.
+
+**Cause.** Only the other region or `vouch region` could end a directory's wait. The vouch also made the region count as never having been down, so its takeover left out too few terms.
+
+**Fix.** A directory that waits now takes over directly, on `vouch disks` and then `failover --confirm-down` (`lease/unconfirmed.go`). Both can be true, and nothing is written before the takeover. Its shards then ask for `vouch disks` in their turn,
+as in [bug 31](31-an-order-to-take-over-stood-in-for-a-vouch.md). `confirm_down` alone would not do, since it says nothing of the disks, which also hold the credentials. And a takeover that does follow `vouch region` now leaves out 50 terms, in case that word was mistaken. A first attempt left out 100, as an absent region does, and a later rival then no longer passed a region whose vouch had been true.
+
+**Tests.** `TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords` and `TestATakeoverThatFollowsAFalseVouchPassesTheDeadSurvivorsEpochs`, in `internal/core`.
+
+**Cost.** Three commands in place of two. The witness does not believe a directory that waits, so it must be stopped or restarted for this order.
+
+**What is left.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. The alarm of a region that had been down says that epochs may be lower.
