@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 )
 
@@ -102,8 +103,15 @@ func connect(cluster string) (*client, error) {
 	return c, nil
 }
 
-// now cannot jump, even if the machine's clock is set.
-func (c *client) now() time.Time { return c.began.Add(time.Since(c.began)) }
+// monotonicNow reads the kernel's monotonic clock. That cannot jump if the machine's clock is set, and is the same for
+// every process, so the load, the final reads and the script that makes the faults all agree.
+func monotonicNow() time.Time {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
+		panic(err)
+	}
+	return time.Unix(now.Unix())
+}
 
 // send makes the call at any node of its region. If that node has too many unanswered, it is not made.
 func (c *client) send(k call, method, path, body string) *call {
@@ -114,13 +122,13 @@ func (c *client) send(k call, method, path, body string) *call {
 	default:
 		return &k
 	}
-	if k.Node, k.Way, k.Start = n.Name, n.way(&k), c.now(); k.Way != "" {
+	if k.Node, k.Way, k.Start = n.Name, n.way(&k), monotonicNow(); k.Way != "" {
 		c.overGRPC(n, &k)
 	} else {
 		var failure *net.OpError
 		k.Unsent = errors.As(c.overHTTP(&k, method, n.HTTP+path, body), &failure) && failure.Op == "dial"
 	}
-	k.End = c.now()
+	k.End = monotonicNow()
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// A fault is a line "START END KIND TARGET" of the faults file, in Unix seconds on the recorder's
-// clock. The target is a node, a region, or "-". These kinds change what is demanded:
+// A fault is a line "START END KIND TARGET" of the faults file, in seconds on the recorder's
+// CLOCK_MONOTONIC. The target is a node, a region, or "-". These kinds change what is demanded:
 //
 //	cut         the regions cannot reach each other for all of this time
 //	isolate     a cut, in which the target region cannot reach the witness either
