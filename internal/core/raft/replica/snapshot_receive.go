@@ -26,7 +26,7 @@ type incoming struct {
 	// replacesNothing says that the replica was empty when the transfer began.
 	replacesNothing bool
 	writing         bool // off the loop
-	// rebuild is for the damaged value of the chunk that is being written.
+	// rebuild is for the damaged value of the chunk that is being written, or rehearsed.
 	rebuild func([]*engine.Damage) [][]byte
 }
 
@@ -111,6 +111,9 @@ func (sn *snapshotter) receiveChunk(from *peer, id uint64, chunk *replicapb.Chun
 	in.chunks++
 	in.bytes += int64(len(chunk.Pairs))
 	in.deadline = h.now + transferTimeout
+	if chunk.Damaged != nil {
+		in.rebuild = sn.repairer.rebuilder()
+	}
 	if in.builder != nil {
 		sn.writeChunk(in, chunk)
 	} else {
@@ -120,9 +123,7 @@ func (sn *snapshotter) receiveChunk(from *peer, id uint64, chunk *replicapb.Chun
 
 func (sn *snapshotter) writeChunk(in *incoming, chunk *replicapb.Chunk) {
 	h, from, id := sn.host, in.from, in.id
-	if in.writing = true; chunk.Damaged != nil {
-		in.rebuild = sn.repairer.rebuilder()
-	}
+	in.writing = true
 	h.offLoop(func() error { return in.write(sn.Group, chunk) }, func(err error) {
 		in.writing = false
 		switch {

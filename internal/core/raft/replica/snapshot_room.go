@@ -58,6 +58,7 @@ func (sn *snapshotter) redundant() bool {
 // will have fetched that before it tries again.
 func (sn *snapshotter) rehearse(in *incoming, chunk *replicapb.Chunk) {
 	var needed bool
+	in.writing = true
 	sn.host.offLoop(func() error {
 		if needed = eachPair(sn.Group, chunk, func(_, _ []byte) {}) != nil; !needed && chunk.Damaged != nil {
 			value, err := in.fillIn(sn.Group, chunk)
@@ -65,7 +66,7 @@ func (sn *snapshotter) rehearse(in *incoming, chunk *replicapb.Chunk) {
 		}
 		return nil
 	}, func(error) {
-		switch {
+		switch in.writing = false; {
 		case sn.incoming != in:
 		case needed:
 			sn.abortIncoming()
