@@ -173,6 +173,9 @@ what that cost and which test shows it.
 - [33. A failover asked for a false vouch](bugs/33-a-failover-asked-for-a-false-vouch.md)
 - [34. After old or lost disks, numbers were given out again](bugs/34-numbers-were-given-out-again.md)
 - [35. A creation ignored the epoch of the stranded one that it repeated](bugs/35-a-creation-ignored-a-stranded-epoch.md)
+- [15. A restarted leader had forgotten its damage, and let the only sound copy be erased](bugs/15-a-restart-forgot-damage.md)
+- [18. A node that had met damage wrote over its Raft log, which had the last copy of another value](bugs/18-the-log-was-reused-before-the-store-was-checked.md)
+- [19. What one start could not read of its log was never read again](bugs/19-what-a-start-could-not-read-was-never-read-again.md)
 
 ## Old words and new
 

@@ -59,8 +59,28 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: trim a log that has yet to be searched",
-		[]edit{{"raft/replica/retain.go", "g.repairer.mayNeedItsLog())", "false)"}},
+		[]edit{{"raft/replica/rebuild.go", "return g.repairer.mayNeedItsLog()", "return false"}},
 		catcher{"internal/core/raft/replica", "TestALogIsKeptUntilItHasBeenSearched"},
+	},
+	{
+		"repair: write over a log before the store has been scrubbed",
+		[]edit{{"raft/replica/rebuild.go", "rr.keys.Unchecked() || ", ""}},
+		catcher{"internal/core/raft/replica", "TestALogIsKeptUntilTheStoreHasBeenScrubbed"},
+	},
+	{
+		"repair: scrub nothing else after meeting damage",
+		[]edit{{"storage/segments/scrub.go", "s.store.newDamage.Store(true)", ""}},
+		catcher{"internal/core", "TestDamageInOneShardHasTheOthersScrubbedBeforeTheLogIsReused"},
+	},
+	{
+		"repair: call a store sound before it has been scrubbed",
+		[]edit{{"raft/replica/remains.go", "rr.keys.Unchecked() || ", ""}},
+		catcher{"internal/core/raft/replica", "TestAReplacedNodeKeepsItsReplicaUntilItsLeaderHasBeenScrubbed"},
+	},
+	{
+		"repair: forget what a start could not read",
+		[]edit{{"raft/replica/replay.go", ", r.unreadOf(id)", ""}},
+		catcher{"internal/core", "TestAWriteThatAStartCouldNotReadIsRescuedWhenTheDiskRecovers"},
 	},
 	{
 		"repair: overlook that a log's oldest file is missing",

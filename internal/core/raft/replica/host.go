@@ -255,6 +255,7 @@ func (h *Host) tick() {
 		g.repairer.tendRepair()
 		g.logMender.tendKept()
 	}
+	h.tendHeldLog()
 	h.retireSegments()
 	if h.now%second == 0 {
 		h.probeDisk()

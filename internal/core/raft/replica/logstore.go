@@ -55,6 +55,8 @@ type logStore struct {
 	appended int64      // bytes, since it was opened
 
 	kept map[GroupID][]*replicapb.Kept // as the latest heads have it
+	// held says that retired files and spares must stay as they are. See Host.holdsLog.
+	held bool
 
 	spares []*segment // oldest first; only a sync touches them
 }
@@ -229,11 +231,11 @@ func (s *logStore) readEntry(at location) *raftpb.Entry {
 // seal returns the work that makes all that has been appended durable, and what to do on the loop
 // afterwards. Only one may be under way.
 func (s *logStore) seal() (work func() error, done func()) {
-	writes, last, lastGap := s.waiting, s.segments[len(s.segments)-1], s.lastGap
+	writes, last, lastGap, held := s.waiting, s.segments[len(s.segments)-1], s.lastGap, s.held
 	end := location{segment: last.number, offset: last.size}
 	var free []*segment
 	s.waiting, s.retired = nil, slices.DeleteFunc(s.retired, func(seg *segment) bool {
-		if s.keeps(seg.number) {
+		if held || s.keeps(seg.number) {
 			return false
 		}
 		free = append(free, seg)
@@ -247,7 +249,7 @@ func (s *logStore) seal() (work func() error, done func()) {
 	return func() error {
 		// In order, so that a segment exists only if all before it are whole.
 		for _, w := range writes {
-			if err := s.write(w); err != nil {
+			if err := s.write(w, held); err != nil {
 				return err
 			}
 		}
@@ -256,9 +258,9 @@ func (s *logStore) seal() (work func() error, done func()) {
 	}, done
 }
 
-func (s *logStore) write(w write) (err error) {
+func (s *logStore) write(w write, held bool) (err error) {
 	if w.segment.file == nil {
-		if w.segment.file, w.segment.length, err = s.create(w.segment.number); err != nil {
+		if w.segment.file, w.segment.length, err = s.create(w.segment.number, held); err != nil {
 			return err
 		}
 	}
@@ -275,8 +277,8 @@ func (s *logStore) write(w write) (err error) {
 	return w.segment.file.SyncData()
 }
 
-func (s *logStore) create(number uint32) (file vfs.File, length int64, err error) {
-	if len(s.spares) > 0 {
+func (s *logStore) create(number uint32, held bool) (file vfs.File, length int64, err error) {
+	if len(s.spares) > 0 && !held {
 		spare := s.spares[0]
 		s.spares = s.spares[1:]
 		file, length, err = spare.file, spare.length, s.fs.Rename(s.path(spare.number), s.path(number))

@@ -105,8 +105,28 @@ func yieldProposals(e *raftpb.Entry, yield func([]byte) bool) (more bool) {
 	return true
 }
 
-// mayNeedItsLog reports whether the replica knows of damage for which the logs have yet to be searched.
+// tendHeldLog runs once a tick.
+func (h *Host) tendHeldLog() {
+	was := h.logs.held
+	if h.logs.held = h.holdsLog(); was && !h.logs.held && len(h.logs.retired) > 0 {
+		h.syncer.request() // which frees them, though the node is idle
+		h.turnSoon()
+	}
+}
+
+// holdsLog reports whether no file of the log may be written over or deleted just now. Any of them may have the last sound copy of
+// a value, until the store is known to have that value or the files have been searched for it.
+//
+// The files take only room on the disk. They are let go when that runs short, since a node whose disk fills up repairs nothing.
+func (h *Host) holdsLog() bool {
+	if p := h.pressure.Load(); p.DiskFree < 2*leastFreeBytes(p.DiskTotal) {
+		return false
+	}
+	return slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.repairer.mayNeedItsLog() })
+}
+
+// mayNeedItsLog reports whether the replica may have damage for which the logs have yet to be searched.
 func (rr *repairer) mayNeedItsLog() bool {
 	r := &rr.repair
-	return !rr.eraser.erasing && !rr.eraser.abandoned() && (r.damaged > len(r.lost) || r.damaged == 0 && len(rr.keys.Damage()) > 0)
+	return !rr.eraser.erasing && !rr.eraser.abandoned() && (rr.keys.Unchecked() || r.damaged > len(r.lost) || rr.keys.DamageCount() > r.damaged)
 }

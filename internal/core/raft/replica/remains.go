@@ -122,9 +122,10 @@ type StandInKeeper interface {
 }
 
 // lacksValues reports whether the replica may need something that only a replica which the group has left still has.
+// Damage is known only in memory, so after a start it may until its keys have been scrubbed.
 func (rr *repairer) lacksValues() bool {
 	keeper, keeps := rr.state.(StandInKeeper)
-	return rr.repair.damaged > 0 || keeps && keeper.MayHaveStandIns()
+	return rr.repair.damaged > 0 || rr.keys.Unchecked() || rr.keys.DamageCount() > 0 || keeps && keeper.MayHaveStandIns()
 }
 
 // mayHoldValueOf reports whether a snapshot's pair is a stand-in for a value that this replica has, or cannot tell that it lacks. It blocks.

@@ -38,6 +38,8 @@ type replay struct {
 	cutOff map[GroupID][]*replicapb.Kept
 	// unreadable has the stretches in which proposals lie outside any intact record. See salvage.go.
 	unreadable map[GroupID][]*replicapb.Kept
+	// unread has the places that the disk refused to read.
+	unread []unread
 	// scraps are oldest first. Those before a group's firstScrap may be of another history.
 	scraps     []scrap
 	firstScrap map[GroupID]int
@@ -66,7 +68,7 @@ type segmentStart struct {
 // a write that nobody was told of, or else make this an old disk, which the other voters make up for. Any others
 // are a gap (gap.go).
 func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
-	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), logger: logger, kept: map[GroupID][]*replicapb.Kept{}}
+	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), logger: logger, held: true, kept: map[GroupID][]*replicapb.Kept{}}
 	r := &replay{
 		store: s, logger: logger, groups: map[GroupID]*replayed{}, firstScrap: map[GroupID]int{},
 		cutOff: map[GroupID][]*replicapb.Kept{}, unreadable: map[GroupID][]*replicapb.Kept{},
@@ -99,7 +101,7 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 	for _, id := range slices.Sorted(maps.Keys(r.groups)) {
 		l := r.groups[id].log(id, s)
 		logs[id], l.scraps, s.kept[id] = l, r.scraps[r.firstScrap[id]:], l.head.Kept
-		if found := slices.Concat(r.cutOff[id], r.unreadable[id]); len(found) > 0 {
+		if found := slices.Concat(r.cutOff[id], r.unreadable[id], r.unreadOf(id)); len(found) > 0 {
 			l.setKept(slices.Concat(found, l.head.Kept))
 		}
 	}
@@ -272,6 +274,7 @@ func (r *replay) readSegment(seg *segment, end uint32, known bool) error {
 			r.noteGap(seg)
 			r.keepScrap(data[seg.size:][:skip], seg.salt)
 			r.noteUnreadable(seg, data[seg.size:][:skip])
+			r.noteUnread(seg, skip, whole)
 			seg.size += uint32(skip)
 			continue
 		}
@@ -288,6 +291,7 @@ func (r *replay) readSegment(seg *segment, end uint32, known bool) error {
 	r.readCutOff(seg, all, uint32(len(data)))
 	if err != nil || !known && !whole || known && seg.size < end {
 		r.noteGap(seg)
+		r.noteUnread(seg, len(all)-int(seg.size), whole)
 	}
 	return nil
 }

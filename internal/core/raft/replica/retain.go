@@ -41,8 +41,7 @@ func (h *Host) retentionBudget() int64 {
 	return max(budget, 0)
 }
 
-// retainedFrom returns the oldest segment that a follower needs, or that a repair may (rebuild.go).
-// It leaves out the followers that need one
+// retainedFrom returns the oldest segment that a follower needs. It leaves out the followers that need one
 // which must go in any case, since the rest of the log is of no use to them.
 func (h *Host) retainedFrom(mustGo uint32) (oldest uint32, found bool) {
 	spare := func(segment uint32, needed bool) {
@@ -51,7 +50,6 @@ func (h *Host) retainedFrom(mustGo uint32) (oldest uint32, found bool) {
 		}
 	}
 	for _, g := range h.sorted {
-		spare(max(h.logs.segments[0].number, mustGo+1), g.repairer.mayNeedItsLog())
 		if g.lead == nil {
 			continue
 		}

@@ -182,6 +182,34 @@ func (r *replay) noteUnreadable(seg *segment, data []byte) {
 	}
 }
 
+// unread is a gap in a segment of which the disk has refused some sectors, with each group's lineage at that point of the log.
+//
+// Nothing says whose entries lie there, and the disk may yet return them. So it is kept for every group. If the group turns out to
+// have lost entries, the rescue reads the place until the disk has returned all of it.
+type unread struct {
+	at       location
+	lineages map[GroupID][]uint32
+}
+
+// noteUnread is given the size of a gap that begins where the replay has come to, and whether the disk returned the whole segment.
+func (r *replay) noteUnread(seg *segment, size int, whole bool) {
+	if whole || size == 0 {
+		return
+	}
+	u := unread{location{seg.number, seg.size, uint32(size)}, map[GroupID][]uint32{}}
+	for id, g := range r.groups {
+		u.lineages[id] = g.state.GetLineage()
+	}
+	r.unread = append(r.unread, u)
+}
+
+func (r *replay) unreadOf(id GroupID) (stretches []*replicapb.Kept) {
+	for _, u := range r.unread {
+		stretches = withUnreadable(stretches, u.at, u.lineages[id])
+	}
+	return stretches
+}
+
 // withUnreadable adds a place to some stretches. A segment needs only one, so a head stays short however much is damaged.
 func withUnreadable(stretches []*replicapb.Kept, at location, lineage []uint32) []*replicapb.Kept {
 	i := slices.IndexFunc(stretches, func(k *replicapb.Kept) bool {

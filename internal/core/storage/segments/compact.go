@@ -40,8 +40,8 @@ func (st *Store) Compact() (more bool, err error) {
 			neediest, greatest = s, need
 		}
 	}
-	if neediest == nil {
-		return st.scrub(), nil
+	if st.steps++; neediest == nil || st.steps%scrubEvery == 0 {
+		return st.scrub() || neediest != nil, nil
 	}
 	return true, neediest.compact(c)
 }

@@ -31,13 +31,15 @@ type damageList struct {
 	segments map[uint64]bool
 }
 
-// suspect has a segment swept, unless it has been already.
-func (l *damageList) suspect(segment uint64) {
+// suspect has a segment swept, unless it has been already. It reports whether the segment was thought sound.
+func (l *damageList) suspect(segment uint64) (isNew bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if _, known := l.segments[segment]; !known {
+	_, known := l.segments[segment]
+	if !known {
 		l.segments[segment] = false
 	}
+	return !known
 }
 
 // suspects returns the segments of a version that wait to be swept, or those that have been.
@@ -96,6 +98,16 @@ func (s *Space) Damage() (known []*engine.Damage) {
 	s.damage.mu.Unlock()
 	slices.SortFunc(known, func(a, b *engine.Damage) int { return bytes.Compare(a.Key, b.Key) })
 	return known
+}
+
+// DamageCount is the length of that list.
+func (s *Space) DamageCount() int {
+	s.damage.mu.Lock()
+	defer s.damage.mu.Unlock()
+	if s.damage.index != nil {
+		return len(s.damage.values) + 1
+	}
+	return len(s.damage.values)
 }
 
 // Repair is given a value or nil for each of some damage. It saves those that have the checksum of what the

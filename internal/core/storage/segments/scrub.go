@@ -1,21 +1,50 @@
 package segments
 
-import "hash/crc32"
+import (
+	"hash/crc32"
+	"slices"
+)
 
 // After a start, every segment is read once and checked against a checksum of the whole file. A machine that has
 // been down is the likeliest to have hurt its files, and damage that waited for a reader might wait until the other
 // replicas are gone too. One that fails is swept (damage.go).
+//
+// Damage seldom comes alone. So whenever a read fails in a segment that was thought sound, all spaces are checked once more.
 
 // scrubBytes is read in one call of Compact, and so in about a second.
 const scrubBytes = 32 << 20
 
+// scrubEvery gives the scrub one step in so many while compaction is behind, since the Raft log grows until it ends.
+const scrubEvery = 8
+
 // Scrub has the space's segments checked again in the background, unless that is under way. It does not block.
 func (s *Space) Scrub() { s.unchecked.CompareAndSwap(0, s.lastSegment.Load()) }
 
+// Unchecked reports whether the space may have damage that a scrub or a sweep is yet to list. A caller who wants to know that
+// the space is sound must ask this first, and then Damage. It does not block.
+func (s *Space) Unchecked() bool {
+	// Each of these is cleared only after the next has been set.
+	return s.store.newDamage.Load() || s.unchecked.Load() > 0 || len(s.damage.suspects(s.current.Load(), false)) > 0
+}
+
+// noteFailure has a segment swept in which a read has failed, and the whole store scrubbed if that is news.
+func (s *Space) noteFailure(segment uint64) {
+	if s.damage.suspect(segment) {
+		s.store.newDamage.Store(true)
+	}
+}
+
 // scrub checks some segments, and reports whether any has failed.
 func (st *Store) scrub() (failed bool) {
-	budget := int64(scrubBytes)
-	for _, s := range st.allSpaces() {
+	budget, spaces := int64(scrubBytes), st.allSpaces()
+	// A scrub that is under way ends first, or one that kept meeting damage would never get to the oldest segments.
+	if st.newDamage.Load() && !slices.ContainsFunc(spaces, func(s *Space) bool { return s.unchecked.Load() > 0 }) {
+		for _, s := range spaces {
+			s.Scrub()
+		}
+		st.newDamage.Store(false)
+	}
+	for _, s := range spaces {
 		failed = s.scrub(&budget) || failed
 	}
 	return failed
@@ -27,15 +56,17 @@ func (s *Space) scrub(budget *int64) (failed bool) {
 	defer v.Close()
 	for *budget > 0 && s.unchecked.Load() > 0 {
 		number := v.newestUpTo(s.unchecked.Load())
-		if s.unchecked.Store(max(number, 1) - 1); number == 0 {
+		if number == 0 {
+			s.unchecked.Store(0)
 			break
 		}
 		seg := v.segments[number]
 		*budget -= seg.size
 		if !seg.matches(seg.file, rest) || seg.mirrored && !seg.matches(s.mirrorOf(number), rest) {
-			s.damage.suspect(number)
+			s.noteFailure(number)
 			failed = true
 		}
+		s.unchecked.Store(number - 1)
 	}
 	return failed
 }

@@ -91,7 +91,7 @@ func (v *version) read(key []byte, at location, buffer []byte) ([]byte, error) {
 	if err == nil {
 		return buffer, nil
 	}
-	v.space.damage.suspect(at.segment)
+	v.space.noteFailure(at.segment)
 	var remains []byte
 	if errors.Is(err, engine.ErrChecksum) {
 		remains = slices.Clone(buffer)

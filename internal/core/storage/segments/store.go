@@ -28,6 +28,9 @@ type Store struct {
 
 	cache   cache
 	written atomic.Uint64
+	// newDamage says that a segment has failed since the last scrub of all spaces began.
+	newDamage atomic.Bool
+	steps     int // of Compact
 
 	mu     sync.Mutex
 	spaces map[engine.SpaceID]*Space
