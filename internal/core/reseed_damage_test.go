@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/call/callpb"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -395,4 +398,120 @@ func TestAReseedKeepsARecordThatIsRepairedDuringTheTransfer(t *testing.T) {
 	c.Run(300 * time.Second)
 	c.readsEverywhere(east, "z", scrambled("z"))
 	c.readsEverywhere(west, "z", scrambled("z"))
+}
+
+// Two of West's replicas have lost an item, and the third is down while an empty East is re-seeded. That node then returns.
+func TestAnItemThatAReseedWentWithoutArrivesOnceItIsFound(t *testing.T) {
+	c := stocked(t)
+	c.strand("acme", put("acme", "x", scrambled("x"), ""))
+	c.bringBack(east)
+	c.putFiller(west, 100)
+	c.checkpoint()
+	holder := c.nodes[west][0]
+	for _, n := range c.nodes[west][1:] {
+		c.spoil(n, "x")
+	}
+	holder.kill()
+	c.Run(5 * time.Second)
+	c.restartWith(east, nil)
+	c.Run(2 * time.Minute)
+	equal(c, "that East names the item", c.hasAlarm(east, "came with a re-seed"), true)
+	c.startNode(west, holder, holder.disk)
+	c.eventually("East's alarm ends", func() bool { return !c.hasAlarm(east, "came with a re-seed") })
+	equal(c, "the document of East's item", string(c.ledger(east)[0].Ops[0].Value), scrambled("x"))
+	c.converge()
+}
+
+// West's three replicas lose an entry of East's log, which East has whole. East is re-seeded before West has asked for it.
+func TestAReseedKeepsARunOfALogThatTheSenderHasWrittenOff(t *testing.T) {
+	c := newCluster(t, func(c *core.Config) { c.Shards, c.LogRetention, c.LogBudgetBytes = 1, time.Hour, 1000 })
+	c.create("acme", east)
+	c.must(east, put("acme", "x", scrambled("x"), ""))
+	c.must(east, put("acme", "x", "1", ""))
+	c.putFiller(east, 40) // Only the stores have the entry now.
+	c.checkpoint()
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	c.putFiller(west, 30)
+	c.checkpoint()
+	c.spoilEverywhere("x", west)
+	read := &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: east, After: new(uint64(0))}}}
+	for range 3 {
+		c.expect(pb.Code_CODE_UNAVAILABLE, west, read)
+	}
+	c.Run(20 * time.Second)
+	c.reseedBeforeWestRepairs()
+	c.Run(3 * time.Minute)
+	for _, region := range []pb.Region{east, west} {
+		equal(c, "that the log has the entry", strings.Contains(c.must(region, read).String(), scrambled("x")[1:60]), true)
+	}
+}
+
+// East has record "a" whole only in one follower's Raft log. That node stalls just as it is asked to search its log.
+func TestAReseedKeepsARecordWhoseHolderStallsDuringTheSearch(t *testing.T) {
+	c := newCluster(t, tinyBudget, func(c *core.Config) { c.Shards, c.SnapshotPieceBytes = 1, 4000 })
+	c.create("acme", east)
+	c.must(east, put("acme", "a", scrambled("a"), ""))
+	c.checkpoint()
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	for i := range 800 {
+		c.must(west, put("acme", fmt.Sprint("k", i), noise(i, 2000), ""))
+	}
+	c.writeOffInWest()
+	leader, others := c.leaderOf(east, "acme")
+	holder := others[0]
+	c.spoilStores("a", east)
+	for _, n := range []*node{leader, others[1]} {
+		c.spoilIn(n, logFolder, "a", func([]byte) bool { return true })
+	}
+	c.dropFrom(west, func(topic machine.Topic, body []byte) bool { return len(askedForRepair(topic, body)) > 0 })
+	sent, stalls := c.Sent, true
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		sent(from, to, topic, body)
+		if stalls && to == holder.peer && slices.ContainsFunc(askedForRepair(topic, body), (*replicapb.RepairRequest).GetSearch) {
+			stalls = false
+			holder.machine.Pause()
+			c.After(3*time.Second, holder.machine.Resume)
+		}
+	}
+	c.eventually("East is re-seeded", func() bool { return c.atRest(east) && c.atRest(west) })
+	c.putFiller(west, 100)
+	c.heal()
+	c.Run(5 * time.Minute)
+	c.awaitRecordInBothRegions("a")
+}
+
+// askedForRepair returns the requests for repair in a message.
+func askedForRepair(topic machine.Topic, body []byte) (requests []*replicapb.RepairRequest) {
+	var packet callpb.Packet
+	if topic != machine.TopicRepair || packet.UnmarshalVT(body) != nil {
+		return nil
+	}
+	for _, question := range packet.Questions {
+		if request := (&replicapb.RepairRequest{}); request.UnmarshalVT(question.Body) == nil {
+			requests = append(requests, request)
+		}
+	}
+	return requests
+}
+
+// The record is lost on all six replicas, so East keeps its old bank. It needs that room for a second re-seed.
+func TestAnOldBankThatHasNothingMakesWayForTheNextReseed(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	c.isolate(east)
+	c.spoilEverywhere("a", east)
+	c.writeOffInWest()
+	c.reseedBeforeWestRepairs()
+	c.isolate(east)
+	c.Run(20 * time.Second)
+	c.putFiller(west, 30)
+	c.must(west, put("acme", "later", "1", ""))
+	c.checkpoint()
+	c.heal()
+	c.eventually("East is re-seeded again", func() bool { return string(c.do(east, get("acme", "later", "")).GetGet().GetValue()) == "1" })
+	c.insist(west, put("acme", "a", `"new"`, ""), "")
+	c.Run(2 * time.Minute)
+	c.eventually("no damage is left", c.undamaged)
+	c.converge()
 }

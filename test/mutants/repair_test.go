@@ -144,23 +144,28 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: say that a record is missing which was lost before a re-seed",
-		[]edit{{"shard/snapshot.go", "return standIn(n.lost[string(d.Key)], d.Checksum)", "return nil"}},
+		[]edit{{"shard/snapshot.go", "return portable, standIn(n.lost[string(d.Key)], d.Checksum)", "return lackingKey(portable), lackingNote(d.Checksum)"}},
 		catcher{"internal/core", "TestARecordThatIsLostAtTheSenderDoesNotHoldUpAReseed"},
 	},
 	{
 		"repair: let a re-seed replace a sound record with a stand-in",
-		[]edit{{"shard/snapshot.go", "nameLost(l)", "_ = l"}},
+		[]edit{{"shard/snapshot.go", "seed.Lost, size = append(seed.Lost, l), size+int(l.Size)", "_ = l"}, {"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
 		catcher{"internal/core", "TestAReseedKeepsARecordThatTheSenderHasWrittenOff"},
 	},
 	{
 		"repair: let a re-seed drop a sound item of the ledger",
-		[]edit{{"shard/snapshot.go", "nameLost(lostValue(portable, damage.Checksum))", "_ = damage"}},
+		[]edit{{"shard/standins.go", "return notedAsLacking(portable, value)", "return nil"}, {"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
 		catcher{"internal/core", "TestAReseedKeepsAnItemOfTheLedgerThatTheSenderHasWrittenOff"},
 	},
 	{
 		"repair: finish a re-seed while the only node that may have a record is down",
-		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}},
+		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}, {"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
 		catcher{"internal/core", "TestAReseedWaitsForTheOnlyNodeThatMayHaveARecord"},
+	},
+	{
+		"repair: delete the old bank while the new one has a stand-in",
+		[]edit{{"shard/staging.go", "!state.MayHaveStandIns || forNextSnapshot", "true"}},
+		catcher{"internal/core/shard", "TestTheOldBankIsKeptUntilTheNewOneIsWhole"},
 	},
 	{
 		"repair: keep a stand-in although its record has been found",

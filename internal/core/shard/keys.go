@@ -14,8 +14,8 @@ import (
 // snapshot can seed the other.
 //
 // A shard has two banks, each a range of keys with room for every table. One is in use. The other is
-// empty, except while a re-seed stages the other region's snapshot there. The shard's state, which
-// says which is which, lies outside both.
+// empty, except while a re-seed stages the other region's snapshot there, or keeps the old keys there (staging.go).
+// The shard's state, which says which is which, lies outside both.
 type keys struct {
 	prefix []byte
 	bank   byte // zero or secondBank
@@ -43,6 +43,7 @@ const (
 	tableNamesakes          table = 'w' // hash of tenant and idempotency key: Namesakes
 	tableLedger             table = 'x' // itemName: Item
 	tableItemParts          table = 'y' // itemName, itemPart: that part of a large item
+	tableLacking            table = 'z' // a portable key: Lacking
 )
 
 func (k keys) start(t table, room int) []byte {

@@ -232,12 +232,14 @@ func (rs *resolver) actOn(c *change, f *filing) {
 }
 
 func (l *ledger) enactResolution(c *change, r *shardpb.Resolution, unixMs int64) {
+	l.deferResolution(c, r.Item, r, unixMs)
 	if item := l.restate(c, r.Item, r.State, r.Actor, unixMs); item != nil && r.RemadeBy != 0 {
 		c.set(c.remake(item.Write.Tenant, r.RemadeBy, r.Item), branchOf(item))
 	}
 }
 
 func (l *ledger) retractResolution(c *change, r *shardpb.Resolution) {
+	l.deferResolution(c, r.Item, nil, 0)
 	if item := l.restate(c, r.Item, open, "", 0); item != nil && r.RemadeBy != 0 {
 		c.delete(c.remake(item.Write.Tenant, r.RemadeBy, r.Item))
 	}

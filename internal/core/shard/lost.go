@@ -79,6 +79,12 @@ func (s *Shard) Describe(d *engine.Damage) string {
 	if tenant, key, isRecord := s.keys.recordOf(d); isRecord {
 		return fmt.Sprintf("record %q of tenant %s", key, tenant)
 	}
+	if start, end := s.keys.otherBank().span(); s.state.OldBankKept && (engine.Range{Start: start, End: end}).Contains(d.Key) {
+		return fmt.Sprintf("the keys that shard %d had before its re-seed", s.ID)
+	}
+	if bytes.HasPrefix(d.Key, s.keys.item(nil)) {
+		return "the stranded write " + idSpelling.EncodeToString(s.keys.rest(d.Key))
+	}
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		if bytes.HasPrefix(d.Key, s.keys.log(origin)) {
 			return fmt.Sprintf("log %s, in the entries up to %d", pb.LogName(origin, s.ID), offsetOf(d.Key))

@@ -11,7 +11,6 @@ import (
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/machine"
-	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // repairTimeout is how long a snapshot waits for a damaged value. Its pieces are empty meanwhile.
@@ -55,9 +54,6 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 	n.piece++
 	return seed, n.shard.look(func(r *reading) {
 		size := 0
-		nameLost := func(l *shardpb.LostValue) {
-			seed.Lost, size = append(seed.Lost, l), size+int(l.Size) // The receiver may add the value to this piece.
-		}
 		_, end := n.keys.span()
 		r.check(storage.ScanPastDamage(n.store, n.next, end, func(key, value []byte, damage *engine.Damage) bool {
 			if size >= n.pieceBytes {
@@ -67,19 +63,14 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 			if portable := n.keys.portable(key); table(portable[0]) != tableUndo {
 				if damage != nil {
 					if n.lost.has(damage) && n.keys.dispensable(key) {
-						if table(portable[0]) == tableLedger {
-							nameLost(lostValue(portable, damage.Checksum))
-						}
-						if value = n.doWithout(portable, damage); value == nil {
-							return true
-						}
+						portable, value = n.doWithout(portable, damage)
 					} else if value = n.repaired(r, damage); value == nil {
 						n.next, seed.State = bytes.Clone(key), nil
 						return false
 					}
 				}
 				if l := lostBehind(portable, value); l != nil {
-					nameLost(l)
+					seed.Lost, size = append(seed.Lost, l), size+int(l.Size) // The receiver may add the value to this piece.
 				}
 				seed.Keys, seed.Values = append(seed.Keys, portable), append(seed.Values, bytes.Clone(value))
 				size += len(key) + len(value)
@@ -91,21 +82,18 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 
 // dispensable reports whether a shard can work without a value, at no cost beyond that value.
 func (k keys) dispensable(key []byte) bool {
-	return slices.ContainsFunc([]table{tableRecords, tableEastLog, tableWestLog, tableUndo, tableLedger}, func(t table) bool {
-		return bytes.HasPrefix(key, k.start(t, 0))
-	})
+	start, end := k.otherBank().span()
+	within := func(t table) bool { return bytes.HasPrefix(key, k.start(t, 0)) }
+	return engine.Range{Start: start, End: end}.Contains(key) ||
+		slices.ContainsFunc([]table{tableRecords, tableEastLog, tableWestLog, tableUndo, tableLedger}, within)
 }
 
-// doWithout returns what goes in a lost value's place, or nil. A log arrives as if it had been trimmed past a lost run.
-func (n *Snapshot) doWithout(portable []byte, d *engine.Damage) []byte {
-	switch t := table(portable[0]); t {
-	case tableRecords:
-		return standIn(n.lost[string(d.Key)], d.Checksum)
-	case tableEastLog, tableWestLog:
-		log := n.state.ShardState.Log(pb.East + pb.Region(t-tableEastLog))
-		log.Trimmed = max(log.Trimmed, offsetOf(d.Key))
+// doWithout returns the portable key and the value that go in a lost value's place.
+func (n *Snapshot) doWithout(portable []byte, d *engine.Damage) (key, value []byte) {
+	if table(portable[0]) == tableRecords {
+		return portable, standIn(n.lost[string(d.Key)], d.Checksum)
 	}
-	return nil
+	return lackingKey(portable), lackingNote(d.Checksum)
 }
 
 // repaired returns a damaged value once the replica has fetched it, and nil until then. The snapshot still shows the

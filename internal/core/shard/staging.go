@@ -10,13 +10,17 @@ import (
 
 // The survivor may die for good before its snapshot has arrived, and then what this shard had is the only
 // copy of its tenants' records. So the pieces are staged in the bank of keys that is not in use, and change
-// nothing else. The command that brings the last piece switches banks and deletes the old one.
+// nothing else. The command that brings the last piece switches banks.
 //
 // Both banks and the state that chooses between them are ordinary keys of the state machine. So every
 // replica switches at the same entry of the Raft log, and a checkpoint or a Raft snapshot holds either
 // the old shard with some pieces beside it, or the new shard alone.
 //
-// The spare bank is empty unless the phase is PHASE_SEEDING.
+// The snapshot may lack values that its sender has lost (standins.go). No search can prove that the old bank does not have them: a
+// replica may be down or stalled, or be about to repair one from its log. So the old bank is kept until the new one is whole, and searches
+// and repairs go on reading it. Only releaseOldBank deletes it.
+//
+// The spare bank is empty unless the phase is PHASE_SEEDING, or State.OldBankKept is set. Those exclude each other.
 
 // seed stages a piece of the survivor's snapshot. A snapshot that breaks off is followed by a new one.
 func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
@@ -26,6 +30,7 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 		return refusedBatch("it is not the next piece of the snapshot")
 	}
 	if s.Piece == 0 {
+		rc.banks.releaseOldBank(c, true)
 		rc.banks.dropStaged(c)
 	}
 	a.Phase, state.Snapshot, state.NextPiece, c.restated = ownership.Phase_PHASE_SEEDING, s.Snapshot, s.Piece+1, true
@@ -76,14 +81,28 @@ func (bs *banks) dropStaged(c *change) {
 	}
 }
 
-// switchBank puts the staged keys in use, and deletes the old ones with all that described them.
+// releaseOldBank deletes the keys that the last re-seed replaced, if the new ones lack nothing.
+//
+// It also does for the first piece of another snapshot. The leader asks for that only once all that is lacking has just been sought in
+// vain, with an answer from every replica that could have it (mirror/standins.go).
+func (bs *banks) releaseOldBank(c *change, forNextSnapshot bool) {
+	state := c.state
+	if state.OldBankKept && (!state.MayHaveStandIns || forNextSnapshot) {
+		c.deleteRange(c.otherBank().span())
+		state.OldBankKept, c.restated = false, true
+	}
+}
+
+// switchBank puts the staged keys in use, and forgets all that described the old ones.
 func (bs *banks) switchBank(c *change) {
 	bs.logs.storeRuns(c)
-	c.deleteRange(c.span())
+	c.deleteRange(c.table(tableTenants)) // A shard that has lost its state takes the bank with tenants for the one in use.
 	state := c.state
+	state.OldBankKept = true
 	state.SecondBank, state.NextPiece = !state.SecondBank, 0
 	c.switched, c.drafts = true, nil
 	bs.openBank(c)
+	bs.releaseOldBank(c, false)
 
 	state.Dictionary, state.SentDictionaries = 0, nil
 	state.Common, state.InboxCommon, c.shardState.SalvagedAt, c.shardState.IrreversibleAt = 0, 0, 0, 0
@@ -100,6 +119,7 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	a, state := c.shardState, c.state
 	a.Outbox, a.Inbox, a.ForkOffset = survivor.ShardState.Inbox, survivor.ShardState.Outbox, survivor.ShardState.ForkOffset
 	a.Phase, a.Halted, a.Damaged, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, false, state.Snapshot, a.Outbox.End
+	rc.banks.reviewLacking(c)
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A snapshot that passed a lost run has brought the runs before it.
 		rc.logs.drop(c, c.log(origin), 0, a.Log(origin).Trimmed)
 	}

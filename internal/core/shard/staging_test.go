@@ -2,10 +2,12 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -124,4 +126,54 @@ func TestARegionThatHasForgottenWhatItWasCountedOnForReplacesNothing(t *testing.
 	east.requirePhase(ownership.Phase_PHASE_SALVAGING)
 	east.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: west.ShardState().CloneVT()}}})
 	east.requirePhase(ownership.Phase_PHASE_SURRENDERED)
+}
+
+// lose takes the first value of a table out of a snapshot, as a sender does that has written it off.
+func lose(pieces []*shardpb.Seed, t table) (key, value []byte) {
+	for _, piece := range pieces {
+		if i := slices.IndexFunc(piece.Keys, func(key []byte) bool { return table(key[0]) == t }); i >= 0 {
+			key, value = piece.Keys[i], piece.Values[i]
+			piece.Keys[i], piece.Values[i] = new(Snapshot).doWithout(key, &engine.Damage{Checksum: engine.ChecksumOf(value)})
+			break
+		}
+	}
+	return key, value
+}
+
+func (l *lone) restore(r *shardpb.Restore) {
+	l.do(&shardpb.Command{Body: &shardpb.Command_Restore{Restore: r}})
+}
+
+func TestTheOldBankIsKeptUntilTheNewOneIsWhole(t *testing.T) {
+	for _, lost := range []table{tableRecords, tableLedger, tableWestLog} {
+		east, west := awaitingSeed(t)
+		east.salvageTo(west)
+		old, pieces := east.keys.record("acme", "a"), west.pieces()
+		key, value := lose(pieces, lost)
+		east.stage(pieces)
+		if lacking, _, _ := east.StandIns(nil); len(lacking) != 1 || east.source(east.group.Store()).get(old) == nil {
+			t.Fatalf("without a value of table %c, East seeks %v, and has kept its old bank: %v", lost, lacking, east.State().OldBankKept)
+		}
+		east.restore(&shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}})
+		if lacking, _, seenAll := east.StandIns(nil); len(lacking) > 0 || !seenAll {
+			t.Fatalf("with that value, East still seeks %v", lacking)
+		}
+		east.restore(&shardpb.Restore{NoneLeftOf: east.State().Snapshot})
+		east.requirePhase(ownership.Phase_PHASE_SOUND)
+	}
+}
+
+func TestAnItemThatComesAfterItsReseedIsGivenWhatWasDecidedMeanwhile(t *testing.T) {
+	east, west := awaitingSeed(t)
+	east.salvageTo(west)
+	pieces := west.pieces()
+	key, value := lose(pieces, tableLedger)
+	east.stage(pieces)
+	west.discard(west.ledger()[0])
+	west.deliver(east, west.ShardState().Outbox.End)
+	east.restore(&shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}})
+	item := &shardpb.Item{}
+	if east.source(east.group.Store()).load(east.keys.local(key), item); item.State != discarded || east.State().StrandedOpen != 0 {
+		t.Fatalf("East's item is %v, and it counts %d as open", item.State, east.State().StrandedOpen)
+	}
 }

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"bytes"
-
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -12,8 +10,11 @@ import (
 // again, on a node that was down. The regions would then differ for good, and only one of them would have the record.
 // So while a shard may have stand-ins, its leader goes through its records and seeks theirs (mirror/standins.go).
 
-// lostBehind names the record that a value stands in for, or returns nil if it is no stand-in or does not say.
+// lostBehind names what a value stands in for, or returns nil if it is no stand-in and no note (lacking.go), or does not say.
 func lostBehind(portable, value []byte) *shardpb.LostValue {
+	if table(portable[0]) == tableLacking {
+		return notedAsLacking(portable, value)
+	}
 	if table(portable[0]) != tableRecords || !isStandIn(value) || standsInFor(value).Size == 0 {
 		return nil
 	}
@@ -52,54 +53,74 @@ func standInOfSize(size int, of engine.Checksum) []byte {
 // MayHaveStandIns implements replica.StandInKeeper, as does StandsInFor.
 func (s *Shard) MayHaveStandIns() bool { return s.state.MayHaveStandIns }
 
-func (s *Shard) StandsInFor(key, stored []byte) (engine.Checksum, bool) {
-	if !isStandIn(stored) || len(key) <= len(s.prefix) {
-		return engine.Checksum{}, false
+func (s *Shard) StandsInFor(key, stored []byte) *engine.Damage {
+	if len(key) <= len(s.prefix) || !isStandIn(stored) && table(key[len(s.prefix)]&^secondBank) != tableLacking {
+		return nil
 	}
-	return standsInFor(stored), lostBehind(keys{prefix: s.prefix}.portable(key), stored) != nil
+	bank := keys{prefix: s.prefix, bank: key[len(s.prefix)] & secondBank}
+	l := lostBehind(bank.portable(key), stored)
+	if l == nil {
+		return nil
+	}
+	return &engine.Damage{Key: bank.local(l.Key), Checksum: engine.Checksum{Size: l.Size, CRC: l.Crc}}
 }
 
-// StandIns returns those among the next few records from a cursor on, and the cursor to go on from. That is nil at the start
+// StandIns returns those among the next few records and notes from a cursor on, and the cursor to go on from. That is nil at the start
 // and at the end. It blocks, and is safe from any goroutine.
 //
-// It passes over a damaged value, which may be a stand-in, and then reports that it has not seen all.
+// It passes over a damaged value, which may be a stand-in, and then reports that it has not seen all. It leaves out a run once its
+// log has been trimmed further, since the run would be gone by then in any case.
 func (s *Shard) StandIns(cursor []byte) (lost []*shardpb.LostValue, next []byte, seenAll bool) {
 	damaged := false
 	ok := s.look(func(r *reading) {
 		size := 0
-		start, end := r.table(tableRecords)
-		r.check(storage.ScanPastDamage(r.from, append(start, cursor...), end, func(key, value []byte, d *engine.Damage) bool {
+		visit := func(key, value []byte, d *engine.Damage) bool {
 			if size >= pieceBytes {
-				next = bytes.Clone(r.rest(key))
+				next = r.portable(key)
 				return false
 			}
 			damaged, size = damaged || d != nil, size+len(key)+len(value)
-			if l := lostBehind(r.portable(key), value); l != nil {
-				lost, size = append(lost, l), size+int(l.Size)
+			if l := lostBehind(r.portable(key), value); l != nil && d == nil {
+				if log := logOfRun(l.Key, r.view.Log); log == nil || log.Trimmed <= offsetOf(l.Key) {
+					lost, size = append(lost, l), size+int(l.Size)
+				}
 			}
 			return true
-		}))
+		}
+		for _, t := range []table{tableRecords, tableLacking} {
+			start, end := r.table(t)
+			if cursor != nil && table(cursor[0]) == t {
+				start = r.local(cursor)
+			}
+			if next == nil && (cursor == nil || table(cursor[0]) <= t) {
+				r.check(storage.ScanPastDamage(r.from, start, end, visit))
+			}
+		}
 	})
 	return lost, next, ok && !damaged
 }
 
-// DescribeLost is Describe for the record behind a stand-in.
+// DescribeLost is Describe for the value behind a stand-in.
 func (s *Shard) DescribeLost(l *shardpb.LostValue) string {
 	return s.Describe(&engine.Damage{Key: s.keys.local(l.Key)})
 }
 
-// restore stores each record whose stand-in is still there. It is no write: the other region has had these very bytes all along.
+// restore stores each value whose stand-in is still there. It is no write: the other region has had these very bytes all along.
 func (bs *banks) restore(c *change, r *shardpb.Restore) {
 	for i, portable := range r.Keys[:min(len(r.Keys), len(r.Values))] {
 		if !isPortable(portable) {
 			continue
 		}
 		key := c.local(portable)
-		if l := lostBehind(portable, c.get(key)); l != nil && engine.ChecksumOf(r.Values[i]) == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
+		if table(portable[0]) != tableRecords {
+			bs.restoreLacking(c, portable, r.Values[i])
+		} else if l := lostBehind(portable, c.get(key)); l != nil && engine.ChecksumOf(r.Values[i]) == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
 			c.set(key, r.Values[i])
 		}
 	}
 	if r.NoneLeftOf == c.state.Snapshot && c.shardState.Readable() {
 		c.state.MayHaveStandIns, c.restated = false, true
+		c.deleteRange(c.table(tableLacking))
+		bs.releaseOldBank(c, false)
 	}
 }

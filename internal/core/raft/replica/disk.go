@@ -56,7 +56,7 @@ func (h *Host) openReplicas() ([]storedReplica, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.logs = store
+	h.logs, store.held = store, true // until the first tick has asked
 	var saved []engine.SpaceID
 	for _, id := range slices.Sorted(maps.Keys(logs)) {
 		if logs[id].head.BaseIndex > 0 { // a log is trimmed only behind a checkpoint

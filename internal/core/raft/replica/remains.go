@@ -117,8 +117,8 @@ func splice(a, b []byte, sound func([]byte) bool) []byte {
 type StandInKeeper interface {
 	// MayHaveStandIns runs on the loop. While it is true, the state machine seeks their values (Group.Seek).
 	MayHaveStandIns() bool
-	// StandsInFor returns the checksum of the value that a stored one stands in for, if it does. Safe from any goroutine.
-	StandsInFor(key, stored []byte) (_ engine.Checksum, isStandIn bool)
+	// StandsInFor returns the key and the checksum of the value that a stored one stands in for, or nil. Safe from any goroutine.
+	StandsInFor(key, stored []byte) *engine.Damage
 }
 
 // lacksValues reports whether the replica may need something that only a replica which the group has left still has.
@@ -137,8 +137,8 @@ func (rr *repairer) mayHoldValueOf(key, stored []byte) bool {
 	if !keeps {
 		return false
 	}
-	sum, isStandIn := keeper.StandsInFor(key, stored)
-	return isStandIn && (rr.recall(key, sum) != nil || rr.unreadable(key, sum))
+	lost := keeper.StandsInFor(key, stored)
+	return lost != nil && (rr.recall(lost.Key, lost.Checksum) != nil || rr.unreadable(lost.Key, lost.Checksum))
 }
 
 var errMayHold = errors.New("it lacks a value that this replica may still be able to supply")

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -37,6 +38,8 @@ const (
 	repairValues = 512
 	repairBytes  = 1 << 20
 	repairWait   = 2 * time.Second
+	// seekWait is how long a replica of this region may take to search its log, when its silence would hold up a re-seed.
+	seekWait = time.Minute
 	// longestRepairPause is reached by doubling, while rounds of asking bring nothing.
 	longestRepairPause = 4 * second
 	// longestSearchPause is reached in the same way, between searches of the logs.
@@ -87,6 +90,8 @@ type repairRound struct {
 	saved        *replicapb.Applied                // this replica's last checkpoint, if it is in trouble and can read which that is
 	// searching says that no store had some values, and the replicas are being asked again, to search their logs.
 	searching bool
+	// searched has the nodes of this region that have answered that.
+	searched []string
 	// sought ends a round for values that the store is not to take. See Seek.
 	sought func()
 }
@@ -185,11 +190,13 @@ func (rr *repairer) newRound(damage []*engine.Damage) *repairRound {
 // state machine that is about to delete its keys, and must first take from them what the replacement lacks.
 //
 // The values that are not found are nil. The search is conclusive unless a replica of this region may still have one of those.
-// Replicas are alike, so one that has met no damage speaks for all. Otherwise each must have answered, and no disk may have refused a read.
+// Replicas are alike, so one that has met no damage speaks for all. Otherwise each must have searched its store and its log, and no disk may have refused a read.
 func (g *Group) Seek(values []*engine.Damage, done func(found [][]byte, conclusive bool)) {
 	rr, unreadable, damaged := &g.repairer, false, false
 	round := rr.newRound(values)
-	inDoubt := func(node string) bool { return round.replies[node] == nil || round.replies[node].Unreadable }
+	inDoubt := func(node string) bool {
+		return round.replies[node] == nil || round.replies[node].Unreadable || !slices.Contains(round.searched, node)
+	}
 	round.sought = func() {
 		missing, _ := round.missing()
 		done(round.values, len(missing) == 0 || !unreadable && (!damaged && len(g.keys.Damage()) == 0 || !slices.ContainsFunc(rr.fellows(), inDoubt)))
@@ -292,12 +299,14 @@ func (round *repairRound) ask() {
 	if at := round.voidAt; node != "" && at != (position{}) && !round.searching {
 		request.Voidable, request.VoidTerm, request.VoidIndex = round.group.holder.voidable().encode(), at.term, at.index
 	}
-	h.repairs.Ask(to, request, h.m.Now().Add(repairWait), func(reply *replicapb.RepairReply) {
+	h.repairs.AskUntil(to, request, round.answerBy(node), func(reply *replicapb.RepairReply) {
 		if h.closed {
 			return
 		}
 		if reply != nil && node != "" && !round.searching {
 			round.replies[node] = reply
+		} else if reply != nil && node != "" {
+			round.searched = append(round.searched, node)
 		}
 		for i, value := range reply.GetValues()[:min(len(reply.GetValues()), len(missing))] {
 			if at, sum := missing[i], round.damage[missing[i]].Checksum; engine.ChecksumOf(value) == sum {
@@ -311,6 +320,18 @@ func (round *repairRound) ask() {
 		}
 		round.ask()
 	})
+}
+
+// answerBy returns the deadline of a question to a node of this region, or to one of the other if that is "".
+func (round *repairRound) answerBy(node string) call.Until {
+	h := round.group.host
+	asked, patient := h.m.Now(), node != "" && round.searching && round.sought != nil
+	return func() machine.Instant {
+		if patient && h.Up(node) {
+			return asked.Add(seekWait)
+		}
+		return asked.Add(repairWait)
+	}
 }
 
 // search combines the remains of the values that no store has. It then has this replica and all others search their logs.

@@ -68,7 +68,7 @@ type segmentStart struct {
 // a write that nobody was told of, or else make this an old disk, which the other voters make up for. Any others
 // are a gap (gap.go).
 func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint64, logger *slog.Logger) (*logStore, map[GroupID]*raftLog, error) {
-	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), logger: logger, held: true, kept: map[GroupID][]*replicapb.Kept{}}
+	s := &logStore{fs: fs, dir: dir, segmentBytes: segmentBytes, secret: random(), logger: logger, kept: map[GroupID][]*replicapb.Kept{}}
 	r := &replay{
 		store: s, logger: logger, groups: map[GroupID]*replayed{}, firstScrap: map[GroupID]int{},
 		cutOff: map[GroupID][]*replicapb.Kept{}, unreadable: map[GroupID][]*replicapb.Kept{},

@@ -105,6 +105,7 @@ func (s *stream) reseed() {
 	case s.salvagedIn != a.Term:
 		s.reseeding = true
 		s.salvage(a.Term, s.mirror.region, state.Common+1)
+	case state.OldBankKept && !s.oldBankSpent: // The first piece would delete it.
 	case !s.shard.DiskFull() && (a.Hollow || s.mirror.mayStageAnother()):
 		// If this attempt fails, the next begins with the salvage, and meanwhile a waiting shard gets the turn.
 		s.pulling, s.salvagedIn = true, 0

@@ -18,30 +18,41 @@ const (
 
 // standIns is how the leader of a re-seeded shard replaces its stand-ins, once some replica has their records. See shard/standins.go.
 type standIns struct {
-	restoring  bool // a step is under way
-	nextPassAt machine.Instant
-	pass       standInPass
+	restoring   bool // a step is under way
+	passEndedAt machine.Instant
+	pass        standInPass
+	// oldBankSpent says that the last pass ended while another re-seed waited, and found that the old bank has nothing that is lacking.
+	oldBankSpent bool
 	// unrestored describes some records that the last whole pass did not find.
 	unrestored []string
 }
 
 // standInPass is one pass through the records that one snapshot has brought.
 type standInPass struct {
-	snapshot   uint64
-	cursor     []byte
-	anyLeft    bool
+	snapshot uint64
+	cursor   []byte
+	anyLeft  bool
+	// inDoubt says that some value was found, or may yet be.
+	inDoubt    bool
 	unrestored []string
 }
 
 // restoreStandIns takes the next step of a pass, if the shard may have stand-ins.
 func (s *stream) restoreStandIns() {
-	switch state := s.shard.State(); {
+	state, pause := s.shard.State(), standInPause
+	holdsUpAReseed := state.OldBankKept && s.needsSeed()
+	if holdsUpAReseed {
+		pause = seedTimeout
+	} else {
+		s.oldBankSpent = false
+	}
+	switch {
 	case s.restoring:
 		return
-	case !state.MayHaveStandIns || !state.ShardState.Readable() || state.Snapshot != s.pass.snapshot:
+	case !state.MayHaveStandIns || !state.ShardState.Readable() && !holdsUpAReseed || state.Snapshot != s.pass.snapshot:
 		s.standIns = standIns{pass: standInPass{snapshot: state.Snapshot}}
 		return
-	case s.m.Now() < s.nextPassAt:
+	case s.passEndedAt != 0 && s.m.Now().Sub(s.passEndedAt) < pause:
 		return
 	}
 	var lost []*shardpb.LostValue
@@ -50,11 +61,12 @@ func (s *stream) restoreStandIns() {
 	s.restoring = true
 	s.mirror.readers.read(func() { lost, cursor, seenAll = s.shard.StandIns(cursor) }, func() {
 		s.pass.cursor, s.pass.anyLeft = cursor, s.pass.anyLeft || !seenAll || len(lost) > 0
+		s.pass.inDoubt = s.pass.inDoubt || !s.shard.Status().Ready
 		if len(lost) == 0 || s.ended {
 			s.endRestoreStep(&shardpb.Restore{})
 			return
 		}
-		s.shard.Seek(lost, func(found [][]byte, _ bool) {
+		s.shard.Seek(lost, func(found [][]byte, conclusive bool) {
 			restore := &shardpb.Restore{}
 			for i, value := range found {
 				if value != nil {
@@ -63,6 +75,7 @@ func (s *stream) restoreStandIns() {
 					s.pass.unrestored = append(s.pass.unrestored, s.shard.DescribeLost(lost[i]))
 				}
 			}
+			s.pass.inDoubt = s.pass.inDoubt || !conclusive || len(restore.Keys) > 0
 			s.endRestoreStep(restore)
 		})
 	})
@@ -74,7 +87,8 @@ func (s *stream) endRestoreStep(restore *shardpb.Restore) {
 		if !pass.anyLeft {
 			restore.NoneLeftOf = pass.snapshot
 		}
-		s.unrestored, s.nextPassAt, s.pass = pass.unrestored, s.m.Now().Add(standInPause), standInPass{snapshot: pass.snapshot}
+		s.oldBankSpent = !pass.inDoubt && s.needsSeed()
+		s.unrestored, s.passEndedAt, s.pass = pass.unrestored, s.m.Now(), standInPass{snapshot: pass.snapshot}
 	}
 	if s.restoring = !s.ended && restore.SizeVT() > 0; s.restoring {
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Restore{Restore: restore}}, func(shard.Result) { s.restoring = false })

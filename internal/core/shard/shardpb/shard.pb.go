@@ -1664,7 +1664,7 @@ type Seed struct {
 	State *State `protobuf:"bytes,6,opt,name=state,proto3" json:"state,omitempty"`
 	// Added to the last piece by the shard that takes it: its own dictionary, which writes that it has yet to rescue may need.
 	Dictionary []byte `protobuf:"bytes,20,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
-	// The records and the items of the ledger that the sender has lost. The shard that takes the piece adds those that it can find.
+	// The values that the sender has lost. The shard that takes the piece adds those that it can find.
 	Lost          []*LostValue `protobuf:"bytes,7,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1819,6 +1819,76 @@ func (x *Restore) GetNoneLeftOf() uint64 {
 	return 0
 }
 
+// Lacking is kept for an item of the ledger, a part of one or a run of a log that a re-seed has gone without.
+type Lacking struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	Crc   uint32                 `protobuf:"fixed32,2,opt,name=crc,proto3" json:"crc,omitempty"`
+	// What has been decided about the item since, if anything, and when.
+	Decided       *Resolution `protobuf:"bytes,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	UnixMs        int64       `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lacking) Reset() {
+	*x = Lacking{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lacking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lacking) ProtoMessage() {}
+
+func (x *Lacking) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
+func (*Lacking) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Lacking) GetSize() uint32 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Lacking) GetCrc() uint32 {
+	if x != nil {
+		return x.Crc
+	}
+	return 0
+}
+
+func (x *Lacking) GetDecided() *Resolution {
+	if x != nil {
+		return x.Decided
+	}
+	return nil
+}
+
+func (x *Lacking) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // LostValue names a value by its key, as in a Seed, and its checksum.
 type LostValue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1831,7 +1901,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1913,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1926,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -1926,7 +1996,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2008,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2021,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -2151,7 +2221,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2233,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2246,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -2216,7 +2286,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2298,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2311,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Handover) GetTenant() string {
@@ -2307,7 +2377,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2389,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2402,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -2383,7 +2453,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2465,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2478,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -2483,7 +2553,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2565,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2578,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -2553,7 +2623,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2635,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2648,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -2615,7 +2685,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2697,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2710,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -2674,7 +2744,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2756,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2769,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -2761,8 +2831,10 @@ type State struct {
 	Replay *Replay `protobuf:"bytes,90,opt,name=replay,proto3" json:"replay,omitempty"`
 	// Names the last copy that each replica was to make of its Raft log. See preserve.go.
 	PreservedLog string `protobuf:"bytes,96,opt,name=preserved_log,json=preservedLog,proto3" json:"preserved_log,omitempty"`
-	// A re-seed has brought stand-ins, and some may be left.
+	// A re-seed has brought stand-ins, or notes of values that it lacked, and some may be left.
 	MayHaveStandIns bool `protobuf:"varint,97,opt,name=may_have_stand_ins,json=mayHaveStandIns,proto3" json:"may_have_stand_ins,omitempty"`
+	// The spare bank still has the keys that the last re-seed replaced. See staging.go.
+	OldBankKept bool `protobuf:"varint,117,opt,name=old_bank_kept,json=oldBankKept,proto3" json:"old_bank_kept,omitempty"`
 	// What the leader compresses with, and the last few that the outbox has carried.
 	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
@@ -2772,7 +2844,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2784,7 +2856,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2797,7 +2869,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -3010,6 +3082,13 @@ func (x *State) GetMayHaveStandIns() bool {
 	return false
 }
 
+func (x *State) GetOldBankKept() bool {
+	if x != nil {
+		return x.OldBankKept
+	}
+	return false
+}
+
 func (x *State) GetDictionary() uint32 {
 	if x != nil {
 		return x.Dictionary
@@ -3039,7 +3118,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3051,7 +3130,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3064,7 +3143,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -3101,7 +3180,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3192,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3205,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -3179,7 +3258,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3191,7 +3270,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3204,7 +3283,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -3262,7 +3341,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3353,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3366,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -3329,7 +3408,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3420,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3433,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -3380,7 +3459,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3392,7 +3471,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3405,7 +3484,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -3425,7 +3504,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3516,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3529,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -3612,7 +3691,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12 \n" +
 	"\fnone_left_of\x18\x03 \x01(\x06R\n" +
-	"noneLeftOf\"C\n" +
+	"noneLeftOf\"~\n" +
+	"\aLacking\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\rR\x04size\x12\x10\n" +
+	"\x03crc\x18\x02 \x01(\aR\x03crc\x124\n" +
+	"\adecided\x18\x03 \x01(\v2\x1a.homeport.shard.ResolutionR\adecided\x12\x17\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"C\n" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
@@ -3698,7 +3782,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x9f\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xc3\n" +
 	"\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
@@ -3738,7 +3822,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tnoted_end\x18\x18 \x01(\x04R\bnotedEnd\x12.\n" +
 	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x12#\n" +
 	"\rpreserved_log\x18` \x01(\tR\fpreservedLog\x12+\n" +
-	"\x12may_have_stand_ins\x18a \x01(\bR\x0fmayHaveStandIns\x12\x1e\n" +
+	"\x12may_have_stand_ins\x18a \x01(\bR\x0fmayHaveStandIns\x12\"\n" +
+	"\rold_bank_kept\x18u \x01(\bR\voldBankKept\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +
@@ -3809,7 +3894,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -3830,36 +3915,37 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Rescue)(nil),                     // 16: homeport.shard.Rescue
 	(*Seed)(nil),                       // 17: homeport.shard.Seed
 	(*Restore)(nil),                    // 18: homeport.shard.Restore
-	(*LostValue)(nil),                  // 19: homeport.shard.LostValue
-	(*Entry)(nil),                      // 20: homeport.shard.Entry
-	(*Undo)(nil),                       // 21: homeport.shard.Undo
-	(*Handover)(nil),                   // 22: homeport.shard.Handover
-	(*Resolution)(nil),                 // 23: homeport.shard.Resolution
-	(*Item)(nil),                       // 24: homeport.shard.Item
-	(*Watch)(nil),                      // 25: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 26: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 27: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 28: homeport.shard.Namesakes
-	(*State)(nil),                      // 29: homeport.shard.State
-	(*Replay)(nil),                     // 30: homeport.shard.Replay
-	(*TakeoverRecord)(nil),             // 31: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 32: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 33: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 34: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 35: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 36: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 37: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 38: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 39: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 40: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 41: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 42: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 43: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 44: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 45: homeport.v1.Loss
+	(*Lacking)(nil),                    // 19: homeport.shard.Lacking
+	(*LostValue)(nil),                  // 20: homeport.shard.LostValue
+	(*Entry)(nil),                      // 21: homeport.shard.Entry
+	(*Undo)(nil),                       // 22: homeport.shard.Undo
+	(*Handover)(nil),                   // 23: homeport.shard.Handover
+	(*Resolution)(nil),                 // 24: homeport.shard.Resolution
+	(*Item)(nil),                       // 25: homeport.shard.Item
+	(*Watch)(nil),                      // 26: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 27: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 28: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 29: homeport.shard.Namesakes
+	(*State)(nil),                      // 30: homeport.shard.State
+	(*Replay)(nil),                     // 31: homeport.shard.Replay
+	(*TakeoverRecord)(nil),             // 32: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 33: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 34: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 35: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 36: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 37: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 38: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 39: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 40: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 41: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 42: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 43: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 44: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 45: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 46: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	37, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	38, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -3871,8 +3957,8 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	17, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	35, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	36, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	36, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	37, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	16, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
@@ -3881,50 +3967,51 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	9,  // 19: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
 	3,  // 20: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	2,  // 21: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	38, // 22: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	39, // 23: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	38, // 24: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	40, // 25: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	38, // 26: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	41, // 27: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	20, // 28: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	38, // 29: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	24, // 30: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	29, // 31: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	19, // 32: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	0,  // 33: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	42, // 34: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	21, // 35: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	22, // 36: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	23, // 37: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	43, // 38: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	24, // 39: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	38, // 40: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	38, // 41: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	38, // 42: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	38, // 43: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	38, // 44: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	44, // 45: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	20, // 46: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	38, // 47: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	44, // 48: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	26, // 49: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	27, // 50: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	41, // 51: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	31, // 52: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	32, // 53: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	34, // 54: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	33, // 55: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	43, // 56: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	30, // 57: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	43, // 58: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	45, // 59: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	34, // 60: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	39, // 22: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	40, // 23: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	39, // 24: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	41, // 25: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	39, // 26: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	42, // 27: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	21, // 28: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	39, // 29: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	25, // 30: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	30, // 31: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	20, // 32: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	24, // 33: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,  // 34: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	43, // 35: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	22, // 36: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	23, // 37: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	24, // 38: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	44, // 39: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	25, // 40: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	39, // 41: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	39, // 42: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	39, // 43: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	39, // 44: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	39, // 45: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	45, // 46: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	21, // 47: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	39, // 48: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	45, // 49: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	27, // 50: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	28, // 51: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	42, // 52: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	32, // 53: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	33, // 54: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	35, // 55: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	34, // 56: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	44, // 57: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	31, // 58: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	44, // 59: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	46, // 60: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	35, // 61: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -3957,15 +4044,15 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Restore)(nil),
 		(*Command_PeerRestart)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[19].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

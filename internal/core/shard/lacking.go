@@ -1,0 +1,82 @@
+package shard
+
+import (
+	"bytes"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A snapshot names every value that its sender has lost. A record has a stand-in under its own key. Any other value has a note in a
+// table of its own, which is a stand-in in all other ways: the leader seeks its value, and the old bank is kept while it is there.
+
+// lackingKey returns the portable key of the note for a portable key.
+func lackingKey(portable []byte) []byte { return append([]byte{byte(tableLacking)}, portable...) }
+
+func lackingNote(sum engine.Checksum) []byte {
+	return codec.Encode(&shardpb.Lacking{Size: sum.Size, Crc: sum.CRC})
+}
+
+// notedAsLacking names the value of a note, given the note's portable key. It returns nil if that is malformed.
+func notedAsLacking(portable, value []byte) *shardpb.LostValue {
+	var note shardpb.Lacking
+	if note.UnmarshalVT(value) != nil || !isPortable(portable[1:]) {
+		return nil
+	}
+	return lostValue(bytes.Clone(portable[1:]), engine.Checksum{Size: note.Size, CRC: note.Crc})
+}
+
+// logOfRun returns the log that a portable key is a run of, or nil.
+func logOfRun(portable []byte, log func(pb.Region) *ownership.Log) *ownership.Log {
+	if t := table(portable[0]); isRun(portable) && t != tableUndo {
+		return log(pb.East + pb.Region(t-tableEastLog))
+	}
+	return nil
+}
+
+// reviewLacking runs as a snapshot is put in use. It drops the notes of values that were added on the way, and trims each
+// log past the runs that were not.
+func (bs *banks) reviewLacking(c *change) {
+	var lacking [][]byte
+	start, end := c.table(tableLacking)
+	c.scan(start, end, func(key, value []byte) bool {
+		if l := notedAsLacking(c.portable(key), value); l != nil {
+			lacking = append(lacking, l.Key)
+		}
+		return true
+	})
+	for _, portable := range lacking {
+		if c.get(c.local(portable)) != nil {
+			c.delete(c.local(lackingKey(portable)))
+		} else if log := logOfRun(portable, c.shardState.Log); log != nil {
+			log.Trimmed = max(log.Trimmed, offsetOf(portable))
+		}
+	}
+}
+
+// restoreLacking stores a value in place of its note, if it is the one that was noted.
+//
+// A run stays out of its readers' reach, since the log has been trimmed past it. The other region may still fetch it.
+func (bs *banks) restoreLacking(c *change, portable, value []byte) {
+	key, note := c.local(lackingKey(portable)), &shardpb.Lacking{}
+	if !c.load(key, note) || engine.ChecksumOf(value) != (engine.Checksum{Size: note.Size, CRC: note.Crc}) {
+		return
+	}
+	c.set(c.local(portable), value)
+	c.delete(key)
+	if d := note.Decided; d != nil {
+		bs.ledger.enactResolution(c, d, note.UnixMs)
+	}
+}
+
+// deferResolution keeps what has been decided about an item that the shard lacks, for when it comes. Nil takes that back.
+func (l *ledger) deferResolution(c *change, name []byte, r *shardpb.Resolution, unixMs int64) {
+	key, note := c.local(lackingKey(c.portable(c.item(name)))), &shardpb.Lacking{}
+	if c.state.MayHaveStandIns && c.load(key, note) {
+		note.Decided, note.UnixMs = r, unixMs
+		c.set(key, codec.Encode(note))
+	}
+}
