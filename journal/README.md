@@ -176,6 +176,7 @@ what that cost and which test shows it.
 - [15. A restarted leader had forgotten its damage, and let the only sound copy be erased](bugs/15-a-restart-forgot-damage.md)
 - [18. A node that had met damage wrote over its Raft log, which had the last copy of another value](bugs/18-the-log-was-reused-before-the-store-was-checked.md)
 - [19. What one start could not read of its log was never read again](bugs/19-what-a-start-could-not-read-was-never-read-again.md)
+- [17. A re-seed deleted the receiver's old keys while the new ones lacked something](bugs/17-a-reseed-deleted-what-its-snapshot-lacked.md)
 
 ## Old words and new
 
