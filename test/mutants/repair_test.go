@@ -289,7 +289,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: write over a segment that a log keeps",
-		[]edit{{"raft/replica/logstore.go", "if s.keeps(seg.number) {", "if false {"}},
+		[]edit{{"raft/replica/logstore.go", "held || s.keeps(seg.number)", "held"}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpStayOnDiskUntilTheyAreRescued"},
 	},
 	{
