@@ -115,10 +115,14 @@ func (f *fault) hiccup() {
 		restart(p)
 	}
 	f.await("the end of a hiccup", func() error {
-		if powerLoss && !frozen && f.waitsForConfirmation() {
-			if f.anyNode(f.region.Other(), f.rules) {
-				return nil // It has been taken over, so no word is true, and none is needed.
-			}
+		switch {
+		case !powerLoss || frozen:
+		case len(f.running(f.region)) < len(f.nodes[f.region]):
+			return errors.New("a machine has yet to boot")
+		case !f.waitsForConfirmation():
+		case f.anyNode(f.region.Other(), f.rules):
+			return nil // It has been taken over, so no word is true, and none is needed.
+		default:
 			return errors.New(f.clients.record(f.clients.ask(f.region, vouchFor("region"))).String())
 		}
 		return f.ready(f.running(f.region))
