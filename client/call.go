@@ -23,6 +23,8 @@ type Call struct {
 	Once bool
 	// Timeout covers all attempts. Zero means ten seconds.
 	Timeout time.Duration
+	// Expiry, if it is set and comes before the timeout, is when attempts may no longer start. One that has is still waited for.
+	Expiry time.Time
 	// Token is the caller's bearer token, in the client of a gateway.
 	Token string
 	// Gone, once it is closed, ends the call soon, and no further attempt is made.
@@ -66,7 +68,11 @@ type call struct {
 	hasToken  bool // it reads at or after one
 
 	started, deadline time.Time
+	expiry            time.Time       // from then on no attempt starts; it is no later than the deadline
 	gone              <-chan struct{} // is closed once its caller has stopped waiting
+
+	// When the latest attempt at a change expires, and the last of those that were given up (expiry.go).
+	attemptExpiry, straysUntil time.Time
 
 	region   *region
 	node     *node         // of the latest attempt
@@ -94,6 +100,9 @@ func (c *Client) Send(spec Call) {
 		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone,
 		started: now, deadline: now.Add(cmp.Or(spec.Timeout, limits.SendTimeout)), region: c.region(name),
 	}
+	if k.expiry = k.deadline; !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
+		k.expiry = spec.Expiry
+	}
 	k.needsLink = k.both || request.GetCreateTenant() != nil
 	k.traits.roams = k.traits.roams && !spec.Pinned && c.pin == 0
 	if k.region == nil && k.traits.roams {
@@ -112,6 +121,8 @@ func (c *Client) Send(spec Call) {
 		k.fail(pb.Errorf(pb.Code_CODE_TOO_LARGE, "a request may take %d bytes; split this one", limits.RequestBytes))
 	case k.region == nil:
 		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the client has no address in region %q; give it one", name.Name()))
+	case !now.Before(k.expiry):
+		k.fail(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request had expired before it could be sent on; try again"))
 	default:
 		k.dispatch()
 	}
@@ -216,17 +227,17 @@ func (k *call) answered(response *pb.Response) {
 	case refusal == nil:
 		k.cluster.budget.earn(creditPerAnswer)
 		k.cluster.borrow(k.token)
-		k.done(Result{Response: response, Region: k.region.name, Attempts: k.attempts, Unconfirmed: response.Unconfirmed, AnsweredBy: response.AnsweredBy})
+		k.end(Result{Response: response, Region: k.region.name, Attempts: k.attempts, Unconfirmed: response.Unconfirmed, AnsweredBy: response.AnsweredBy})
 	case refusal.Code.Passing():
 		k.refused(refusal)
 	default:
 		result := k.failure(refusal)
 		result.Unconfirmed, result.AnsweredBy = response.Unconfirmed, response.AnsweredBy
-		k.done(result)
+		k.end(result)
 	}
 }
 
-func (k *call) fail(refusal *pb.Error) { k.done(k.failure(refusal)) }
+func (k *call) fail(refusal *pb.Error) { k.end(k.failure(refusal)) }
 
 func (k *call) failure(refusal *pb.Error) Result {
 	result := Result{Err: refusal.CloneVT(), Attempts: k.attempts}

@@ -10,6 +10,10 @@
 // however often it is sent. If a write fails and [OutcomeUnknown] is false, no attempt of it was or
 // will be applied. To retry a write whose outcome is unknown, choose its key with [IdempotencyKey].
 //
+// No attempt at a change starts after the call's deadline, however long a cut has held it up. Nor does one start after the
+// call has returned, unless its context was cancelled or the client closed: an attempt that had been sent then has three
+// more seconds, or longer if it is large or an operator's order.
+//
 // # Reading your writes
 //
 // The client remembers the token of its latest write to each tenant, and its reads wait for it in

@@ -49,7 +49,7 @@ func appendBearer(request []byte, token string) []byte {
 // a connection that has yet to carry a valid one. No call has its id, so its answer is dropped.
 func herald(token string) []byte {
 	request, _ := (&pb.Request{Bearer: token, Body: &pb.Request_WhoAmI{WhoAmI: &pb.WhoAmIRequest{}}}).MarshalVT() // It cannot fail.
-	return appendRequest(make([]byte, frames.HeaderBytes), request, 0, time.Second)
+	return appendRequest(make([]byte, frames.HeaderBytes), request, 0, time.Second, 0)
 }
 
 // staleCut is how long a region may go on saying link_cut after the other has died during a cut. If the gateway has

@@ -81,7 +81,7 @@ func (n *node) sweep(now time.Time) {
 		}
 	}
 	n.takeBack(func(k *call, sent bool) bool {
-		if now.After(k.deadline) || k.abandoned() {
+		if now.After(k.deadline) || !sent && now.After(k.expiry) || k.abandoned() {
 			return true
 		}
 		if !sent {

@@ -42,6 +42,7 @@ type node struct {
 	bytes    int
 	lastID   uint64
 	ping     bool
+	clock    nodeClock
 	heralded bool               // the last frame was the herald of the next
 	hangUp   context.CancelFunc // ends the current connection
 	stop     func()             // ends all connecting and waits for that; nil until it starts
@@ -97,6 +98,10 @@ func (n *node) heard(batch *pb.ResponseBatch) {
 	responses := batch.Responses
 	calls := make([]*call, len(responses))
 	n.mu.Lock()
+	if n.clock.asked {
+		n.signal()
+	}
+	n.clock.observe(batch.Clock)
 	for i, response := range responses {
 		if k := n.sent[response.Id]; k != nil {
 			delete(n.sent, response.Id)
@@ -144,7 +149,7 @@ func (n *node) takeBack(chosen func(k *call, sent bool) bool, why func() *pb.Err
 		k.unsent(refusal)
 	}
 	for _, k := range sent {
-		k.unknown = k.traits.writes
+		k.noteStray()
 		k.refused(refusal)
 	}
 }

@@ -13,6 +13,8 @@ type traits struct {
 	writes bool
 	// repeatable: sending it twice does what sending it once does.
 	repeatable bool
+	// appliedOnce: after one attempt has succeeded another changes nothing, whatever was done in between.
+	appliedOnce bool
 	// roams: it means the same in either region.
 	roams bool
 	// patient: it waits out a fence or a cut. An operator's order is refused at once instead.
@@ -23,6 +25,7 @@ type traits struct {
 
 func traitsOf(r *pb.Request) traits {
 	t := traits{writes: r.Writes(), repeatable: true, prompt: r.GetGet() != nil && r.Token() == ""}
+	t.appliedOnce = r.GetCommit() != nil || r.GetCreateTenant() != nil || r.GetResolve() != nil
 	switch r.Body.(type) {
 	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_List, *pb.Request_CreateTenant, *pb.Request_GetTenant, *pb.Request_SetQuota:
 		t.roams, t.patient = true, true
@@ -43,7 +46,7 @@ func (k *call) refused(refusal *pb.Error) {
 		return
 	}
 	now := time.Now()
-	if k.earlier != nil && now.After(k.deadline) {
+	if k.earlier != nil && now.After(k.expiry) {
 		refusal = k.earlier // a node may hold an attempt for a second before it says the same again
 	}
 	k.earlier = refusal
@@ -54,7 +57,7 @@ func (k *call) refused(refusal *pb.Error) {
 	}
 	pause, again := k.plan(refusal.Code, now)
 	// An attempt that the deadline cuts short would only replace a refusal that says why with one that does not.
-	if !again || now.Add(pause+lastChance).After(k.deadline) {
+	if !again || now.Add(pause+lastChance).After(k.expiry) {
 		k.fail(refusal)
 		return
 	}
@@ -116,7 +119,7 @@ func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 
 // unsent takes back a call that a node never sent. Even a call that is made only once may go on.
 func (k *call) unsent(refusal *pb.Error) {
-	if k.once && refusal.Code == pb.Code_CODE_UNAVAILABLE && time.Now().Before(k.deadline) {
+	if k.once && refusal.Code == pb.Code_CODE_UNAVAILABLE && time.Now().Before(k.expiry) {
 		time.AfterFunc(shortestPause, k.dispatch)
 		return
 	}

@@ -68,7 +68,7 @@ func (n *node) connect(ctx context.Context) error {
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	n.mu.Lock()
-	n.hangUp = hangUp
+	n.hangUp, n.clock = hangUp, nodeClock{} // Another process may answer.
 	n.mu.Unlock()
 	group, ctx := errgroup.WithContext(ctx)
 
@@ -134,7 +134,8 @@ func (n *node) nextBatch() (frame []byte, wait time.Duration) {
 	if len(n.queue) == 0 {
 		return nil, 0
 	}
-	now := clock()
+	wall := time.Now()
+	now := wall.Sub(programStart)
 	wait = n.due - now
 	if wait > 0 && len(n.queue) < batchRequests {
 		return nil, wait
@@ -144,16 +145,27 @@ func (n *node) nextBatch() (frame []byte, wait time.Duration) {
 		size += len(n.queue[count].encoded) + requestOverhead
 		count++
 	}
+	if n.clock.asked {
+		return nil, 0
+	}
+	if n.clock.asked = n.clock.staleFor(n.queue[:count], now, wall); n.clock.asked {
+		return make([]byte, frames.HeaderBytes), 0
+	}
 	if n.heralded = size > frames.SmallBytes && n.queue[0].token != "" && !n.heralded; n.heralded {
 		return herald(n.queue[0].token), 0
 	}
-	frame, wall := make([]byte, frames.HeaderBytes, frames.HeaderBytes+size), time.Now()
+	frame = make([]byte, frames.HeaderBytes, frames.HeaderBytes+size)
 	for _, k := range n.queue[:count] {
 		n.lastID++
 		n.sent[n.lastID] = k
 		k.attempts++
 		k.left = now
-		frame = appendRequest(frame, k.encoded, n.lastID, k.deadline.Sub(wall))
+		var expiry int64
+		if k.traits.writes {
+			allowed := k.attemptTime(wall)
+			k.attemptExpiry, expiry = wall.Add(allowed), n.clock.at(now+allowed)
+		}
+		frame = appendRequest(frame, k.encoded, n.lastID, k.deadline.Sub(wall), expiry)
 	}
 	n.queue = slices.Delete(n.queue, 0, count)
 	n.boarding.Store(len(n.queue) > 0)
@@ -164,15 +176,17 @@ const (
 	requestsField   = 1 // of a RequestBatch
 	idField         = 1 // of a Request
 	timeoutField    = 13
-	requestOverhead = 24
+	expiryField     = 11
+	requestOverhead = 33
 )
 
 // appendRequest adds a request to a batch. Of a field that occurs twice the last counts, so a
-// request is encoded once and each attempt appends its own id, and the time that it has left.
-func appendRequest(frame, encoded []byte, id uint64, left time.Duration) []byte {
+// request is encoded once and each attempt appends its own id, the time that it has left, and its expiry.
+func appendRequest(frame, encoded []byte, id uint64, left time.Duration, expiry int64) []byte {
 	extra := make([]byte, 0, requestOverhead)
 	extra = protowire.AppendVarint(protowire.AppendTag(extra, idField, protowire.VarintType), id)
 	extra = protowire.AppendVarint(protowire.AppendTag(extra, timeoutField, protowire.VarintType), uint64(pb.TimeoutMs(left)))
+	extra = protowire.AppendFixed64(protowire.AppendTag(extra, expiryField, protowire.Fixed64Type), uint64(expiry))
 	frame = protowire.AppendTag(frame, requestsField, protowire.BytesType)
 	frame = protowire.AppendVarint(frame, uint64(len(encoded)+len(extra)))
 	return append(append(frame, encoded...), extra...)

@@ -72,7 +72,7 @@ func (w *waitingRooms) sweep(now time.Time) {
 	w.ticks++
 	for reason, room := range w.rooms {
 		room.calls = slices.DeleteFunc(room.calls, func(k *call) bool {
-			ended := k.over() || now.Add(lastChance).After(k.deadline)
+			ended := k.over() || now.Add(lastChance).After(k.expiry)
 			if ended {
 				expired = append(expired, k)
 			}

@@ -8,6 +8,8 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -56,7 +58,7 @@ func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Re
 		if isBulk {
 			nodes = u.bulkNodes
 		}
-		nodes.Send(client.Call{Request: request, Token: from.token, Timeout: timeoutOf(request), Gone: gone, Done: func(result client.Result) {
+		nodes.Send(client.Call{Request: request, Token: from.token, Timeout: timeoutOf(request), Expiry: expiryOf(request), Gone: gone, Done: func(result client.Result) {
 			response := u.responseOf(result)
 			response.Id = id
 			u.bulk.end(flow, response)
@@ -66,6 +68,16 @@ func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Re
 			reply(response)
 		}})
 	}
+}
+
+// expiryOf returns the instant from which the caller wants no attempt at a change to start, or zero.
+func expiryOf(request *pb.Request) time.Time {
+	if request.Expiry == 0 || !request.Writes() {
+		return time.Time{}
+	}
+	now := time.Now() // first, so that a pause before the next line can only bring the expiry forward
+	reading := clock.Now()
+	return now.Add(max(machine.Instant(request.Expiry), reading).Sub(reading))
 }
 
 func timeoutOf(request *pb.Request) time.Duration {

@@ -64,6 +64,8 @@ const (
 const (
 	// SendTimeout is how long the Go client waits for the answer to one attempt.
 	SendTimeout = 10 * time.Second
+	// OrderStartWait is how long one attempt at an operator's order has to start. It outlasts the wait for the directory's leader.
+	OrderStartWait = 5 * time.Second
 	// CallTimeout is how long the Go client goes on retrying a call.
 	CallTimeout = 30 * time.Second
 	// GatewayHold is how long a gateway goes on retrying a request.

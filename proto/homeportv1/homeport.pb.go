@@ -75,7 +75,9 @@ type ResponseBatch struct {
 	ReadGapUs uint32 `protobuf:"varint,2,opt,name=read_gap_us,json=readGapUs,proto3" json:"read_gap_us,omitempty"`
 	// The shards, in ascending order, that this node holds but is behind in, as after a restart. It would pass their reads on
 	// to the leader, so a client does better to ask another replica. The answer to a ping has this too.
-	Behind        []uint32 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	Behind []uint32 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
+	// A reading of the sender's monotonic clock, in nanoseconds. It means nothing beyond this stream. See Request.expiry.
+	Clock         int64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +133,13 @@ func (x *ResponseBatch) GetBehind() []uint32 {
 	return nil
 }
 
+func (x *ResponseBatch) GetClock() int64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and returned in the response.
@@ -139,6 +148,10 @@ type Request struct {
 	Far bool `protobuf:"varint,14,opt,name=far,proto3" json:"far,omitempty"`
 	// How long the caller will wait. A request that is still queued then is refused, and not applied. Zero means no limit.
 	TimeoutMs uint32 `protobuf:"varint,13,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// A request that changes anything does not start once the receiver's clock reads this. Zero means no limit.
+	// timeout_ms counts only from the request's arrival, which a cut can delay for any time. To set this, take the last
+	// ResponseBatch.clock, and add the time from that batch's arrival to your deadline, less 2% for the clocks' drift.
+	Expiry int64 `protobuf:"fixed64,11,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// The bearer token that this request is judged by. It counts only on a gateway's stream, which many callers share.
 	Bearer string `protobuf:"bytes,12,opt,name=bearer,proto3" json:"bearer,omitempty"`
 	// Types that are valid to be assigned to Body:
@@ -225,6 +238,13 @@ func (x *Request) GetFar() bool {
 func (x *Request) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Request) GetExpiry() int64 {
+	if x != nil {
+		return x.Expiry
 	}
 	return 0
 }
@@ -1155,16 +1175,18 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"|\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\x92\x01\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
-	"\x06behind\x18\x03 \x03(\rR\x06behind\"\xe9\x0f\n" +
+	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
+	"\x05clock\x18\x04 \x01(\x10R\x05clock\"\x81\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\r \x01(\rR\ttimeoutMs\x12\x16\n" +
+	"\x06expiry\x18\v \x01(\x10R\x06expiry\x12\x16\n" +
 	"\x06bearer\x18\f \x01(\tR\x06bearer\x124\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.homeport.v1.CommitRequestH\x00R\x06commit\x12+\n" +
 	"\x03get\x18\x03 \x01(\v2\x17.homeport.v1.GetRequestH\x00R\x03get\x12.\n" +

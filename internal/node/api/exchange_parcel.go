@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/system/clock"
 )
 
 // parcel is a message on its way out. A ResponseBatch is encoded as its answers come, while their bytes
@@ -38,10 +39,12 @@ const (
 	responsesField = 1
 	readGapField   = 2
 	behindField    = 3
+	clockField     = 4
 )
 
 func (p *parcel) advise(readGap time.Duration, behind []uint32) *parcel {
 	p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, readGapField, protowire.VarintType), uint64(readGap.Microseconds()))
+	p.encoded = protowire.AppendFixed64(protowire.AppendTag(p.encoded, clockField, protowire.Fixed64Type), uint64(clock.Now()))
 	for _, shard := range behind {
 		p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, behindField, protowire.VarintType), uint64(shard))
 	}

@@ -87,6 +87,11 @@ func (s overHTTP) Identify(r *http.Request) (*pb.Credential, *pb.Error) {
 
 func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response)) {
 	c, size := httpConnectionOf(ctx), request.SizeVT()
+	if request.Writes() {
+		var stop func()
+		ctx, stop = untilHangUp(ctx, c.raw.socket)
+		defer stop()
+	}
 	admit := func() (pass, *pb.Error) { return s.admit(caller, request, size) }
 	s.call(ctx, lone{caller: caller, from: c.raw, turn: c.raw.turn, bytes: size, admit: admit, consumed: c.consumed}, deliver)
 }

@@ -40,9 +40,6 @@ func (w *writer) admit(j *job, s *shard.Shard) {
 func (c *candidate) Admit(pass admission.Pass) {
 	w, j := c.writer, c.job
 	c.admitted = true
-	if j.GetRequest().Expired(w.m.Now().Sub(j.began)) {
-		c.Shed() // its caller has gone
-	}
 	if j.answered() || !w.mayPropose(j, c.shard) {
 		pass.End(false)
 		return

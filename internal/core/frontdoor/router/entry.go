@@ -65,6 +65,7 @@ func (r *Router) post(actor string, requests []*pb.Request, reply func(*pb.Respo
 	}
 	posted, arrivals := r.m.Now(), make([]arrival, len(requests))
 	for i, request := range requests {
+		fixExpiry(request, posted)
 		arrivals[i] = r.arrive(request)
 	}
 	r.m.Post(func() {
@@ -91,7 +92,7 @@ func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func
 		r.m.Observe(machine.StageIntake, waited)
 	}
 	switch {
-	case request.Writes() && waited >= limits.WriteWait || request.Expired(waited):
+	case request.Writes() && waited >= limits.WriteWait || request.Expired(waited) || hasExpired(expiryOf(request), r.m.Now()):
 		answer(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request waited at node %s for longer than it may; try again", r.m.Self().Name).Response())
 	case a.compressed != nil:
 		j := clientJob(r.local.shardOf(request.Tenant()), actor, request, answer)
@@ -158,7 +159,7 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 	case q.GetVouchDisks() != nil:
 		r.hearVouch(q, answer)
 	case q.Body != nil && (int(q.Group) < len(r.local.shards) || q.Group == directoryGroup):
-		if j := (&job{Question: q, source: nearNode, reply: answer}); !j.changes() {
+		if j := (&job{Question: q, source: nearNode, expiry: machine.Instant(q.ClientExpiry), reply: answer}); !j.changes() {
 			j.asker = asker{r.peers.line, from.Peer}
 			r.jobs.start(j, timeoutOf(q))
 		} else if !r.peers.refuseIfLate(q, answer) {

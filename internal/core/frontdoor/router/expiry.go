@@ -12,6 +12,44 @@ import (
 // A write or an order may be held up on its way to its leader for any time, as on the link, and must
 // not start once its asker has given up. So it expires, on the clock of the process that receives it.
 
+// A client may set a limit of its own, which no later step may count afresh. So it becomes an instant as soon as the request
+// enters the router, and is translated to the receiver's clock at each hop.
+
+// fixExpiry folds the timeout of a change that has just arrived into its expiry.
+func fixExpiry(request *pb.Request, now machine.Instant) {
+	if request.TimeoutMs == 0 || !request.Writes() {
+		return
+	}
+	if timedOut := int64(now.Add(time.Duration(request.TimeoutMs) * time.Millisecond)); request.Expiry == 0 || timedOut < request.Expiry {
+		request.Expiry = timedOut
+	}
+}
+
+// withoutExpiry returns a request for the audit trail, which must record what was done even if its client has gone.
+func withoutExpiry(request *pb.Request) *pb.Request { return &pb.Request{Body: request.Body} }
+
+// expiryOf returns the instant from which a request that entered at this node must not start. It is zero if there is none.
+func expiryOf(request *pb.Request) machine.Instant {
+	if !request.Writes() {
+		return 0
+	}
+	return machine.Instant(request.Expiry)
+}
+
+func hasExpired(expiry, now machine.Instant) bool { return expiry != 0 && now >= expiry }
+
+// untilExpiry cuts a deadline short if the job's client gives up sooner.
+func (j *job) untilExpiry(deadline machine.Instant) machine.Instant {
+	if hasExpired(j.expiry, deadline) {
+		return j.expiry
+	}
+	return deadline
+}
+
+func errExpired() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the request could not be started in the time that it had; try again")
+}
+
 // transit is the longest that a change may be on its way. It leaves a remote write time to cross the link.
 const transit = limits.RemoteWriteWait / 2
 
@@ -25,17 +63,17 @@ type peers struct {
 
 // askInTime asks for a change that must start by a deadline, and waits for its answer for a grace beyond that. If the receiver
 // finds it late, that is most often because this node had no recent reading of its clock. The refusal brings one, so it is asked once more.
-func (p *peers) askInTime(to machine.Peer, q *routerpb.Question, deadline machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
-	p.askExpiring(to, q, deadline, grace, func(a *routerpb.Answer) {
+func (p *peers) askInTime(to machine.Peer, q *routerpb.Question, deadline, clientExpiry machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
+	p.askExpiring(to, q, deadline, clientExpiry, grace, func(a *routerpb.Answer) {
 		if a.GetLate() && p.m.Now() < deadline {
-			p.askExpiring(to, q, deadline, grace, done)
+			p.askExpiring(to, q, deadline, clientExpiry, grace, done)
 		} else {
 			done(a)
 		}
 	})
 }
 
-func (p *peers) askExpiring(to machine.Peer, q *routerpb.Question, deadline machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
+func (p *peers) askExpiring(to machine.Peer, q *routerpb.Question, deadline, clientExpiry machine.Instant, grace time.Duration, done func(*routerpb.Answer)) {
 	clock := p.clocks[to]
 	if clock == nil {
 		clock = &machine.PeerClock{}
@@ -43,6 +81,9 @@ func (p *peers) askExpiring(to machine.Peer, q *routerpb.Question, deadline mach
 	}
 	q.TimeoutMs = uint32(deadline.Sub(p.m.Now()).Milliseconds())
 	q.BootId, q.Expiry = clock.BootID, int64(clock.AtLeast(deadline))
+	if clientExpiry != 0 {
+		q.ClientExpiry = int64(clock.AtLeast(clientExpiry))
+	}
 	p.line.Ask(to, q, deadline.Add(grace), func(a *routerpb.Answer) {
 		if a.GetBootId() != 0 {
 			clock.Observe(a.BootId, machine.Instant(a.Clock), p.m.Now())

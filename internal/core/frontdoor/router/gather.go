@@ -238,7 +238,7 @@ func (g *gatherer) setQuota(actor string, request *pb.Request, reply func(*pb.Re
 			return
 		}
 		response = response.CloneVT() // The original lasts only until this function returns.
-		g.jobs.askGroup(directoryGroup, actor, request, func(*pb.Response) { reply(response) })
+		g.jobs.askGroup(directoryGroup, actor, withoutExpiry(request), func(*pb.Response) { reply(response) })
 	})
 }
 
@@ -246,6 +246,6 @@ func (g *gatherer) setQuota(actor string, request *pb.Request, reply func(*pb.Re
 // once the directory can record again, and in each node's log regardless.
 func (g *gatherer) vouchDisks(actor string, request *pb.Request, reply func(*pb.Response)) {
 	g.surveys.askAll(&routerpb.Question{Actor: actor, Body: &routerpb.Question_VouchDisks{VouchDisks: &routerpb.VouchDisks{}}}, true, func([]*routerpb.Answer) {
-		g.jobs.askGroup(directoryGroup, actor, request, func(*pb.Response) { reply(done()) })
+		g.jobs.askGroup(directoryGroup, actor, withoutExpiry(request), func(*pb.Response) { reply(done()) })
 	})
 }

@@ -48,6 +48,8 @@ type job struct {
 	reading   *quota.Place[reading]
 	readingIn *quota.Queue[reading]
 
+	// expiry is when the client of a change gives up, or zero. Nothing of the job starts from then on.
+	expiry machine.Instant
 	// compressed is a commit as it will be proposed, once some goroutine has made that (compress.go).
 	compressed *shard.CompressedCommit
 	// remoteEpoch is the tenant's epoch in the region that forwarded the write.
@@ -162,13 +164,16 @@ func (d *dispatcher) askGroup(group uint32, actor string, request *pb.Request, r
 func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.Response)) *job {
 	return &job{
 		Question: &routerpb.Question{Actor: actor, Group: group, Body: &routerpb.Question_Request{Request: request}},
+		expiry:   expiryOf(request),
 		reply:    func(a *routerpb.Answer) { reply(a.Response) },
 	}
 }
 
 func (d *dispatcher) start(j *job, maxWait time.Duration) {
 	j.began = d.m.Now()
-	j.deadline = j.began.Add(maxWait)
+	if j.deadline = j.began.Add(maxWait); j.isWrite() { // An order's deadline also bounds the wait for its answer.
+		j.deadline = j.untilExpiry(j.deadline)
+	}
 	if request := j.GetRequest(); request != nil {
 		j.account = quota.AccountFor(j.Actor, request)
 	}
@@ -187,6 +192,10 @@ func (d *dispatcher) advance(j *job) {
 	switch {
 	case j.answered():
 	case j.hops > 0 && d.m.Now() >= j.deadline:
+		d.expire(j)
+	case j.isOrder() && hasExpired(j.expiry, d.m.Now()):
+		d.refuse(j, errExpired())
+	case hasExpired(j.expiry, d.m.Now()):
 		d.expire(j)
 	case j.isOrder():
 		d.orderRunner.order(j)

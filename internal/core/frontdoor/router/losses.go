@@ -56,15 +56,15 @@ func (g *gatherer) clearLosses(actor string, request *pb.Request, reply func(*pb
 		if audited.GetError() != nil || len(byShard) == 0 {
 			reply(audited)
 		} else {
-			g.clearInShards(actor, byShard, reply)
+			g.clearInShards(actor, request.Expiry, byShard, reply)
 		}
 	})
 }
 
-func (g *gatherer) clearInShards(actor string, byShard map[uint32][]string, reply func(*pb.Response)) {
+func (g *gatherer) clearInShards(actor string, expiry int64, byShard map[uint32][]string, reply func(*pb.Response)) {
 	left, outcome := len(byShard), done()
 	for _, number := range slices.Sorted(maps.Keys(byShard)) {
-		request := &pb.Request{Body: &pb.Request_ClearLosses{ClearLosses: &pb.ClearLossesRequest{Ids: byShard[number]}}}
+		request := &pb.Request{Expiry: expiry, Body: &pb.Request_ClearLosses{ClearLosses: &pb.ClearLossesRequest{Ids: byShard[number]}}}
 		g.jobs.askGroup(number, actor, request, func(response *pb.Response) {
 			if e := response.GetError(); e != nil {
 				e.OutcomeUnknown = e.OutcomeUnknown || len(byShard) > 1 // other shards may have cleared theirs

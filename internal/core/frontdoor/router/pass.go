@@ -71,7 +71,7 @@ func (r *relay) ask(j *job, local *shard.Shard, to machine.Peer) {
 		case !j.isOrder() && local == nil:
 			passed = r.leaderWatch.watchDelegate(to, j.Group, passed)
 		}
-		r.peers.askInTime(to, j.Question, deadline, grace, passed)
+		r.peers.askInTime(to, j.Question, deadline, j.expiry, grace, passed)
 	} else {
 		j.TimeoutMs, j.RemoteFloor = uint32(deadline.Sub(now).Milliseconds()), r.remote.floors[j.Group]
 		r.peers.line.Ask(to, j.Question, deadline, passed)

@@ -77,7 +77,7 @@ func (v *surveys) askEach(peers []machine.Peer, q *routerpb.Question, done func(
 			}
 		}
 		if deadline := v.m.Now().Add(surveyWait); q.GetVouchDisks() != nil {
-			v.peers.askInTime(peer, q, deadline, 0, answered)
+			v.peers.askInTime(peer, q, deadline, 0, 0, answered)
 		} else {
 			v.peers.line.Ask(peer, q, deadline, answered)
 		}

@@ -119,7 +119,7 @@ func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 	request := j.GetRequest()
 	write := mirror.RemoteWrite{Request: request, Actor: j.Actor, Epoch: epoch, Began: j.entered(), Deadline: j.deadline, AnswerBy: j.deadline.Add(j.grace())}
 	if extra := limits.TimeForSize(request.SizeVT()); extra > 0 {
-		write.Deadline = write.Deadline.Add(extra - limits.RemoteWriteWait)
+		write.Deadline = j.untilExpiry(write.Deadline.Add(extra - limits.RemoteWriteWait))
 	}
 	j.out = true
 	w.mirror.Forward(s.ID, write, func(o mirror.RemoteOutcome) {

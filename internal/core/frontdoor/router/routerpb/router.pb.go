@@ -43,6 +43,8 @@ type Question struct {
 	// Of a change: when the asker gives up, at the least, on the clock of that boot of the receiver.
 	BootId uint64 `protobuf:"fixed64,13,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	Expiry int64  `protobuf:"varint,14,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	// When the client gives up, at the least, on the same clock. Zero if it set no limit.
+	ClientExpiry int64 `protobuf:"varint,31,opt,name=client_expiry,json=clientExpiry,proto3" json:"client_expiry,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Question_Request
@@ -144,6 +146,13 @@ func (x *Question) GetBootId() uint64 {
 func (x *Question) GetExpiry() int64 {
 	if x != nil {
 		return x.Expiry
+	}
+	return 0
+}
+
+func (x *Question) GetClientExpiry() int64 {
+	if x != nil {
+		return x.ClientExpiry
 	}
 	return 0
 }
@@ -513,7 +522,7 @@ var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileD
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xed\x03\n" +
+	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x92\x04\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -525,7 +534,8 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
 	"asker_term\x18\x10 \x01(\x04R\taskerTerm\x12\x17\n" +
 	"\aboot_id\x18\r \x01(\x06R\x06bootId\x12\x16\n" +
-	"\x06expiry\x18\x0e \x01(\x03R\x06expiry\x120\n" +
+	"\x06expiry\x18\x0e \x01(\x03R\x06expiry\x12#\n" +
+	"\rclient_expiry\x18\x1f \x01(\x03R\fclientExpiry\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.homeport.v1.RequestH\x00R\arequest\x12*\n" +
 	"\x04move\x18\x05 \x01(\v2\x14.homeport.shard.MoveH\x00R\x04move\x121\n" +
 	"\x06survey\x18\x06 \x01(\v2\x17.homeport.router.SurveyH\x00R\x06survey\x12>\n" +

@@ -36,6 +36,7 @@ func (m *Question) CloneVT() *Question {
 	r.AskerTerm = m.AskerTerm
 	r.BootId = m.BootId
 	r.Expiry = m.Expiry
+	r.ClientExpiry = m.ClientExpiry
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isQuestion_Body }).CloneVT()
 	}
@@ -250,6 +251,13 @@ func (m *Question) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ClientExpiry != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientExpiry))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.AskerTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AskerTerm))
@@ -789,6 +797,9 @@ func (m *Question) SizeVT() (n int) {
 	}
 	if m.AskerTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AskerTerm))
+	}
+	if m.ClientExpiry != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClientExpiry))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1424,6 +1435,25 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Body = &Question_Replaced{Replaced: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientExpiry", wireType)
+			}
+			m.ClientExpiry = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientExpiry |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

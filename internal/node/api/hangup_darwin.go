@@ -1,0 +1,6 @@
+package api
+
+import "golang.org/x/sys/unix"
+
+// pollHangUp is the event of a caller that has sent its last byte.
+const pollHangUp = unix.POLLHUP
