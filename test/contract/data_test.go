@@ -95,7 +95,7 @@ func testConditions(t trial) {
 func testCommits(t trial) {
 	t.create("east")
 	etag := t.do("east-0", "PUT ~/records/old", "1").is(200).Header.Get("ETag")
-	ops := `{"ops": [{"put": "a", "value": ` + awkward + `, "if_match": null}, {"put": "b", "value": null, "if_none_match": "*"}, {"delete": "old", "if_match": %q}]}`
+	ops := `{"ops": [{"put": "a", "value": ` + awkward + `}, {"put": "b", "value": null, "if_none_match": "*"}, {"delete": "old", "if_match": %q}]}`
 	t.do("east-1", "POST ~/commits", fmt.Sprintf(ops, "stale")).refused(412, "precondition_failed")
 	saved := t.do("west-1", "POST ~/commits", fmt.Sprintf(ops, etag)).is(200).has("seq", "2")
 	page := t.do("west-2", "GET ~/records?wait=20s", "", saved.after()...).is(200).has("seq", "2", "next", "null")

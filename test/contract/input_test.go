@@ -34,7 +34,7 @@ func (t trial) sendMalformed() {
 		invalid("PUT /v1/tenants/unborn", body)
 	}
 	for _, op := range []string{`{}`, `null`, `1`, `{"put": "k"}`, `{"put": "", "value": 1}`, `{"delete": "k", "value": 1}`, `{"put": "k", "delete": "k", "value": 1}`,
-		`{"delete": "k", "if_match": ""}`, `{"delete": "k", "ifmatch": "e"}`, `{"delete": "k", "if_none_match": "e"}`, `{"delete": ".."}`, `{"put": "k", "value": tru}`} {
+		`{"delete": "k", "if_match": ""}`, `{"delete": "k", "if_match": null}`, `{"delete": "k", "ifmatch": "e"}`, `{"delete": "k", "if_none_match": "e"}`, `{"delete": ".."}`, `{"put": "k", "value": tru}`} {
 		invalid("POST ~/commits", `{"ops": [{"put": "good", "value": 1}, `+op+`]}`)
 	}
 	invalid("POST ~/commits", `{"ops": []}`)

@@ -143,3 +143,42 @@ func (c cluster) gatewayInWest(east string) string {
 	_, address, _ := strings.Cut(started, "http=")
 	return "http://" + strings.Fields(address)[0]
 }
+
+// The gateway tries West itself before it refuses, and those bytes wait in the link until it heals.
+func TestAWriteThatAGatewayRefusedInACutIsNotMadeAtTheHeal(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	const tenants = 6
+	record := func(i int) string { return fmt.Sprintf("/v1/tenants/shop-%d/records/order", i) }
+	for i := range tenants {
+		c.Must(c.Do("west-0", "PUT", fmt.Sprint("/v1/tenants/shop-", i), `{"home": "west"}`).OK())
+		c.Must(c.Do(gateway, "PUT", record(i), `"before"`).OK())
+	}
+	harness.Eventually(t, "the gateway is connected to all of West", func() error {
+		if nodes := c.metric(gateway, `homeport_gateway_nodes_answering{nodes_of="west"}`); nodes < 3 {
+			return fmt.Errorf("it hears %v nodes", nodes)
+		}
+		return nil
+	})
+	c.Must(c.Cut())
+	var callers sync.WaitGroup
+	for i := range tenants {
+		callers.Go(func() {
+			if answer := c.Do(gateway, "PUT", record(i), `"refused"`); answer.Status != 503 {
+				t.Errorf("a write across the cut got %v", answer)
+			}
+		})
+	}
+	callers.Wait()
+	for i := range tenants {
+		harness.Eventually(t, "West writes", func() error { return c.Do("west-0", "PUT", record(i), `"later"`).OK() })
+	}
+	c.Must(c.Heal())
+	c.awaitLink("west-0", true)
+	time.Sleep(time.Second)
+	for i := range tenants {
+		if read := c.Do("west-0", "GET", record(i), ""); read.Body != `"later"` {
+			t.Errorf("after the heal West read %v", read)
+		}
+	}
+}

@@ -94,10 +94,9 @@ func TestUnknownFieldsGoNoFurtherThanTheDoor(t *testing.T) {
 	for _, size := range []int{0, 1 << 20} {
 		for _, within := range []func(*pb.Request) protoreflect.ProtoMessage{
 			func(r *pb.Request) protoreflect.ProtoMessage { return r },
-			func(r *pb.Request) protoreflect.ProtoMessage { return r.GetCommit() },
-			func(r *pb.Request) protoreflect.ProtoMessage { return r.GetCommit().Ops[0] },
+			func(r *pb.Request) protoreflect.ProtoMessage { return r.GetGet() },
 		} {
-			plain := &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k"}}}}}
+			plain := get(0, "acme")
 			padded := plain.CloneVT()
 			within(padded).ProtoReflect().SetUnknown(wrap(unknownField, make([]byte, size)))
 			p, refusal := s.admitEncoded(&pb.Credential{Role: auth.Admin}, must(padded.MarshalVT()))

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -110,7 +111,8 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 		return nil, statusOf(validate.TooLarge("a call's metadata may have %d names", limits.HeaderFields))
 	}
 	// All that HTTP has in headers of its own is in the messages here.
-	if refusal := validate.Headers(call.Header, func(string) bool { return false }); refusal != nil {
+	none := func(string) bool { return false }
+	if refusal := cmp.Or(validate.Headers(call.Header, none), validate.Guards(call.Header, false, none)); refusal != nil {
 		return nil, statusOf(refusal)
 	}
 	if !strings.HasPrefix(call.FullMethodName, "/"+pb.Homeport_ServiceDesc.ServiceName+"/") {

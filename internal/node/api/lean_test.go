@@ -168,7 +168,7 @@ func TestAPlainRequestIsNotPassedToNetHTTP(t *testing.T) {
 	go s.ServeHTTPOn(listener)
 	defer s.Shutdown(t.Context())
 	for _, method := range []string{http.MethodGet, http.MethodPut, http.MethodDelete} {
-		request := must(http.NewRequestWithContext(t.Context(), method, "http://"+listener.Addr().String()+"/v1/tenants/acme/records/k", strings.NewReader("1")))
+		request := must(http.NewRequestWithContext(t.Context(), method, "http://"+listener.Addr().String()+"/v1/tenants/acme/records/k", strings.NewReader("{}")))
 		request.Header.Set("Authorization", "Bearer "+adminToken)
 		answer := must(http.DefaultClient.Do(request))
 		if answer.Body.Close(); answer.StatusCode != http.StatusOK {

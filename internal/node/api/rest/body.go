@@ -2,9 +2,12 @@ package rest
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"reflect"
 	"strings"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -95,20 +98,16 @@ func (in *input) discard() {
 	}
 }
 
-// decode reads a JSON object. An absent body is an empty object. An unknown field is refused, since
-// a misspelt "dry_run" must not start a failover.
+// decode reads a JSON object into a struct. An absent body is an empty object.
 func (in *input) decode(most int, into any) {
 	body := bytes.TrimSpace(in.body(most))
 	if in.refusal != nil || len(body) == 0 {
 		return
 	}
 	decoder := json.NewDecoder(bytes.NewReader(body))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(into)
+	err := decodeValue(decoder, reflect.ValueOf(into).Elem())
 	if refusal, ours := errors.AsType[*pb.Error](err); ours {
 		in.refuse(refusal)
-	} else if mistyped, is := errors.AsType[*json.UnmarshalTypeError](err); is && mistyped.Field != "" {
-		in.refuse(validate.Invalid("%q cannot be a JSON %s; see /openapi.json", mistyped.Field, mistyped.Value))
 	} else if body[0] != '{' || err == nil && decoder.InputOffset() != int64(len(body)) {
 		in.refuse(validate.Invalid("the body must be one JSON object"))
 	} else if err != nil {
@@ -116,15 +115,54 @@ func (in *input) decode(most int, into any) {
 	}
 }
 
-// decodeArray decodes a JSON array, giving up at the first item too many. It is given what its field already
-// holds, since an object that named the field a thousand times would have a thousand times the items decoded.
-func decodeArray[T any](earlier []T, array []byte, most int, tooMany func() *pb.Error) (items []T, err error) {
-	if earlier != nil {
-		return nil, errors.New("a list is given twice")
+// decodeValue reads the next value. It takes an object apart itself, because package json would keep only the last value of a field
+// that is given twice. That would drop a condition, or a whole put. An unknown field is refused too, since a misspelt "dry_run"
+// must not start a failover.
+func decodeValue(decoder *json.Decoder, into reflect.Value) error {
+	if into.Kind() != reflect.Struct {
+		decoder.DisallowUnknownFields()
+		return decoder.Decode(into.Addr().Interface())
 	}
-	items = []T{}
+	if start, err := decoder.Token(); start != json.Delim('{') {
+		return cmp.Or(err, errors.New("expected an object"))
+	}
+	given := make([]bool, into.NumField())
+	for decoder.More() {
+		token, err := decoder.Token()
+		if err != nil {
+			return err
+		}
+		name, _ := token.(string)
+		i := fieldNamed(into.Type(), name)
+		if i < 0 {
+			return fmt.Errorf("unknown field %.100q", name)
+		} else if given[i] {
+			return fmt.Errorf("%q is given twice", name)
+		}
+		given[i], err = true, decodeValue(decoder, into.Field(i))
+		if mistyped, is := errors.AsType[*json.UnmarshalTypeError](err); is {
+			return validate.Invalid("%q cannot be a JSON %.50s; see /openapi.json", name, mistyped.Value)
+		} else if err != nil {
+			return err
+		}
+	}
+	_, err := decoder.Token()
+	return err
+}
+
+// fieldNamed returns the index of a struct's field, or -1. Like package json, it ignores case.
+func fieldNamed(object reflect.Type, name string) int {
+	for i := range object.NumField() {
+		if tagged, _, _ := strings.Cut(object.Field(i).Tag.Get("json"), ","); strings.EqualFold(tagged, name) {
+			return i
+		}
+	}
+	return -1
+}
+
+// decodeArray decodes a JSON array, giving up at the first item too many.
+func decodeArray[T any](array []byte, most int, tooMany func() *pb.Error) (items []T, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(array))
-	decoder.DisallowUnknownFields()
 	if start, _ := decoder.Token(); start != json.Delim('[') {
 		return nil, errors.New("expected an array")
 	}
@@ -133,7 +171,7 @@ func decodeArray[T any](earlier []T, array []byte, most int, tooMany func() *pb.
 			return nil, tooMany()
 		}
 		items = append(items, *new(T))
-		if err := decoder.Decode(&items[len(items)-1]); err != nil {
+		if err := decodeValue(decoder, reflect.ValueOf(&items[len(items)-1]).Elem()); err != nil {
 			return nil, err
 		}
 	}

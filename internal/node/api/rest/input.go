@@ -38,6 +38,7 @@ func newInput(r *http.Request, parameters []*parameter) *input {
 	}
 	in.refuse(validate.Query(in.query, takes("query")))
 	in.refuse(validate.Headers(r.Header, takes("header")))
+	in.refuse(validate.Guards(r.Header, r.Method == http.MethodGet || r.Method == http.MethodHead, takes("header")))
 	return in
 }
 

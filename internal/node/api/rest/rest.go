@@ -181,6 +181,9 @@ func (s server) serve(route *route) http.HandlerFunc {
 		in := newInput(r, route.parameters)
 		in.caller = caller
 		in.screen(route)
+		if route.takes == nil && r.ContentLength != 0 {
+			in.decode(smallBody, &struct{}{}) // Any field is unknown, and may be a guard.
+		}
 		request := route.request(in)
 		if in.refusal != nil {
 			s.node.Refused(request, in.refusal)

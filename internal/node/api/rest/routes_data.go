@@ -25,12 +25,14 @@ var (
 
 	idempotencyParameter = inHeader("Idempotency-Key", "A repeat returns the first answer and writes nothing.",
 		&huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.IdempotencyKeyBytes)})
-	epochParameter      = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)})
-	durabilityParameter = inHeader("Homeport-Durability", "Answer only once the other region has the write too.", enumSchema("both"))
-	ifMatchParameter    = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.", &huma.Schema{Type: "string", Pattern: "^[^,]+$"})
-	ifSameParameter     = inHeader("If-Match", "Answer 412 unless the record has one of these ETags.", &huma.Schema{Type: "string"})
-	ifAbsentParameter   = inHeader("If-None-Match", "Only if the record does not exist.", enumSchema("*"))
-	ifChangedParameter  = inHeader("If-None-Match", "Answer 304 if the record has one of these ETags.", &huma.Schema{Type: "string"})
+	// needlessKeyParameter is for a request that takes effect once by its nature. Any other would be made again, so it refuses a key.
+	needlessKeyParameter = inHeader("Idempotency-Key", "Not needed: a repeat of this request writes nothing, whatever its key.", idempotencyParameter.Schema)
+	epochParameter       = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)})
+	durabilityParameter  = inHeader("Homeport-Durability", "Answer only once the other region has the write too.", enumSchema("both"))
+	ifMatchParameter     = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.", &huma.Schema{Type: "string", Pattern: "^[^,]+$"})
+	ifSameParameter      = inHeader("If-Match", "Answer 412 unless the record has one of these ETags.", &huma.Schema{Type: "string"})
+	ifAbsentParameter    = inHeader("If-None-Match", "Only if the record does not exist.", enumSchema("*"))
+	ifChangedParameter   = inHeader("If-None-Match", "Answer 304 if the record has one of these ETags.", &huma.Schema{Type: "string"})
 
 	commitParameters = []*parameter{tenantParameter, idempotencyParameter, epochParameter, durabilityParameter}
 	recordParameters = slices.Concat(commitParameters, []*parameter{keyParameter, ifMatchParameter, ifAbsentParameter})
@@ -41,7 +43,7 @@ func dataRoutes() []*route {
 	saved := ok(withHeaders(message(&pb.CommitResponse{}), "ETag", tokenHeader))
 	return []*route{{
 		method: "PUT", path: tenant, id: "createTenant", summary: "Create a tenant. Safe to repeat.",
-		parameters: []*parameter{tenantParameter}, takes: newTenant{},
+		parameters: []*parameter{tenantParameter, needlessKeyParameter}, takes: newTenant{},
 		gives:   map[int]shape{http.StatusOK: message(&pb.Tenant{}), http.StatusCreated: message(&pb.Tenant{})},
 		request: createTenant, answer: answerCreation,
 	}, orRemote(&route{
@@ -146,8 +148,18 @@ type op struct {
 	Put         *string         `json:"put,omitempty"`
 	Value       json.RawMessage `json:"value,omitempty"`
 	Delete      *string         `json:"delete,omitempty"`
-	IfMatch     *string         `json:"if_match,omitempty" nullable:"true" minLength:"1" maxLength:"256" doc:"As the header If-Match."`
-	IfNoneMatch *string         `json:"if_none_match,omitempty" nullable:"true" pattern:"^\\*$" doc:"As the header If-None-Match."`
+	IfMatch     condition       `json:"if_match,omitempty" minLength:"1" maxLength:"256" doc:"As the header If-Match."`
+	IfNoneMatch condition       `json:"if_none_match,omitempty" pattern:"^\\*$" doc:"As the header If-None-Match."`
+}
+
+// condition is a string that can be neither null nor empty: the ETag of a read that failed must not make a write unconditional.
+type condition string
+
+func (c *condition) UnmarshalJSON(value []byte) error {
+	if json.Unmarshal(value, (*string)(c)) != nil || *c == "" {
+		return validate.Invalid(`"if_match" and "if_none_match" cannot be %.50s; give a condition a value or leave it out`, value)
+	}
+	return nil
 }
 
 func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
@@ -163,13 +175,11 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 }
 
 func (o *ops) UnmarshalJSON(array []byte) (err error) {
-	*o, err = decodeArray(*o, array, limits.CommitOps, validate.TooManyOps)
+	*o, err = decodeArray[op](array, limits.CommitOps, validate.TooManyOps)
 	return err
 }
 
 func postCommit(in *input) *pb.Request {
-	in.refuse(validate.That(in.http.Header[ifMatchParameter.Name] == nil && in.http.Header[ifAbsentParameter.Name] == nil,
-		`a commit's conditions go in its operations, as "if_match" or "if_none_match"`))
 	var body commit
 	in.decode(limits.RequestBytes, &body)
 	translated := make([]*pb.Op, len(body.Ops))
@@ -178,12 +188,8 @@ func postCommit(in *input) *pb.Request {
 			in.refuse(validate.Invalid(`operation %d must be {"put": KEY, "value": DOCUMENT} or {"delete": KEY}`, i))
 			return commitOf(in)
 		}
-		translated[i] = &pb.Op{Key: *cmp.Or(o.Put, o.Delete), Value: o.Value, IfAbsent: o.IfNoneMatch != nil}
-		in.refuse(validate.That(o.IfNoneMatch == nil || *o.IfNoneMatch == "*", `"if_none_match" can only be "*"`))
-		if o.IfMatch != nil {
-			in.refuse(validate.That(*o.IfMatch != "", `"if_match" is empty; give it an ETag or leave it out`))
-			translated[i].IfMatch = unquoteETag(*o.IfMatch)
-		}
+		translated[i] = &pb.Op{Key: *cmp.Or(o.Put, o.Delete), Value: o.Value, IfMatch: unquoteETag(string(o.IfMatch)), IfAbsent: o.IfNoneMatch != ""}
+		in.refuse(validate.That(o.IfNoneMatch == "" || o.IfNoneMatch == "*", `"if_none_match" can only be "*"`))
 	}
 	return commitOf(in, translated...)
 }

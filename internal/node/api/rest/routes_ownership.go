@@ -42,10 +42,10 @@ func ownershipRoutes() []*route {
 		gives:      ok(message(&pb.ListStrandedResponse{})), request: listStranded,
 	}, {
 		method: "POST", path: "/v1/stranded/{id}/replay", id: "replay", summary: "Make a stranded write again, once.",
-		parameters: []*parameter{idParameter}, takes: replay{}, gives: ok(message(&pb.StrandedWrite{})), request: postReplay,
+		parameters: []*parameter{idParameter, needlessKeyParameter}, takes: replay{}, gives: ok(message(&pb.StrandedWrite{})), request: postReplay,
 	}, {
 		method: "POST", path: "/v1/stranded/{id}/discard", id: "discard", summary: "Close a stranded write without making it.",
-		parameters: []*parameter{idParameter}, gives: ok(message(&pb.StrandedWrite{})), request: postDiscard,
+		parameters: []*parameter{idParameter, needlessKeyParameter}, gives: ok(message(&pb.StrandedWrite{})), request: postDiscard,
 	}, {
 		method: "POST", path: "/v1/losses/clear", id: "clearLosses", summary: "End the alarm for possible losses that have been looked into.",
 		takes: clearLosses{}, gives: ok(message(&pb.Done{})), request: postClearLosses,
@@ -73,7 +73,7 @@ func (tenantNames) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema
 }
 
 func (t *tenantNames) UnmarshalJSON(array []byte) (err error) {
-	*t, err = decodeArray(*t, array, limits.MoveTenants, validate.TooManyTenants)
+	*t, err = decodeArray[string](array, limits.MoveTenants, validate.TooManyTenants)
 	return err
 }
 
@@ -193,7 +193,7 @@ func (lossIDs) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 }
 
 func (l *lossIDs) UnmarshalJSON(array []byte) (err error) {
-	*l, err = decodeArray(*l, array, limits.PageItems, validate.TooManyLosses)
+	*l, err = decodeArray[string](array, limits.PageItems, validate.TooManyLosses)
 	return err
 }
 

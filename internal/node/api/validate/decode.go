@@ -91,17 +91,27 @@ func (o *Outline) count(s *shape, message []byte) *pb.Error {
 	if s == nil {
 		return nil
 	}
+	var given [mostFieldNumbers]bool
 	for fields := 0; len(message) > 0; {
 		f, rest, ok := nextField(message)
 		known := s.field(f.number)
-		o.unknown = o.unknown || known == fieldShape{}
+		o.unknown = o.unknown || known.name == ""
 		switch message = rest; {
 		case !ok:
 			return notProtobuf()
+		case known.condition && len(f.bytes) == 0:
+			return Invalid("%s is empty; give it a value or leave it out", known.name)
 		case known.list == nil:
 			if fields++; fields > limits.MessageFields {
 				return tooManyFields()
 			}
+			if known.name == "" {
+				break
+			}
+			if given[f.number] { // The decoder would keep only the last.
+				return Invalid("%s is given twice", known.name)
+			}
+			given[f.number] = true
 		case o.Messages+o.Strings >= known.list.most:
 			return known.list.tooMany()
 		case known.message != nil:
@@ -139,7 +149,8 @@ func (o *Outline) Head() *pb.Request {
 
 // Decode returns a request that was measured. It shares no memory with the encoded one.
 //
-// Unknown fields are dropped. They would otherwise be carried, at any size, to wherever the request goes.
+// A change with an unknown field is refused, since that may be a guard of a later release. A read's unknown fields are
+// dropped. They would otherwise be carried, at any size, to wherever the request goes.
 func (o *Outline) Decode() (*pb.Request, *pb.Error) {
 	request := &pb.Request{}
 	var err error
@@ -150,6 +161,9 @@ func (o *Outline) Decode() (*pb.Request, *pb.Error) {
 	}
 	if err != nil {
 		return &pb.Request{Id: o.ID}, notProtobuf()
+	}
+	if o.unknown && request.Writes() {
+		return &pb.Request{Id: o.ID}, Invalid("the request has a field that this node does not know, and could not obey; see homeport.proto")
 	}
 	return request, nil
 }

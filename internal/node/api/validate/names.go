@@ -12,11 +12,33 @@ import (
 // another route takes, too: "Homeport-Epoch" on a replay would guard nothing.
 
 // Headers refuses a header, or a name in gRPC's metadata, that begins with "Homeport-" and is not taken.
-// Other headers are left alone, since proxies and browsers add their own.
+// Other headers are left alone but for [Guards], since proxies and browsers add their own.
 func Headers(given map[string][]string, taken func(name string) bool) *pb.Error {
 	const ours = "Homeport-"
 	return unknownName("header", given, func(name string) bool {
 		return len(name) < len(ours) || !strings.EqualFold(name[:len(ours)], ours) || taken(name)
+	})
+}
+
+// guards are the standard headers by which a caller limits what a request may do. Each says whether a read has nothing to obey:
+// a read applies nothing twice, and its full answer is right whatever the caller has cached.
+var guards = []struct {
+	name            string
+	needlessOnReads bool
+}{
+	{"If-Match", false}, {"If-Unmodified-Since", false}, {"Content-Range", false},
+	{"Idempotency-Key", true}, {"If-None-Match", true}, {"If-Modified-Since", true},
+}
+
+// Guards refuses a standard header, or such a name in gRPC's metadata, that would guard the request and is not taken.
+func Guards(given map[string][]string, reads bool, taken func(name string) bool) *pb.Error {
+	return unknownName("header", given, func(name string) bool {
+		for _, guard := range guards {
+			if strings.EqualFold(name, guard.name) {
+				return reads && guard.needlessOnReads || taken(name)
+			}
+		}
+		return true
 	})
 }
 

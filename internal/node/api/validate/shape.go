@@ -2,6 +2,7 @@ package validate
 
 import (
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -23,12 +24,21 @@ var listBounds = map[protoreflect.FullName]*listBound{
 	"homeport.v1.ClearLossesRequest.ids": {limits.PageItems, TooManyLosses},
 }
 
+// conditions are the fields that guard a request, and do not if they are empty. One that is sent empty was meant to have a value.
+var conditions = []protoreflect.FullName{
+	"homeport.v1.Op.if_match", "homeport.v1.CommitRequest.idempotency_key",
+	"homeport.v1.GetRequest.after", "homeport.v1.ListRequest.after", "homeport.v1.GetTenantRequest.after",
+}
+
 var (
 	requestDescriptor = (&pb.Request{}).ProtoReflect().Descriptor()
 	requestShape      = shapeOf(requestDescriptor)
 	idField           = requestDescriptor.Fields().ByName("id").Number()
 	bearerField       = requestDescriptor.Fields().ByName("bearer").Number()
 )
+
+// mostFieldNumbers bounds the numbers of the fields that a request can hold.
+const mostFieldNumbers = 128
 
 // shape is a message's descriptor, in a form that is quick to consult.
 type shape struct {
@@ -37,9 +47,11 @@ type shape struct {
 
 // fieldShape is zero for a field that this node does not know.
 type fieldShape struct {
-	scalar  bool // one number or string
-	message *shape
-	list    *listBound
+	name      string
+	scalar    bool // one number or string
+	condition bool
+	message   *shape
+	list      *listBound
 }
 
 func (s *shape) field(number protowire.Number) fieldShape {
@@ -53,9 +65,12 @@ func shapeOf(message protoreflect.MessageDescriptor) *shape {
 	s := &shape{}
 	for i := range message.Fields().Len() {
 		descriptor := message.Fields().Get(i)
-		f := fieldShape{list: listBounds[descriptor.FullName()]}
+		f := fieldShape{name: string(descriptor.Name()), condition: slices.Contains(conditions, descriptor.FullName()), list: listBounds[descriptor.FullName()]}
 		if descriptor.Cardinality() == protoreflect.Repeated && (f.list == nil || descriptor.IsPacked()) {
 			panic(fmt.Sprintf("validate: the list %s has no bound, or is packed and cannot be counted", descriptor.FullName()))
+		}
+		if descriptor.Number() >= mostFieldNumbers {
+			panic(fmt.Sprintf("validate: the field %s has too high a number", descriptor.FullName()))
 		}
 		if descriptor.Message() != nil {
 			f.message = shapeOf(descriptor.Message())

@@ -152,6 +152,7 @@ func validChange(r *pb.ChangeNodeRequest) *pb.Error {
 	_, _, err := net.SplitHostPort(r.Peer)
 	return cmp.Or(validName("node", r.Name), validText("the peer address", r.Peer, limits.NameLength),
 		That(r.Change == "add" || r.Change == "drain" || r.Change == "remove", "the change must be add, drain or remove"),
+		That(r.Peer == "" || r.Change == "add", "only a node that is added takes a peer address"),
 		That(r.Peer == "" || err == nil, "the peer address must be host:port"))
 }
 

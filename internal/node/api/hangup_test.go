@@ -1,0 +1,34 @@
+package api
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestAGatewayGivesUpTheWritesOfACallerThatPipelinedAndHungUp(t *testing.T) {
+	const write = plainPut + "Content-Length: 1\r\n\r\n1"
+	for _, isLean := range []bool{true, false} {
+		forwarded := make(chan (<-chan struct{}), 3)
+		_, address := startGateway(t, scriptedUpstream{&script{serve: func(*pb.Request, func(*pb.Response)) {}}, forwarded}, isLean)
+		caller := must(net.Dial("tcp", address)).(*net.TCPConn)
+		defer caller.Close()
+		must(caller.Write([]byte(write)))
+		gone := <-forwarded
+		must(caller.Write([]byte(write + write)))
+		time.Sleep(200 * time.Millisecond) // The server reads on meanwhile, and finds those.
+		must(0, caller.CloseWrite())
+		select {
+		case <-gone:
+		case <-time.After(20 * time.Second):
+			t.Fatalf("the write is still held (lean: %t)", isLean)
+		}
+		select {
+		case <-forwarded:
+			t.Errorf("a further write was started after its caller had hung up (lean: %t)", isLean)
+		case <-time.After(200 * time.Millisecond):
+		}
+	}
+}
