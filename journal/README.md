@@ -177,6 +177,9 @@ what that cost and which test shows it.
 - [18. A node that had met damage wrote over its Raft log, which had the last copy of another value](bugs/18-the-log-was-reused-before-the-store-was-checked.md)
 - [19. What one start could not read of its log was never read again](bugs/19-what-a-start-could-not-read-was-never-read-again.md)
 - [17. A re-seed deleted the receiver's old keys while the new ones lacked something](bugs/17-a-reseed-deleted-what-its-snapshot-lacked.md)
+- [02. A gateway queued writes in a cut](bugs/02-a-gateway-queued-writes-in-a-cut.md)
+- [09. Guards were ignored](bugs/09-guards-were-ignored.md)
+- [22. A request outlived its caller](bugs/22-a-request-outlived-its-caller.md)
 
 ## Old words and new
 

@@ -6,6 +6,16 @@ var simulator = catcher{"test/simulation", "TestSeeds"}
 var mutants = []mutant{
 	// The gateway
 	{
+		"send a write with no expiry",
+		[]edit{{"../../client/stream.go", "n.clock.at(now+allowed)", "0"}},
+		catcher{"client", "TestAWriteThatWasHeldUpDiesWithItsDeadline"},
+	},
+	{
+		"end a call before the attempts that it gave up have expired",
+		[]edit{{"../../client/expiry.go", "time.Until(k.straysUntil)", "0"}},
+		catcher{"client", "TestAnEarlierAttemptAtAQuotaDoesNotUndoALaterCall"},
+	},
+	{
 		"forward the requests of a rotated secret with the new one",
 		[]edit{{"../gateway/callers.go", "c.byHash[hash] = &caller{token, ", "for _, old := range c.byHash {\nif old.credential.Tenant == told.GetTenant() {\nold.token = token\n}\n}\nc.byHash[hash] = &caller{token, "}},
 		catcher{"test/gateway", "TestCallersShareConnectionsAndNothingElse"},
