@@ -104,7 +104,7 @@ func (c *Client) Send(spec Call) {
 		k.expiry = spec.Expiry
 	}
 	k.needsLink = k.both || request.GetCreateTenant() != nil
-	k.traits.roams = k.traits.roams && !spec.Pinned && c.pin == 0
+	k.traits.roams = k.traits.roams && !spec.Pinned && c.pin == 0 && !(c.config.Gateway && request.GetStatus() != nil)
 	if k.region == nil && k.traits.roams {
 		k.region = c.region(name.Other())
 	}
@@ -228,7 +228,7 @@ func (k *call) answered(response *pb.Response) {
 		k.cluster.budget.earn(creditPerAnswer)
 		k.cluster.borrow(k.token)
 		k.end(Result{Response: response, Region: k.region.name, Attempts: k.attempts, Unconfirmed: response.Unconfirmed, AnsweredBy: response.AnsweredBy})
-	case refusal.Code.Passing():
+	case refusal.Code.Passing() || k.mayAppeal(refusal):
 		k.refused(refusal)
 	default:
 		result := k.failure(refusal)

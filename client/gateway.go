@@ -66,7 +66,10 @@ func (k *call) futile(refusal *pb.Error) bool {
 	other := k.elsewhere()
 	noOther := other == nil || other.condition() == unfit
 	switch refusal.Code {
-	case pb.Code_CODE_NOT_CAUGHT_UP: // The caller has said how long to wait for its token.
+	case pb.Code_CODE_NOT_CAUGHT_UP: // The caller has said how long to wait for its token, unless a takeover is about to settle its fate.
+		if other != nil && noOther {
+			return k.hasToken && refusal.LinkCut && other.silence() >= staleCut
+		}
 		return k.hasToken && (noOther || k.earlier.GetCode() == pb.Code_CODE_NOT_CAUGHT_UP)
 	case pb.Code_CODE_OWNER_UNREACHABLE, pb.Code_CODE_FENCED:
 		if k.both && refusal.Code == pb.Code_CODE_OWNER_UNREACHABLE {

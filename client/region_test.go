@@ -151,3 +151,16 @@ func TestReadsStayAwayFromAReplicaThatIsBehind(t *testing.T) {
 	east[1].behind.Store(false)
 	awaitReader(t, c, east[1])
 }
+
+func TestAQuestionForTheOtherRegionIsNotSentThereToBeAskedBack(t *testing.T) {
+	east, west := stage(t, echo), stage(t, echo)
+	c := connect(t, east, west)
+	for _, a := range east {
+		a.stop()
+	}
+	seen(west...)
+	question := &pb.Request{Far: true, Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}
+	if result := send(c, client.Call{Request: question, Timeout: 500 * time.Millisecond}); result.Err == nil || len(seen(west...)) > 0 {
+		t.Errorf("West was asked for its other region's status: %v", result)
+	}
+}

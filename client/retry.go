@@ -35,12 +35,18 @@ func traitsOf(r *pb.Request) traits {
 	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode:
 		t.repeatable = false
 	}
+	t.roams = t.roams && !r.Far // The other region's other region is this one.
 	return t
 }
 
 // refused ends an attempt that failed, and either makes another or ends the call.
 func (k *call) refused(refusal *pb.Error) {
 	k.unknown = k.unknown || k.traits.writes && refusal.OutcomeUnknown
+	if k.mayAppeal(refusal) {
+		k.region, k.traits.roams, k.detoured = k.elsewhere(), false, false
+		time.AfterFunc(0, k.dispatch)
+		return
+	}
 	if k.once || !refusal.Code.Passing() || k.unknown && !k.traits.repeatable || k.over() || k.cluster.config.Gateway && k.futile(refusal) {
 		k.fail(refusal)
 		return
@@ -62,6 +68,16 @@ func (k *call) refused(refusal *pb.Error) {
 		return
 	}
 	time.AfterFunc(pause, k.dispatch)
+}
+
+// mayAppeal reports whether the other region has refused the call's token, and the local one can be asked instead. A credential
+// that is made during a cut is known in one region only, so the other's refusal does not show that the token is bad.
+func (k *call) mayAppeal(refusal *pb.Error) bool {
+	if refusal.Code != pb.Code_CODE_UNAUTHENTICATED || k.once || k.region.name == k.cluster.config.Local {
+		return false
+	}
+	local := k.elsewhere()
+	return local != nil && local.choose(k, answering) != nil
 }
 
 // mustWait reports whether a fence or a cut has stopped the call, and the other region is no way

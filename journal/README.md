@@ -180,6 +180,7 @@ what that cost and which test shows it.
 - [02. A gateway queued writes in a cut](bugs/02-a-gateway-queued-writes-in-a-cut.md)
 - [09. Guards were ignored](bugs/09-guards-were-ignored.md)
 - [22. A request outlived its caller](bugs/22-a-request-outlived-its-caller.md)
+- [43. A gateway answered for the wrong region](bugs/43-a-gateway-answered-for-the-wrong-region.md)
 
 ## Old words and new
 

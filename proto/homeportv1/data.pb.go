@@ -193,8 +193,8 @@ type Error struct {
 	// With CODE_STRANDED: the deposed region has not yet rejoined. If an operator has it take over in
 	// turn before then and it wins, or if the survivor loses its disks, the write is in force after all.
 	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// With CODE_OWNER_UNREACHABLE and CODE_FENCED: the link is cut, and this region does not expect to take the
-	// other over. Without it the refusal may end within seconds, so the write is worth holding.
+	// With CODE_OWNER_UNREACHABLE, CODE_FENCED and CODE_NOT_CAUGHT_UP: the link is cut, and this region does not expect to take the
+	// other over. Without it the refusal may end within seconds, so the request is worth holding.
 	LinkCut       bool `protobuf:"varint,9,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

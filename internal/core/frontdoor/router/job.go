@@ -256,7 +256,7 @@ func (d *dispatcher) finish(j *job, a *routerpb.Answer) {
 	if e := a.Response.GetError(); e != nil && j.uncertain {
 		e.OutcomeUnknown = true
 	}
-	if e := a.Response.GetError(); e.GetCode() == pb.Code_CODE_OWNER_UNREACHABLE || e.GetCode() == pb.Code_CODE_FENCED {
+	if e := a.Response.GetError(); e.GetCode() == pb.Code_CODE_OWNER_UNREACHABLE || e.GetCode() == pb.Code_CODE_FENCED || e.GetCode() == pb.Code_CODE_NOT_CAUGHT_UP {
 		e.LinkCut = d.lease.Standing().LinkCut
 	}
 	if !j.changes() && j.source == client {
