@@ -315,3 +315,37 @@ func BenchmarkSend(b *testing.B) {
 		})
 	}
 }
+
+// The replica is as far behind as each read's token allows. The second page must show both the first page and the client's write.
+func TestEveryPageOfRecordsShowsThePageBeforeAndTheClientsOwnWrites(t *testing.T) {
+	const firstPage = 5
+	for _, own := range []uint64{firstPage - 1, firstPage + 1} {
+		east := stage(t, echo)
+		c := connect(t, east, nil)
+		for _, a := range east {
+			a.play(func(r *pb.Request) *pb.Response {
+				if r.GetCommit() != nil {
+					return saved(fmt.Sprint(own), 1, own)
+				}
+				page := &pb.ListResponse{Epoch: 1, Seq: firstPage, Next: "second"}
+				if r.GetList().Cursor != "" {
+					page.Seq, _ = strconv.ParseUint(r.Token(), 10, 64)
+					page.Next = ""
+				}
+				page.Token = fmt.Sprint(page.Seq)
+				page.Items = []*pb.Record{{Key: page.Token}}
+				return &pb.Response{Body: &pb.Response_List{List: page}}
+			})
+		}
+		var shown []string
+		for record, err := range c.Records(t.Context(), "acme", "") {
+			if _, failed := c.Delete(t.Context(), "acme", "k"); err != nil || failed != nil {
+				t.Fatal(err, failed)
+			}
+			shown = append(shown, record.Key)
+		}
+		if want := []string{fmt.Sprint(firstPage), fmt.Sprint(max(firstPage, own))}; !slices.Equal(shown, want) {
+			t.Errorf("with the client's write at seq %d, the pages were of seqs %v", own, shown)
+		}
+	}
+}

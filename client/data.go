@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"iter"
+	"slices"
 
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -65,17 +67,34 @@ func (c *Client) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRes
 	return response.GetList(), err
 }
 
-// Records yields the records whose keys have the prefix, in key order. Each page is read at or
-// after the one before it; together they are not one snapshot.
+// Records yields the records whose keys have the prefix, in key order. Each page is read at or after the one
+// before it, and after the client's own writes; together they are not one snapshot.
 func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*pb.Record, error] {
 	return func(yield func(*pb.Record, error) bool) {
-		after := ""
+		var after string
+		var shown []write // the client's writes as the page before was asked for
 		pages(func(cursor string) ([]*pb.Record, string, error) {
-			page, err := c.List(ctx, &pb.ListRequest{Tenant: tenant, Prefix: prefix, Cursor: cursor, Limit: limits.PageItems, After: after})
-			after = page.GetToken()
+			written := c.tokens.of(tenant)
+			request := &pb.ListRequest{Tenant: tenant, Prefix: prefix, Cursor: cursor, Limit: limits.PageItems, After: after}
+			page, err := c.List(ctx, request)
+			if err == nil && after != "" && !slices.Equal(written, shown) {
+				page, err = c.withOwnWrites(ctx, request, page)
+			}
+			after, shown = page.GetToken(), written
 			return page.GetItems(), page.GetNext(), err
 		})(yield)
 	}
+}
+
+// withOwnWrites reads a page again, after the client's writes in place of the request's token. A read takes only one token,
+// but both pages show a prefix of the tenant's order, so the longer has all that the other has.
+func (c *Client) withOwnWrites(ctx context.Context, request *pb.ListRequest, page *pb.ListResponse) (*pb.ListResponse, error) {
+	request.After = ""
+	again, err := c.List(ctx, request)
+	if err == nil && cmp.Or(cmp.Compare(again.Epoch, page.Epoch), cmp.Compare(again.Seq, page.Seq)) < 0 {
+		return page, nil
+	}
+	return again, err
 }
 
 // CreateTenant returns once the tenant's owner can write it. It is safe to repeat.
