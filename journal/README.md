@@ -182,6 +182,7 @@ what that cost and which test shows it.
 - [22. A request outlived its caller](bugs/22-a-request-outlived-its-caller.md)
 - [43. A gateway answered for the wrong region](bugs/43-a-gateway-answered-for-the-wrong-region.md)
 - [45. Later pages missed the client's own writes](bugs/45-later-pages-missed-the-clients-own-writes.md)
+- [46. A repeat for both regions was refused in a cut](bugs/46-a-repeat-for-both-regions-was-refused-in-a-cut.md)
 
 ## Old words and new
 

@@ -68,6 +68,8 @@ type job struct {
 	// out says that an attempt that may take effect is under way, and uncertain that an earlier one
 	// ended without saying whether it did.
 	out, uncertain bool
+	// Of a commit for both regions that met a cut: whether its idempotency key was looked for, and found.
+	lookedForRepeat, repeats bool
 	// queued says that it has had to wait behind other writes, here, at a node that it was passed to, or on its way to the owner.
 	queued bool
 }
