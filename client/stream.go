@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -32,7 +33,7 @@ func (n *node) start() (stop func()) {
 	go func() {
 		defer close(stopped)
 		for pause := shortestRedial; ; pause = min(2*pause, longestRedial) {
-			err := n.connect(ctx)
+			err := n.stayConnected(ctx)
 			if n.broke.Load() == nil {
 				pause = shortestRedial
 				n.region.invalidateRoutes()
@@ -49,6 +50,19 @@ func (n *node) start() (stop func()) {
 	return func() {
 		cancel()
 		<-stopped
+	}
+}
+
+// stayConnected is connect, but a gateway dials again at once if the node has ended a stream that lasted. A node does that to
+// every gateway that has had no caller yet, and the gateway must not look unready meanwhile.
+func (n *node) stayConnected(ctx context.Context) error {
+	for {
+		began := clock()
+		err := n.connect(ctx)
+		if _, told := errors.AsType[*pb.Error](err); !told || !n.region.cluster.config.Gateway || clock()-began < limits.HeaderTime {
+			return err
+		}
+		n.takeBack(func(_ *call, sent bool) bool { return sent }, func() *pb.Error { return n.refusalOf(err) })
 	}
 }
 

@@ -88,7 +88,7 @@ func (s *Server) exchange(ctx context.Context, wire wire, from *connection, turn
 	defer context.AfterFunc(e.unfrozenPeriod, func() { e.end(errFrozen) })()
 	go e.receive()
 	go e.send()
-	<-e.ctx.Done()
+	e.reviewUntilEnded()
 
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -101,6 +101,22 @@ func (s *Server) exchange(ctx context.Context, wire wire, from *connection, turn
 		return err
 	}
 	return nil
+}
+
+// tokenReviewPeriod is how often a stream's token is checked though no batch comes.
+const tokenReviewPeriod = time.Second
+
+// reviewUntilEnded ends the stream if it rests on no valid token. It would otherwise keep its memory for as long as it kept quiet.
+func (e *exchange) reviewUntilEnded() {
+	for clock.Sleep(e.ctx, tokenReviewPeriod) {
+		if shared := e.shared(); shared != nil {
+			if refusal := shared.review(e.server.keyring); refusal != nil {
+				e.end(refusal)
+			}
+		} else if _, refusal := e.server.caller(e.ctx); refusal.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
+			e.end(refusal)
+		}
+	}
 }
 
 // close ends the stream once all its requests are answered.

@@ -5,8 +5,11 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -28,19 +31,26 @@ type Upstream interface {
 // has shown a valid token, and from then on to the first two credentials that it has shown, as a pair. If it were charged
 // to one, then that caller could flood on streams of its own, and have the gateway's closed for it. If it were charged
 // to its address, then one token would have as many shares as its holder has addresses.
+//
+// A credential that is revoked no longer counts as shown. A stream with none is ended once it has had the time that any
+// stranger gets to show a token.
 type sharedStream struct {
 	from   *connection
 	holder atomic.Pointer[pb.Credential] // has no role, so it is allowed nothing
-	shown  []string                      // the names of those credentials; it belongs to the goroutine that receives
+
+	mu       sync.Mutex
+	shown    []*pb.Credential
+	provenAt time.Time // when it last had a valid one, or else began
 }
 
 var (
 	stranger    = &pb.Credential{}
+	errNoToken  = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this gateway's stream has shown no token that is still valid; open a new one")
 	errStranger = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a gateway's stream must show a valid token before it sends a large batch")
 )
 
 func newSharedStream(from *connection) *sharedStream {
-	shared := &sharedStream{from: from}
+	shared := &sharedStream{from: from, provenAt: time.Now()}
 	shared.holder.Store(stranger)
 	return shared
 }
@@ -50,14 +60,42 @@ func (shared *sharedStream) proven() bool { return shared.holder.Load() != stran
 func (shared *sharedStream) identify(ctx context.Context, s *Server, token string) (*pb.Credential, *pb.Error) {
 	defer shared.from.hadItsChance()
 	_, caller, refusal := s.identify(ctx, shared.from, token)
-	if refusal == nil && len(shared.shown) < 2 && !slices.Contains(shared.shown, caller.Name) {
-		shared.shown = append(shared.shown, caller.Name)
-		slices.Sort(shared.shown)
-		holder := &pb.Credential{Name: "gateway@" + strings.Join(shared.shown, "@")}
-		shared.holder.Store(holder)
-		shared.from.usedBy(holder.Name)
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	if refusal == nil && len(shared.shown) < 2 && !slices.ContainsFunc(shared.shown, func(c *pb.Credential) bool { return c.Name == caller.Name }) {
+		shared.show(append(shared.shown, caller))
 	}
 	return caller, refusal
+}
+
+// show has the stream charged to these credentials. The lock is held.
+func (shared *sharedStream) show(credentials []*pb.Credential) {
+	if shared.shown = credentials; len(credentials) == 0 {
+		shared.holder.Store(stranger)
+		return
+	}
+	var names []string
+	for _, credential := range credentials {
+		names = append(names, credential.Name)
+	}
+	slices.Sort(names)
+	holder := &pb.Credential{Name: "gateway@" + strings.Join(names, "@")}
+	shared.holder.Store(holder)
+	shared.from.usedBy(holder.Name)
+}
+
+// review forgets the credentials that have been revoked, and says why the stream must end, if it must.
+func (shared *sharedStream) review(keyring *auth.Keyring) *pb.Error {
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	if len(shared.shown) > 0 {
+		shared.provenAt = time.Now()
+	}
+	shared.show(slices.DeleteFunc(shared.shown, func(c *pb.Credential) bool { return keyring.Recheck(c).GetCode() == pb.Code_CODE_UNAUTHENTICATED }))
+	if time.Since(shared.provenAt) >= limits.HeaderTime {
+		return errNoToken
+	}
+	return nil
 }
 
 // callerGroup is the encoded requests of one batch that one caller sent.

@@ -5,8 +5,10 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/frames"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -102,4 +104,23 @@ func TestOneTokenHasOneShareHoweverManyGatewaysItClaimsToBe(t *testing.T) {
 	if open("192.0.2.2", tenantToken, tenantToken) != impostor || open("192.0.2.1", tenantToken, adminToken) == impostor {
 		t.Error("a second address gave a second share, or a real gateway shares the fate of its first caller")
 	}
+}
+
+func TestAStreamWithNoValidTokenEndsThoughItKeepsQuiet(t *testing.T) {
+	backend := answering(func(*pb.Request) *pb.Response { return record([]byte("1")) })
+	s, _ := start(t, backend)
+	ordinary, revoked, unproven, honest := dialFrames(t, s, tenantToken), greet(t, s, frames.Gateway), greet(t, s, frames.Gateway), greet(t, s, frames.Gateway)
+	for _, c := range []framesCaller{ordinary, revoked, honest} {
+		c.send(borne(tenantToken, get(1, "acme")))
+		c.answers(t, 1)
+	}
+	honest.send(borne(adminToken, get(2, "acme")))
+	honest.answers(t, 1)
+	backend.revoked.Store(true)
+	for c, code := range map[framesCaller]pb.Code{ordinary: pb.Code_CODE_UNAUTHENTICATED, revoked: pb.Code_CODE_UNAVAILABLE, unproven: pb.Code_CODE_UNAVAILABLE} {
+		must(0, c.SetReadDeadline(time.Now().Add(3*limits.HeaderTime)))
+		c.expectEnd(t, code)
+	}
+	honest.send(borne(adminToken, get(3, strings.Repeat("x", smallFrameBytes))))
+	honest.answers(t, 1)
 }
