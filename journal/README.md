@@ -183,6 +183,7 @@ what that cost and which test shows it.
 - [43. A gateway answered for the wrong region](bugs/43-a-gateway-answered-for-the-wrong-region.md)
 - [45. Later pages missed the client's own writes](bugs/45-later-pages-missed-the-clients-own-writes.md)
 - [46. A repeat for both regions was refused in a cut](bugs/46-a-repeat-for-both-regions-was-refused-in-a-cut.md)
+- [48. Smaller wrong answers](bugs/48-smaller-wrong-answers.md)
 - [70. A revoked token kept its streams](bugs/70-a-revoked-token-kept-its-streams.md)
 
 ## Old words and new

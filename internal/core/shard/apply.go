@@ -185,7 +185,7 @@ func (ap *applier) command(c *change, data []byte) {
 func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
-		return ap.committer.commit(c, body.Commit, command.Fingerprint, command.Lost)
+		return ap.committer.commitOrCondense(c, command)
 	case *shardpb.Command_SetQuota:
 		return ap.committer.setQuota(c, body.SetQuota)
 	case *shardpb.Command_Batch:

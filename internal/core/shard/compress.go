@@ -23,7 +23,7 @@ func (*Shard) Compress(r *pb.CommitRequest) *CompressedCommit {
 		ops[i] = pb.Op{Key: op.Key, Value: compression.Compress(nil, op.Value), IfMatch: op.IfMatch, IfAbsent: op.IfAbsent}
 		compressed.Ops[i] = &ops[i]
 	}
-	p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &compressed}, Fingerprint: fingerprint(r.Ops)})
+	p.encoded = codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &compressed}, Fingerprint: fingerprint(r.Ops), MayCondense: mayCondense(r.Ops)})
 	return p
 }
 

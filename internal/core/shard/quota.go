@@ -67,6 +67,9 @@ func (q quota) orDefault(maxBytes uint64) quota {
 // so a tenant whose quota was lowered can always get back under it.
 func (cm *committer) withinQuota(c *change, tenant string, ops []*pb.Op, before [][]byte) (size, *pb.Error) {
 	t, added := c.current(tenant), growth(ops, before)
+	if added.records < 0 && t.size.records+added.records == 0 {
+		added.bytes = -t.size.bytes // A lost record whose length could not be read has left bytes behind.
+	}
 	q := t.quota.orDefault(c.defaultMaxBytes)
 	if q == 0 || added.bytes <= 0 || quota(t.size.bytes+added.bytes) < q {
 		return added, nil

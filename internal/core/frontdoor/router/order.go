@@ -45,15 +45,12 @@ func (o *orderRunner) order(j *job) {
 		o.orders.Do(j.Actor, request, reply)
 	case *pb.Request_ClearLosses:
 		ids := request.GetClearLosses().GetIds()
-		o.directory.Audit(j.Actor, "clear_losses", fmt.Sprintf("%d possible losses: %s", len(ids), strings.Join(ids, " ")))
-		reply(done())
+		o.directory.AuditAndAnswer(j.Actor, "clear_losses", fmt.Sprintf("%d possible losses: %s", len(ids), strings.Join(ids, " ")), reply)
 	case *pb.Request_SetQuota:
-		o.directory.Audit(j.Actor, "set_quota", describeQuota(request.GetSetQuota()))
-		reply(done())
+		o.directory.AuditAndAnswer(j.Actor, "set_quota", describeQuota(request.GetSetQuota()), reply)
 	case *pb.Request_Vouch:
 		if request.GetVouch().For == "disks" {
-			o.directory.Audit(j.Actor, "vouch", "for the disks of "+o.region.Name())
-			reply(done())
+			o.directory.AuditAndAnswer(j.Actor, "vouch", "for the disks of "+o.region.Name(), reply)
 		} else {
 			o.orders.Do(j.Actor, request, reply)
 		}

@@ -26,12 +26,20 @@ func auditKey(number uint64) []byte {
 // Audit adds an operator's action to the region's trail. It is always logged, since the record is
 // lost if this node does not lead, or stops leading before it is committed.
 func (s *Service) Audit(actor, action, detail string) {
+	s.AuditAndAnswer(actor, action, detail, func(*pb.Response) {})
+}
+
+// AuditAndAnswer is Audit for an action that commits nothing after it. It answers done only once the trail has the record.
+func (s *Service) AuditAndAnswer(actor, action, detail string, reply func(*pb.Response)) {
 	record := s.auditRecord(actor, action, detail)
 	s.logAudit(record)
 	s.propose(&directorypb.Command{Audit: record}, func(err error) {
 		if err != nil {
 			s.m.Log().Warn("an action may be missing from the audit trail", "action", action, "error", err)
+			reply(pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the directory could not record the order in the audit trail; send it again").Response())
+			return
 		}
+		reply(&pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}})
 	})
 }
 

@@ -139,8 +139,7 @@ func (l *leadership) vouch(actor string, r *pb.VouchRequest, reply func(*pb.Resp
 			reply(err.Response())
 			return
 		}
-		l.directory.Audit(actor, "vouch", "for the region "+l.region.Name())
-		reply(&pb.Response{Body: &pb.Response_Done{Done: &pb.Done{}}})
+		l.directory.AuditAndAnswer(actor, "vouch", "for the region "+l.region.Name(), reply)
 	})
 }
 

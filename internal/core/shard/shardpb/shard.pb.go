@@ -138,6 +138,8 @@ type Command struct {
 	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// Of a commit's operations, before they were compressed.
 	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Of a commit: it may be cut down to one operation for each record, if it would otherwise replace too much.
+	MayCondense bool `protobuf:"varint,148,opt,name=may_condense,json=mayCondense,proto3" json:"may_condense,omitempty"`
 	// Rides with any command.
 	Delivery *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	// Of a commit: the records that it replaces and that the leader cannot read. See lost.go.
@@ -423,6 +425,13 @@ func (x *Command) GetFingerprint() uint64 {
 		return x.Fingerprint
 	}
 	return 0
+}
+
+func (x *Command) GetMayCondense() bool {
+	if x != nil {
+		return x.MayCondense
+	}
+	return false
 }
 
 func (x *Command) GetDelivery() *Delivery {
@@ -3550,7 +3559,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xa5\v\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xc9\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -3584,7 +3593,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fpeer_restart\x18x \x01(\v2\x1b.homeport.shard.PeerRestartH\x00R\vpeerRestart\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
-	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x124\n" +
+	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
+	"\fmay_condense\x18\x94\x01 \x01(\bR\vmayCondense\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12.\n" +
 	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lostB\x06\n" +
 	"\x04body\"i\n" +

@@ -32,6 +32,7 @@ func (m *Command) CloneVT() *Command {
 	r.UnixMs = m.UnixMs
 	r.DefaultMaxBytes = m.DefaultMaxBytes
 	r.Fingerprint = m.Fingerprint
+	r.MayCondense = m.MayCondense
 	r.Delivery = m.Delivery.CloneVT()
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCommand_Body }).CloneVT()
@@ -1359,6 +1360,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.MayCondense {
+		i--
+		if m.MayCondense {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Lost) > 0 {
 		for iNdEx := len(m.Lost) - 1; iNdEx >= 0; iNdEx-- {
@@ -4710,6 +4723,9 @@ func (m *Command) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.MayCondense {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7229,6 +7245,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Command_PeerRestart{PeerRestart: v}
 			}
 			iNdEx = postIndex
+		case 148:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayCondense", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayCondense = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14731,6 +14767,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Command_PeerRestart{PeerRestart: v}
 			}
 			iNdEx = postIndex
+		case 148:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayCondense", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayCondense = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,81 @@
+package core_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestAnAnsweredVouchIsAuditedThoughTheLeaderDiesAtOnce(t *testing.T) {
+	for _, what := range []string{"region", "disks"} {
+		t.Run(what, func(t *testing.T) {
+			c := newCluster(t, twoSites)
+			c.create("acme", east)
+			c.cut()
+			c.restartWith(east, c.disks(east))
+			c.Run(10 * time.Second)
+			leader := c.leader(east, replica.DirectoryGroup)
+			equal(c, "the vouch's error", c.doAt(leader, vouch(what)).GetError(), nil)
+			leader.crash()
+			c.startNode(east, leader, leader.disk)
+			c.Run(10 * time.Second)
+
+			trail := c.must(east, &pb.Request{Body: &pb.Request_ListAudit{ListAudit: &pb.ListAuditRequest{}}}).GetListAudit().GetItems()
+			if !slices.ContainsFunc(trail, func(r *pb.AuditRecord) bool { return r.Action == "vouch" }) {
+				t.Errorf("a vouch for the %s is missing from the audit trail: %v", what, trail)
+			}
+		})
+	}
+}
+
+func TestACommitThatWritesOneRecordManyTimesReplacesItOnce(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	etag := c.must(east, put("acme", "cart", noise(0, 15_000), "")).GetCommit().GetEtag()
+	commit := func(conditions ...string) *pb.Request {
+		r := &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "many"}
+		for i := range 1000 {
+			r.Ops = append(r.Ops, &pb.Op{Key: "cart", Value: fmt.Append(nil, i)})
+		}
+		for i, condition := range conditions {
+			r.Ops[i].IfMatch = condition
+		}
+		return &pb.Request{Body: &pb.Request_Commit{Commit: r}}
+	}
+	for _, conditions := range [][]string{{"stale"}, {"*", "stale", "*"}, {"stale", etag}, {etag, "stale"}} {
+		c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, commit(conditions...))
+	}
+	token := c.must(east, commit("*", etag, "", etag)).GetCommit().GetToken()
+	equal(c, "the repeat's token", c.must(east, commit()).GetCommit().GetToken(), token)
+	equal(c, "the record", string(c.must(west, get("acme", "cart", token)).GetGet().GetValue()), "999")
+	c.converge()
+}
+
+func TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost(t *testing.T) {
+	c := stocked(t)
+	c.must(east, setQuota("acme", new(uint64(200))))
+	c.spoilEverywhere("a", east, west)
+	for _, n := range c.everyNode() {
+		names, _ := n.disk.List(storeFolder)
+		for _, name := range names {
+			_ = n.disk.Spoil(storeFolder+name, func(data []byte) {
+				if at := bytes.Index(data, []byte(scrambled("a")[:15])); at >= 0 {
+					clear(data[max(0, at-24) : at+len(scrambled("a"))])
+				}
+			})
+		}
+	}
+	c.do(east, get("acme", "a", ""))
+	c.Run(70 * time.Second)
+	for _, key := range stock {
+		c.insist(east, put("acme", key, "", ""), "")
+	}
+	c.Run(2 * time.Minute)
+	c.holds("acme", 0, 0, 200)
+	c.must(east, put("acme", "a", scrambled("a"), ""))
+}

@@ -1,0 +1,18 @@
+# 48. Smaller wrong answers
+
+## An answered vouch was missing from the audit trail
+
+The directory's leader answered as soon as it had proposed the record, and died before that was committed. A vouch, a clearing of losses and a change of quota are now answered only after their
+record is committed (`AuditAndAnswer` in `directory/audit.go`). That costs a round of Raft. The first two are `unavailable` if it fails, except for a vouch for the disks: that must work while the directory cannot commit,
+and like a change of quota it is then only in the nodes' logs. The test is `TestAnAnsweredVouchIsAuditedThoughTheLeaderDiesAtOnce`.
+
+## The limit of 24 MiB counted a record once for each operation
+
+A commit that wrote one record of 30 KB a thousand times was `too_large`. The undo does keep the record once for each operation, so the count could not simply be changed. Such a commit is now condensed to one operation
+for each record, with all of their conditions (`shard/condense.go`), and the log shows it so. The command has a new flag for that, so an old one in a Raft log applies as it did. The replay of a stranded write is not condensed.
+The test is `TestACommitThatWritesOneRecordManyTimesReplacesItOnce`.
+
+## An empty tenant had 121 bytes
+
+A record was lost on every replica, together with the bytes that give its length, so its deletion took too little from the tenant's size. A write that leaves a tenant with no records now leaves it with no bytes (`shard/quota.go`).
+Until then the count stays too high by that record's length, which nothing records. The test is `TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost`.
