@@ -91,6 +91,8 @@ const (
 	StrandedConflict_STRANDED_CONFLICT_KEY StrandedConflict = 4
 	// Its tenant's creation was stranded, and the name now belongs to no tenant, or perhaps to another.
 	StrandedConflict_STRANDED_CONFLICT_TENANT StrandedConflict = 5
+	// It would take its tenant past its quota. Force does not override that.
+	StrandedConflict_STRANDED_CONFLICT_QUOTA StrandedConflict = 6
 )
 
 // Enum value maps for StrandedConflict.
@@ -102,6 +104,7 @@ var (
 		3: "STRANDED_CONFLICT_EARLIER",
 		4: "STRANDED_CONFLICT_KEY",
 		5: "STRANDED_CONFLICT_TENANT",
+		6: "STRANDED_CONFLICT_QUOTA",
 	}
 	StrandedConflict_value = map[string]int32{
 		"STRANDED_CONFLICT_UNSPECIFIED": 0,
@@ -110,6 +113,7 @@ var (
 		"STRANDED_CONFLICT_EARLIER":     3,
 		"STRANDED_CONFLICT_KEY":         4,
 		"STRANDED_CONFLICT_TENANT":      5,
+		"STRANDED_CONFLICT_QUOTA":       6,
 	}
 )
 
@@ -4051,14 +4055,15 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x13STRANDED_STATE_OPEN\x10\x01\x12\x1b\n" +
 	"\x17STRANDED_STATE_REPLAYED\x10\x02\x12\x1c\n" +
 	"\x18STRANDED_STATE_DISCARDED\x10\x03\x12\x1d\n" +
-	"\x19STRANDED_STATE_SUPERSEDED\x10\x04*\xcb\x01\n" +
+	"\x19STRANDED_STATE_SUPERSEDED\x10\x04*\xe8\x01\n" +
 	"\x10StrandedConflict\x12!\n" +
 	"\x1dSTRANDED_CONFLICT_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19STRANDED_CONFLICT_WRITTEN\x10\x01\x12\x1d\n" +
 	"\x19STRANDED_CONFLICT_UNKNOWN\x10\x02\x12\x1d\n" +
 	"\x19STRANDED_CONFLICT_EARLIER\x10\x03\x12\x19\n" +
 	"\x15STRANDED_CONFLICT_KEY\x10\x04\x12\x1c\n" +
-	"\x18STRANDED_CONFLICT_TENANT\x10\x05B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
+	"\x18STRANDED_CONFLICT_TENANT\x10\x05\x12\x1b\n" +
+	"\x17STRANDED_CONFLICT_QUOTA\x10\x06B(Z&tidewell.dev/homeport/proto/homeportv1b\x06proto3"
 
 var (
 	file_proto_homeportv1_admin_proto_rawDescOnce sync.Once

@@ -43,13 +43,15 @@ func (c StrandedConflict) Explain(record string) string {
 	case c == StrandedConflict_STRANDED_CONFLICT_WRITTEN:
 		return fmt.Sprintf("record %q has been written since, so it is no longer what this write found", record) + choice
 	case c == StrandedConflict_STRANDED_CONFLICT_TENANT:
-		return "its tenant's creation was stranded, and a tenant that has the name now may be another; look at it, then discard this or force the replay"
+		return "its tenant's creation was stranded, and a tenant that has the name now may be another; look at it, then discard this or force the creation"
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER && record == "":
 		return "its tenant's creation was stranded too; replay that first, which GET /v1/stranded?kind=creation lists"
 	case c == StrandedConflict_STRANDED_CONFLICT_EARLIER:
 		return fmt.Sprintf("it builds on an earlier stranded write to record %q; replay that first, or force this replay", record)
 	case c == StrandedConflict_STRANDED_CONFLICT_KEY:
 		return "its idempotency key has since been used for a different write" + choice
+	case c == StrandedConflict_STRANDED_CONFLICT_QUOTA:
+		return "it would take its tenant past its quota, even by force; delete some records, or ask an admin to raise the quota"
 	case record != "":
 		return fmt.Sprintf("record %q may have been deleted since, and a replay would undo that", record) + choice
 	default:

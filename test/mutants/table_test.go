@@ -167,12 +167,12 @@ var mutants = []mutant{
 	},
 	{
 		"replay over a client's retry of what an earlier takeover stranded",
-		[]edit{{"shard/conflict.go", "case !byOperator:", "case false && !byOperator:"}},
+		[]edit{{"shard/order.go", "return byOperator || ", "return len(remade) > 0 || byOperator || "}},
 		catcher{"internal/core", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
 	},
 	{
 		"replay over a write that the same branch made again later",
-		[]edit{{"shard/conflict.go", "if !earlier && (", "if false && !earlier && ("}},
+		[]edit{{"shard/order.go", "; !earlier {", "; false && !earlier {"}},
 		catcher{"internal/core", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
 	},
 	{

@@ -24,7 +24,7 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
-	if first := c.findIdempotencyRecord(r.Tenant, r.IdempotencyKey); first != nil {
+	if first := c.findIdempotencyRecord(r.Tenant, r.IdempotencyKey); first != nil && !cm.ledger.outlived(c, r, fingerprint, first) {
 		if first.fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
@@ -57,7 +57,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if e != nil {
 		return refused(e)
 	}
-	offset := cm.write(c, &shardpb.Entry{Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint}, before, added)
+	offset := cm.write(c, &shardpb.Entry{
+		Tenant: r.Tenant, Ops: r.Ops, IdempotencyKey: r.IdempotencyKey, Fingerprint: fingerprint, Replaced: c.replacedByCommit(r, before),
+	}, before, added)
 	t = c.current(r.Tenant)
 	return cm.answer(c, r.Tenant, &idempotencyRecord{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
 }
@@ -110,7 +112,8 @@ func (ef *effects) enactWrite(c *change, origin pb.Region, offset uint64, e *sha
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	t.size.add(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
-		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{e.Fingerprint, origin, offset, e.Epoch, e.Seq})
+		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{e.Fingerprint, origin, offset, e.Epoch, e.Seq, e.Replaced})
+		ef.ledger.keepRetry(c, e)
 	}
 }
 
@@ -137,6 +140,7 @@ func (ef *effects) retractWrite(c *change, e *shardpb.Entry) {
 	t.size.subtract(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
 		c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))
+		ef.ledger.dropRetry(c, e)
 	}
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -15,6 +16,7 @@ const (
 	conflictEarlier = pb.StrandedConflict_STRANDED_CONFLICT_EARLIER
 	conflictKey     = pb.StrandedConflict_STRANDED_CONFLICT_KEY
 	conflictTenant  = pb.StrandedConflict_STRANDED_CONFLICT_TENANT
+	conflictQuota   = pb.StrandedConflict_STRANDED_CONFLICT_QUOTA
 )
 
 // verdict is what a replay of an open item would meet now.
@@ -22,10 +24,15 @@ type verdict struct {
 	conflict pb.StrandedConflict
 	// record is the key that the conflict is about, if it is about one.
 	record string
-	// made says that a client has made the item again, so a replay would only close it. If the item is a
-	// write, madeBy is the seq of that retry.
-	made   bool
-	madeBy uint64
+	// made says that the item's write has been made again, so a replay would only close it. If the item is a
+	// write, madeBy is the seq of that retry or replay, and replaced is as in its entry.
+	made             bool
+	madeBy, replaced uint64
+}
+
+// superseding returns what closes an item that has been made again.
+func (v verdict) superseding(item []byte, actor string) *shardpb.Resolution {
+	return &shardpb.Resolution{Item: item, State: superseded, Actor: actor, RemadeBy: v.madeBy, Replaced: v.replaced}
 }
 
 // present is what a verdict needs beyond the store. The loop has it in memory, and a reader does not.
@@ -33,56 +40,57 @@ type present interface {
 	// findIdempotencyRecord returns the idempotency record of a tenant's idempotency key, or nil.
 	findIdempotencyRecord(tenant, key string) *idempotencyRecord
 	storedRow(tenant string) *row
+	// defaultQuota is the most bytes that a tenant with no quota of its own may hold, or zero for no limit.
+	defaultQuota() uint64
 }
 
 // storedRow returns a tenant's row as this batch will store it.
 func (c *change) storedRow(tenant string) *row { return c.current(tenant) }
 
+func (c *change) defaultQuota() uint64  { return c.defaultMaxBytes }
+func (r *reading) defaultQuota() uint64 { return r.shard.DefaultMaxBytes }
+
 // judge decides whether an open item may be replayed without force. Replays and the ledger's listing
 // both ask it, so what an operator is shown is what a replay does.
+//
+// A stranded replay is no new word of its client's, so it may do nothing that its original may not. Say a=1 and then a=2
+// are stranded, the replay of a=1 is stranded too, and a=2 is replayed. That replay of a=1 has the later epoch, and is the older write.
 func (s *source) judge(item *shardpb.Item, now present) verdict {
-	if v := judgeRetry(item, now); v != (verdict{}) || isCreation(item) {
+	if v := s.judgeRetry(item, now); v != (verdict{}) || isCreation(item) {
 		return v
 	}
-	w, watch := item.Write, s.watchOf(item.Write.Tenant)
-	if conflict := s.judgeTenant(item, watch, now.storedRow(w.Tenant)); conflict != noConflict {
+	v := s.judgeWrite(item, now)
+	if original := s.original(item); v.conflict == noConflict && original != item {
+		return s.judgeWrite(original, now)
+	}
+	return v
+}
+
+func (s *source) judgeWrite(item *shardpb.Item, now present) verdict {
+	w := item.Write
+	watch, tenant := s.watchOf(w.Tenant), now.storedRow(w.Tenant)
+	if conflict := s.judgeTenant(item, watch, tenant); conflict != noConflict {
 		return verdict{conflict: conflict}
 	}
 	if s.loadParts(item); len(w.GetUndo().GetBefore()) != len(w.Ops) { // it was salvaged without its undo
 		return verdict{conflict: conflictUnknown}
 	}
-	return s.judgeRecords(item, watch)
+	v, records := s.judgeRecords(item, watch)
+	if v.conflict == noConflict && !tenant.hasRoomFor(growth(w.Ops, records), now.defaultQuota()) {
+		v.conflict = conflictQuota
+	}
+	return v
 }
 
-// judgeRetry says whether an item has since been made again, or something else has taken its idempotency
-// key or its tenant's name. Only idempotency records are asked, and not its namesakes' states, since they expire with the key.
-func judgeRetry(item *shardpb.Item, now present) verdict {
-	w := item.Write
-	if isCreation(item) {
-		return judgeCreation(item, now.storedRow(w.Tenant))
-	}
-	retry := now.findIdempotencyRecord(w.Tenant, replayKey(item))
-	if retry == nil {
-		return verdict{}
-	}
-	if retry.fingerprint != w.Fingerprint {
-		if retry = now.findIdempotencyRecord(w.Tenant, spareKey(replayKey(item), w.Fingerprint)); retry == nil {
-			return verdict{conflict: conflictKey}
-		}
-	}
-	return verdict{made: true, madeBy: retry.seq}
-}
-
-// judgeRecords prefers a conflict that replaying earlier items would not end.
-func (s *source) judgeRecords(item *shardpb.Item, watch *shardpb.Watch) (v verdict) {
-	w, j := item.Write, judging{source: s, item: item}
-	j.fork, j.deletesKnown = forkOf(watch, item)
+// judgeRecords prefers a conflict that replaying earlier items would not end. If there is none, it returns every operation's stored record.
+func (s *source) judgeRecords(item *shardpb.Item, watch *shardpb.Watch) (v verdict, records [][]byte) {
+	w, j := item.Write, s.judging(item, watch)
 	read := 0
 	for i, op := range w.Ops {
 		stored := s.get(s.record(w.Tenant, op.Key))
 		switch conflict := j.judgeRecord(i, stored); {
 		case conflict == conflictWritten || conflict == conflictUnknown:
-			return verdict{conflict: conflict, record: op.Key}
+			return verdict{conflict: conflict, record: op.Key}, nil
 		case conflict == conflictEarlier && v.conflict == noConflict:
 			v = verdict{conflict: conflict, record: op.Key}
 		}
@@ -90,8 +98,9 @@ func (s *source) judgeRecords(item *shardpb.Item, watch *shardpb.Watch) (v verdi
 		if read += len(stored); read > limits.OverwrittenBytes && v.conflict != noConflict {
 			break
 		}
+		records = append(records, stored)
 	}
-	return v
+	return v, records
 }
 
 // judging is a stranded write, with what is known of its tenant since the write's branch left its order.
@@ -100,6 +109,12 @@ type judging struct {
 	item         *shardpb.Item
 	fork         uint64
 	deletesKnown bool
+}
+
+func (s *source) judging(item *shardpb.Item, watch *shardpb.Watch) judging {
+	j := judging{source: s, item: item}
+	j.fork, j.deletesKnown = forkOf(watch, item)
+	return j
 }
 
 // judgeRecord looks at which write last touched an operation's record. To compare documents is not
@@ -117,15 +132,22 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 	case foundNone:
 	case current.place() == found.place() && j.foundDocument(op, current.compressed):
 		return noConflict
-	case j.remakes(w.Tenant, lastSeq, func(p itemPlace, _ []byte) bool { return p == found.place() }):
-		return noConflict
 	}
-	earlierInBranch := func(p itemPlace, branch []byte) bool {
-		return comesBefore(p.seq, w.Seq) && (p.epoch == w.Epoch || bytes.Equal(branch, branchOf(j.item)))
+	var remade []*shardpb.Item
+	if lastSeq > j.fork {
+		if remade = j.remadeBy(w.Tenant, lastSeq); !j.mayFollow(remade) || replacedBy(remade) > j.fork {
+			return conflictWritten
+		}
 	}
 	switch {
-	case lastSeq > j.fork && !j.remakes(w.Tenant, lastSeq, earlierInBranch):
-		return j.judgeOtherBranch(lastSeq, found)
+	case slices.ContainsFunc(remade, func(r *shardpb.Item) bool { return !foundNone && placeOf(r) == found.place() }):
+		return noConflict
+	case len(remade) > 0 && !slices.ContainsFunc(remade, j.earlierInBranch):
+		// The record was left by the replay of an earlier branch.
+		if j.awaitsReplay(w.Tenant, found.place()) {
+			return conflictEarlier
+		}
+		return noConflict
 	case stored == nil && foundNone:
 		return noConflict
 	default:
@@ -134,40 +156,14 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 	}
 }
 
-// judgeOtherBranch judges a record that was last written, at that seq, by something other than the item's own branch.
-//
-// One takeover strands East's put of a record, and the next strands West's delete of it. The put's replay comes after
-// the delete in the tenant's order, but it stands for a write that came before, so the delete may follow it.
-// That does not hold if the put was also made after the delete: if its client retried it, or if West replayed it
-// over the delete. A replay that some other branch lost never saw the delete, and says nothing of their order.
-// Nor does that of a rescued item, which belongs to no branch and has the epoch in which it was filed.
-func (j judging) judgeOtherBranch(seq uint64, found record) pb.StrandedConflict {
-	w, byOperator := j.item.Write, false
-	for _, remade := range j.remadeBy(w.Tenant, seq) {
-		earlier := remade.Write.Epoch < w.Epoch || remade.Write.Epoch == w.Epoch && comesBefore(remade.Write.Seq, w.Seq)
-		if !earlier && (len(remade.ReplayOf) == 0 || bytes.Equal(branchOf(remade), branchOf(j.item))) {
-			return conflictWritten
-		}
-		byOperator = byOperator || remade.State == replayed && !isRescued(remade)
-	}
-	switch {
-	case !byOperator:
-		return conflictWritten
-	case j.awaitsReplay(w.Tenant, found.place()):
-		return conflictEarlier
-	default:
-		return noConflict
-	}
-}
-
-// comesBefore reports whether one item of a branch is known to precede another. A rescued item has no seq, and may stand for any
-// write: if it counted as the first, the retry of a later write would pass for that of an earlier one, and a replay could undo it.
-func comesBefore(seq, other uint64) bool { return seq != 0 && seq < other }
-
 // foundDocument reports whether an operation overwrote this document. It decompresses only if the two are stored differently.
 func (j judging) foundDocument(op int, compressed []byte) bool {
 	w := j.item.Write
-	return bytes.Equal(compressed, parseRecord(w.Undo.Before[op]).compressed) || bytes.Equal(j.decompress(compressed), j.documentBefore(w, op))
+	if bytes.Equal(compressed, parseRecord(w.Undo.Before[op]).compressed) {
+		return true
+	}
+	before, found := j.documentBefore(w, op)
+	return found && bytes.Equal(j.decompress(compressed), before)
 }
 
 func (r record) place() itemPlace { return itemPlace{r.epoch, r.seq, r.offset} }

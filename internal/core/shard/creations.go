@@ -33,7 +33,7 @@ func judgeCreation(item *shardpb.Item, tenant *row) verdict {
 
 // judgeTenant says whether a stranded write's tenant is the one that it was written to.
 func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *row) pb.StrandedConflict {
-	switch _, state := s.unmadeCreation(write, watch); {
+	switch state := s.unmadeCreation(write, watch).GetState(); {
 	case state == open:
 		return conflictEarlier
 	case state == discarded || !tenant.exists():
@@ -43,16 +43,22 @@ func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *
 	}
 }
 
-// unmadeCreation finds the creation that was stranded with a write, if that is open or discarded.
-func (s *source) unmadeCreation(write *shardpb.Item, watch *shardpb.Watch) (name []byte, state pb.StrandedState) {
+// unmadeCreation returns the creation that was stranded with a write, if that is open or discarded, and otherwise nil.
+func (s *source) unmadeCreation(write *shardpb.Item, watch *shardpb.Watch) *shardpb.Item {
 	for _, name := range watch.Creations {
-		var creation shardpb.Item
-		if s.load(s.item(name), &creation) && (creation.State == open || creation.State == discarded) &&
-			(creation.Write.Term == write.Write.Term || slices.Equal(branchOf(&creation), branchOf(write))) {
-			return name, creation.State
+		creation := &shardpb.Item{}
+		if s.load(s.item(name), creation) && (creation.State == open || creation.State == discarded) &&
+			(creation.Write.Term == write.Write.Term || sameBranch(creation, write)) {
+			return creation
 		}
 	}
-	return nil, 0
+	return nil
+}
+
+// mayBeAnothersTenant reports whether a write's tenant was undone, and its name now belongs to one with another home.
+func (s *source) mayBeAnothersTenant(write *shardpb.Item, tenant *row) bool {
+	creation := s.unmadeCreation(s.original(write), s.watchOf(write.Write.Tenant))
+	return creation != nil && judgeCreation(creation, tenant).conflict == conflictTenant
 }
 
 // errTenantUndone refuses the replay of a write whose tenant does not exist. It names the creation, since
@@ -60,8 +66,8 @@ func (s *source) unmadeCreation(write *shardpb.Item, watch *shardpb.Watch) (name
 func (s *source) errTenantUndone(write *shardpb.Item) *pb.Error {
 	tenant := write.Write.Tenant
 	remedy := "create it with PUT /v1/tenants/" + tenant
-	if name, state := s.unmadeCreation(write, s.watchOf(tenant)); state == open {
-		remedy = "replay that with POST /v1/stranded/" + idSpelling.EncodeToString(name) + "/replay, or " + remedy
+	if creation := s.unmadeCreation(write, s.watchOf(tenant)); creation.GetState() == open {
+		remedy = "replay that with POST /v1/stranded/" + idSpelling.EncodeToString(nameOf(creation)) + "/replay, or " + remedy
 	}
 	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "the creation of tenant %q was undone; %s, and then replay this write again", tenant, remedy)
 }
@@ -71,7 +77,7 @@ func (s *source) strandedEpoch(tenant string) (epoch uint64) {
 	for found := true; found; {
 		found = false
 		s.scan(s.item(itemPrefix(tenant, epoch+1, 0)), s.item(append([]byte(tenant), 1)), func(key, _ []byte) bool {
-			epoch, found = placeOf(s.rest(key)).epoch, true
+			epoch, found = epochOf(s.rest(key)), true
 			return false
 		})
 	}

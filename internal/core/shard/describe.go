@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -58,8 +57,16 @@ func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 		return documents, false
 	}
 	var before, current [][]byte
-	before, described.BeforeOmitted = column(func(op int) []byte { return s.documentBefore(w, op) })
 	lost := false
+	before, described.BeforeOmitted = column(func(op int) []byte {
+		document, found := s.documentBefore(w, op)
+		lost = lost || !found
+		return document
+	})
+	if lost { // Otherwise the record would seem not to have existed.
+		clear(before)
+		described.BeforeOmitted, lost = true, false
+	}
 	current, described.CurrentOmitted = column(func(op int) []byte {
 		if stored := s.get(s.record(w.Tenant, w.Ops[op].Key)); !isStandIn(stored) {
 			return s.decompress(parseRecord(stored).compressed)
@@ -102,23 +109,23 @@ func currentDigest(ops int, document func(op int) []byte) string {
 	return idSpelling.EncodeToString(sum.Sum(nil)[:16])
 }
 
-// documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know.
-func (s *source) documentBefore(w *shardpb.Entry, op int) []byte {
+// documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know. It reports
+// false if only an earlier item had the document, and that item was lost to damage.
+func (s *source) documentBefore(w *shardpb.Entry, op int) (document []byte, found bool) {
 	if op >= len(w.GetUndo().GetBefore()) {
-		return nil
+		return nil, true
 	}
 	before, refers := reference(w.Undo.Before[op])
 	if refers {
 		p := ownership.Position{Incarnation: w.Incarnation, Offset: before.offset}
 		var earlier shardpb.Item
 		if !s.load(s.item(itemName(p, &shardpb.Entry{Tenant: w.Tenant, Epoch: before.epoch, Seq: before.seq})), &earlier) {
-			s.check(fmt.Errorf("a stranded write overwrote that of entry %d, which the ledger lacks", before.offset))
-			return nil
+			return nil, false
 		}
 		s.loadOps(&earlier)
 		before.compressed = documentLeft(earlier.Write, w.Ops[op].Key)
 	}
-	return s.decompress(before.compressed)
+	return s.decompress(before.compressed), true
 }
 
 // holdsAsShown reports whether stored records have the documents that a currentDigest names.

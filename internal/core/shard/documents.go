@@ -75,7 +75,12 @@ func (s *source) loosen(e *shardpb.Entry) {
 	}
 	for i, stored := range e.Undo.GetBefore() {
 		if r := parseRecord(stored); len(stored) > 0 {
-			r.compressed = compression.Compress(nil, s.documentBefore(e, i))
+			before, found := s.documentBefore(e, i)
+			if !found {
+				e.Undo = nil
+				return
+			}
+			r.compressed = compression.Compress(nil, before)
 			e.Undo.Before[i] = r.appendTo(nil)
 		}
 	}

@@ -22,11 +22,16 @@ type idempotencyRecord struct {
 	fingerprint        uint64
 	origin             pb.Region
 	offset, epoch, seq uint64
+	replaced           uint64 // as in the write's entry; stored only if it is not zero
 }
 
 func (r idempotencyRecord) appendTo(b []byte) []byte {
 	b = append(binary.LittleEndian.AppendUint64(b, r.fingerprint), byte(r.origin))
-	return binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.offset), r.epoch), r.seq)
+	b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.offset), r.epoch), r.seq)
+	if r.replaced != 0 {
+		b = binary.AppendUvarint(b, r.replaced)
+	}
+	return b
 }
 
 func parseIdempotencyRecord(b []byte) *idempotencyRecord {
@@ -34,7 +39,7 @@ func parseIdempotencyRecord(b []byte) *idempotencyRecord {
 		return nil
 	}
 	r := &idempotencyRecord{fingerprint: binary.LittleEndian.Uint64(b), origin: pb.Region(b[8])}
-	uvarints(b[9:], &r.offset, &r.epoch, &r.seq)
+	uvarints(b[9:], &r.offset, &r.epoch, &r.seq, &r.replaced)
 	return r
 }
 

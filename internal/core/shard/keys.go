@@ -29,7 +29,7 @@ type table byte
 
 const (
 	tableWatches            table = 'a' // tenant: Watch
-	tableWatched            table = 'b' // tenant, 0, and a tombstone: nothing; or a remake: the item's branch
+	tableWatched            table = 'b' // tenant, 0, and a tombstone or a remake: nothing; or a kept retry: idempotency record
 	tableCreators           table = 'c' // credential: the HandoverBytes of the tenants that it has created in this region
 	tableDictionaries       table = 'd' // ID: dictionary
 	tableUndoneEpochs       table = 'e' // tenant: the highest of its epochs that was undone here
@@ -120,6 +120,12 @@ func (k keys) tombstone(tenant, key string, seq uint64) []byte {
 // remake says that a write was the replay or the retry of an item of the ledger.
 func (k keys) remake(tenant string, seq uint64, item []byte) []byte {
 	return append(binary.BigEndian.AppendUint64(k.named(tableWatched, tenant+"\x00r"), seq), item...)
+}
+
+// keptRetry holds the idempotency record of a write that repeats an item of the ledger.
+func (k keys) keptRetry(tenant, key string, fingerprint uint64) []byte {
+	h := hashKey(tenant, spareKey(key, fingerprint))
+	return append(k.named(tableWatched, tenant+"\x00k"), h[:]...)
 }
 
 // keyHash stands for a tenant's idempotency key, or for a deleted record's key. It is cryptographic because tenants choose the keys.

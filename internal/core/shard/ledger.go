@@ -44,15 +44,17 @@ func (s *source) awaitsReplay(tenant string, p itemPlace) (awaits bool) {
 }
 
 // itemPlace is where a write stood in its tenant's order and in its log. Both a stored record and an
-// item's name have it, so it links a stranded write to the one that it overwrote.
+// item have it, so it links a stranded write to the one that it overwrote.
 type itemPlace struct{ epoch, seq, offset uint64 }
 
-// placeOf reads what itemName wrote.
-func placeOf(name []byte) (p itemPlace) {
+// epochOf reads the epoch that itemName wrote.
+func epochOf(name []byte) uint64 {
 	_, numbers, _ := bytes.Cut(name, []byte{0})
-	p.epoch, p.seq = binary.BigEndian.Uint64(numbers), binary.BigEndian.Uint64(numbers[8:])
-	uvarints(numbers[24:], &p.offset)
-	return p
+	return binary.BigEndian.Uint64(numbers)
+}
+
+func placeOf(item *shardpb.Item) itemPlace {
+	return itemPlace{item.Write.Epoch, item.Write.Seq, item.Offset}
 }
 
 // branchOf is the same for the items that one takeover cut off one region's log. They may be of several
@@ -60,6 +62,8 @@ func placeOf(name []byte) (p itemPlace) {
 func branchOf(item *shardpb.Item) []byte {
 	return binary.AppendUvarint([]byte{byte(item.Origin)}, item.StrandedBy)
 }
+
+func sameBranch(a, b *shardpb.Item) bool { return a.Origin == b.Origin && a.StrandedBy == b.StrandedBy }
 
 // strandedBy returns the term of the takeover that cut a branch off.
 func strandedBy(branch []byte) (term uint64) {
@@ -135,6 +139,7 @@ func (l *ledger) addItem(c *change, in *ownership.Stranding, p ownership.Positio
 	l.watchItem(c, name, item)
 	if !isCreation(item) {
 		l.addNamesake(c, hashKey(e.Tenant, replayKey(item)), name)
+		l.keepEarlierRetry(c, item)
 	}
 	return item
 }
@@ -168,8 +173,8 @@ func (l *ledger) noteIfDecided(c *change, f *filing, item *shardpb.Item) {
 	if c.authority(item.Write.Tenant).owner != c.here {
 		return
 	}
-	if v := judgeRetry(item, c); v.made {
-		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: superseded, RemadeBy: v.madeBy})
+	if v := c.judgeRetry(item, c); v.made {
+		f.decided = append(f.decided, v.superseding(nameOf(item), ""))
 	} else if original := c.discardedOriginal(item); original != nil {
 		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: original.ResolvedBy})
 	}
@@ -233,20 +238,21 @@ func (rs *resolver) actOn(c *change, f *filing) {
 
 func (l *ledger) enactResolution(c *change, r *shardpb.Resolution, unixMs int64) {
 	l.deferResolution(c, r.Item, r, unixMs)
-	if item := l.restate(c, r.Item, r.State, r.Actor, unixMs); item != nil && r.RemadeBy != 0 {
-		c.set(c.remake(item.Write.Tenant, r.RemadeBy, r.Item), branchOf(item))
+	if item := l.restate(c, r, unixMs); item != nil && r.RemadeBy != 0 {
+		c.set(c.remake(item.Write.Tenant, r.RemadeBy, r.Item), nil)
 	}
 }
 
 func (l *ledger) retractResolution(c *change, r *shardpb.Resolution) {
 	l.deferResolution(c, r.Item, nil, 0)
-	if item := l.restate(c, r.Item, open, "", 0); item != nil && r.RemadeBy != 0 {
+	if item := l.restate(c, &shardpb.Resolution{Item: r.Item, State: open}, 0); item != nil && r.RemadeBy != 0 {
 		c.delete(c.remake(item.Write.Tenant, r.RemadeBy, r.Item))
 	}
 }
 
 // restate sets an item's state, and returns the item if the ledger has it.
-func (l *ledger) restate(c *change, name []byte, state pb.StrandedState, actor string, unixMs int64) *shardpb.Item {
+func (l *ledger) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardpb.Item {
+	name, state := r.Item, r.State
 	item := &shardpb.Item{}
 	if !c.load(c.item(name), item) {
 		return nil
@@ -262,7 +268,10 @@ func (l *ledger) restate(c *change, name []byte, state pb.StrandedState, actor s
 		}
 	})
 	c.state.StrandedStates |= 1 << state
-	item.State, item.ResolvedBy, item.ResolvedUnixMs = state, actor, unixMs
+	item.State, item.ResolvedBy, item.ResolvedUnixMs = state, r.Actor, unixMs
+	if item.RemadeBy, item.Replaced = r.RemadeBy, r.Replaced; state == superseded {
+		item.Replaced = c.replacedByRetry(item, r.Replaced)
+	}
 	c.set(c.item(name), codec.Encode(item))
 	c.restated = true
 	return item

@@ -1,15 +1,21 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // Namesakes are the ledger's items that would be replayed under one idempotency key: a write, and any
 // retries and replays of it that were stranded in their turn. They are one write and share one fate:
 // making one of them again closes all, and so does discarding one.
+//
+// The exception is a key that expired and was used again. A region never makes a write twice while it remembers the
+// key, so two of a client's writes in one branch are different writes, and so are an item and a write from before its fork.
 //
 // Every item that is filed asks for them, and so does every write for as long as any item is open,
 // which may be weeks. Nearly always there are none, and a Bloom filter says so without the store. They never
@@ -47,10 +53,13 @@ func siftNamesakes(s *bloomFilter, key []byte) {
 	}
 }
 
-// openRepeats returns the names of the open items that a write under that key, or a creation, repeats.
-func (l *ledger) openRepeats(c *change, e *shardpb.Entry, key string) (names [][]byte) {
+// openRepeats returns the names of the open items that a write under that key, or a creation, repeats. If the write
+// is that of an item, of is the item.
+func (l *ledger) openRepeats(c *change, e *shardpb.Entry, key string, of *shardpb.Item) (names [][]byte) {
 	var candidates [][]byte
-	same := func(item *shardpb.Item) bool { return item.Write.Fingerprint == e.Fingerprint }
+	same := func(item *shardpb.Item) bool {
+		return item.Write.Fingerprint == e.Fingerprint && (of == nil || !c.different(item, of))
+	}
 	if e.Kind == shardpb.Kind_KIND_CREATION {
 		created := e.Handovers[0]
 		candidates, same = c.watchOf(created.Tenant).Creations, func(item *shardpb.Item) bool { return homeOf(item) == created.Home }
@@ -71,18 +80,126 @@ func (l *ledger) supersedeRepeats(c *change, e *shardpb.Entry) {
 	if c.state.StrandedOpen == 0 || e.Kind == shardpb.Kind_KIND_WRITE && e.IdempotencyKey == "" {
 		return
 	}
-	for _, name := range l.openRepeats(c, e, e.IdempotencyKey) {
-		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq})
+	var of *shardpb.Item
+	if isReplay(e) {
+		of = &shardpb.Item{}
+		c.load(c.item(e.Resolutions[0].Item), of)
+	}
+	for _, name := range l.openRepeats(c, e, e.IdempotencyKey, of) {
+		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq, Replaced: e.Replaced})
 	}
 }
 
 // discard closes an open item, and with it every other that would make the same write.
 func (rs *resolver) discard(c *change, item *shardpb.Item, actor string) {
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION}
-	for _, name := range rs.ledger.openRepeats(c, item.Write, replayKey(item)) {
+	for _, name := range rs.ledger.openRepeats(c, item.Write, replayKey(item), item) {
 		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: discarded, Actor: actor})
 	}
 	rs.outbox.append(c, e)
+}
+
+// original returns the client's own write that a stranded replay descends from, or the item itself if it is no replay.
+func (s *source) original(item *shardpb.Item) *shardpb.Item {
+	for len(item.ReplayOf) > 0 {
+		earlier := &shardpb.Item{}
+		if !s.load(s.item(item.ReplayOf), earlier) {
+			break // it was lost to damage
+		}
+		item = earlier
+	}
+	return item
+}
+
+// different reports whether two namesakes are known to stand for different writes. Rescued items are requests, which may repeat each other.
+func (s *source) different(a, b *shardpb.Item) bool {
+	a, b = s.original(a), s.original(b)
+	return sameBranch(a, b) && !isRescued(a) && placeOf(a) != placeOf(b)
+}
+
+// precedesFork reports whether a write that is in force was already so when an item was written.
+func (s *source) precedesFork(r *idempotencyRecord, item *shardpb.Item) bool {
+	return r.epoch <= item.Write.Epoch && r.seq <= findFork(s.watchOf(item.Write.Tenant), item).GetAfterSeq()
+}
+
+// judgeRetry says whether an item has since been made again, or something else has taken its idempotency
+// key or its tenant's name.
+func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
+	w, key := item.Write, replayKey(item)
+	if isCreation(item) {
+		return judgeCreation(item, now.storedRow(w.Tenant))
+	}
+	if original := s.original(item); original.RemadeBy != 0 {
+		return verdict{made: true, madeBy: original.RemadeBy, replaced: original.Replaced}
+	}
+	holder := now.findIdempotencyRecord(w.Tenant, key)
+	retry := holder
+	if holder == nil {
+		retry = parseIdempotencyRecord(s.get(s.keptRetry(w.Tenant, key, w.Fingerprint)))
+	} else if holder.fingerprint != w.Fingerprint {
+		retry = cmp.Or(now.findIdempotencyRecord(w.Tenant, spareKey(key, w.Fingerprint)), parseIdempotencyRecord(s.get(s.keptRetry(w.Tenant, key, w.Fingerprint))))
+	}
+	switch {
+	case retry != nil && !s.isOtherUse(retry, item):
+		return verdict{made: true, madeBy: retry.seq, replaced: retry.replaced}
+	case holder != nil && !s.isOtherUse(holder, item):
+		return verdict{conflict: conflictKey}
+	default:
+		return verdict{}
+	}
+}
+
+// isOtherUse reports whether an idempotency record is of a use of an item's key that neither repeats the item nor has taken the key
+// from it: a write from before the item, or the replay of a different write of its branch.
+func (s *source) isOtherUse(r *idempotencyRecord, item *shardpb.Item) bool {
+	return s.precedesFork(r, item) || slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.seq), func(remade *shardpb.Item) bool {
+		return remade.State == replayed && s.different(remade, item) &&
+			(r.fingerprint == item.Write.Fingerprint || s.original(remade).Write.Seq < s.original(item).Write.Seq)
+	})
+}
+
+// outlived reports whether a commit repeats an open item that was written after the write which has its key here. The other
+// region had let the key expire, so the commit is the retry of the item, and must not get the answer of the older write.
+func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, first *idempotencyRecord) bool {
+	if c.state.StrandedOpen == 0 || c.authority(r.Tenant).owner != c.here {
+		return false
+	}
+	return slices.ContainsFunc(l.openRepeats(c, &shardpb.Entry{Tenant: r.Tenant, Fingerprint: fingerprint}, r.IdempotencyKey, nil), func(name []byte) bool {
+		item := &shardpb.Item{}
+		return c.load(c.item(name), item) && c.isOtherUse(first, item)
+	})
+}
+
+// Only a tenant's owner closes an item, and the entry that does so may never arrive, or be stranded. So wherever an open item
+// and its retry meet, the retry's idempotency record is kept for as long as the tenant is watched. Otherwise a region that
+// takes over after the key has expired would find the item open, and the write could be made twice.
+
+// keepRetry is for a write that has just been given its idempotency record.
+func (l *ledger) keepRetry(c *change, e *shardpb.Entry) {
+	if c.state.StrandedOpen > 0 && len(l.openRepeats(c, e, e.IdempotencyKey, nil)) > 0 {
+		if r := c.findIdempotencyRecord(e.Tenant, idempotencyRecordKey(e)); r != nil {
+			c.set(c.keptRetry(e.Tenant, e.IdempotencyKey, e.Fingerprint), r.appendTo(c.scratch()))
+		}
+	}
+}
+
+// keepEarlierRetry is for an item that has just been filed.
+func (l *ledger) keepEarlierRetry(c *change, item *shardpb.Item) {
+	w, key := item.Write, replayKey(item)
+	if r := c.findIdempotencyRecord(w.Tenant, key); r != nil && r.fingerprint == w.Fingerprint {
+		c.set(c.keptRetry(w.Tenant, key, w.Fingerprint), r.appendTo(c.scratch()))
+	}
+}
+
+// dropRetry is the inverse of both, for a write that is undone.
+func (l *ledger) dropRetry(c *change, e *shardpb.Entry) {
+	if !l.filed.mayHold(0, hashKey(e.Tenant, e.IdempotencyKey)) {
+		return
+	}
+	key := c.keptRetry(e.Tenant, e.IdempotencyKey, e.Fingerprint)
+	if r := parseIdempotencyRecord(c.get(key)); r != nil && r.seq == e.Seq {
+		c.delete(key)
+	}
 }
 
 // discardedOriginal returns the discarded item that a stranded replay descends from, or nil.

@@ -63,6 +63,11 @@ func (q quota) orDefault(maxBytes uint64) quota {
 	return q
 }
 
+func (r *row) hasRoomFor(added size, defaultMaxBytes uint64) bool {
+	q := r.quota.orDefault(defaultMaxBytes)
+	return q == 0 || added.bytes <= 0 || quota(r.size.bytes+added.bytes) < q
+}
+
 // withinQuota returns what a write adds to its tenant, or refuses it. It never refuses one that adds no bytes,
 // so a tenant whose quota was lowered can always get back under it.
 func (cm *committer) withinQuota(c *change, tenant string, ops []*pb.Op, before [][]byte) (size, *pb.Error) {
@@ -70,15 +75,14 @@ func (cm *committer) withinQuota(c *change, tenant string, ops []*pb.Op, before 
 	if added.records < 0 && t.size.records+added.records == 0 {
 		added.bytes = -t.size.bytes // A lost record whose length could not be read has left bytes behind.
 	}
-	q := t.quota.orDefault(c.defaultMaxBytes)
-	if q == 0 || added.bytes <= 0 || quota(t.size.bytes+added.bytes) < q {
+	if t.hasRoomFor(added, c.defaultMaxBytes) {
 		return added, nil
 	}
 	if c.holes != nil && (slices.ContainsFunc(before, isStandIn) || c.shardState.IrreversibleAt > c.state.Replay.After) {
 		c.stopReplay(c.shardState.Outbox.End) // records that lay in holes have freed nothing
 	}
 	return size{}, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "the tenant holds %d bytes of the %d that it may, and this write would add %d; "+
-		"delete some records, or ask an admin to raise its quota", t.size.bytes, q-1, added.bytes)
+		"delete some records, or ask an admin to raise its quota", t.size.bytes, t.quota.orDefault(c.defaultMaxBytes)-1, added.bytes)
 }
 
 // setQuota changes a tenant's quota with an entry of its owner's log. So the quota reaches the other region

@@ -24,6 +24,9 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve) Result {
 	}
 	item := &shardpb.Item{}
 	if !c.load(c.item(name), item) {
+		if !c.shardState.LedgerComplete() { // The deposed region lists its stranded writes before it has sent them here.
+			return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the ledger has no write with that id yet, but %s has not finished rejoining; try again", c.here.Other().Name()))
+		}
 		return refused(NoSuchItem())
 	}
 	switch {
@@ -39,13 +42,24 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve) Result {
 	if !c.awaited {
 		return Result{}
 	}
-	item = &shardpb.Item{}
-	c.load(c.item(name), item)
-	described := c.describeItem(name, item, c)
-	if !r.Request.Brief {
-		c.describeOps(described, item)
+	return Result{Response: c.describeResolved(name, r.Request.Brief)}
+}
+
+// describeResolved answers with an item that is closed. Only the proposer builds an answer, so what that fails to read must not fail the
+// batch: the other replicas have applied it. It reads through a source of its own, and leaves out what it cannot show.
+func (c *change) describeResolved(name []byte, brief bool) *pb.Response {
+	s, item := c.source, &shardpb.Item{}
+	defer func() { c.fetched = s.fetched }()
+	if s.load(s.item(name), item); s.err != nil {
+		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the item could not be read back; list it to see its state").Response()
 	}
-	return Result{Response: &pb.Response{Body: &pb.Response_Resolved{Resolved: described}}}
+	described := s.describeItem(name, item, c)
+	if !brief {
+		if s.describeOps(described, item); s.err != nil {
+			described.Ops, described.BeforeOmitted, described.CurrentOmitted = nil, true, true
+		}
+	}
+	return &pb.Response{Body: &pb.Response_Resolved{Resolved: described}}
 }
 
 func errAlready(state pb.StrandedState) *pb.Error {
@@ -66,21 +80,24 @@ func (rs *resolver) close(c *change, r *shardpb.Resolution) {
 func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb.Error {
 	judge := c.judge
 	if r.Request.Force {
-		judge = judgeRetry // whatever the records hold would be overridden, so they need not be read
+		judge = c.judgeRetry // whatever the records hold would be overridden, so they need not be read
 	}
 	w, v := item.Write, judge(item, c)
 	switch {
 	case v.made:
-		rs.close(c, &shardpb.Resolution{Item: name, State: superseded, Actor: r.Actor, RemadeBy: v.madeBy})
+		rs.close(c, v.superseding(name, r.Actor))
 		return nil
 	case c.discardedOriginal(item) != nil:
 		return errAlready(discarded)
 	case !isCreation(item) && !c.current(w.Tenant).exists():
 		return c.errTenantUndone(item)
-	case v.conflict != noConflict && !r.Request.Force:
+	case v.conflict != noConflict && v.conflict != conflictQuota && !r.Request.Force: // the quota refuses it below
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
 	case isCreation(item) && r.Request.IfCurrent != "":
 		return pb.Errorf(pb.Code_CODE_INVALID, "a creation has no records, and takes no if_current")
+	case !isCreation(item) && c.mayBeAnothersTenant(item, c.current(w.Tenant)):
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "tenant %q was created again with another home, and may be somebody else's; "+
+			"this write cannot enter it until its stranded creation, which GET /v1/stranded?kind=creation lists, is replayed by force", w.Tenant)
 	case isCreation(item):
 		rs.replayCreation(c, name, item, r.Actor)
 		return nil
@@ -100,9 +117,10 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	if e != nil {
 		return e
 	}
+	replaced := c.replacedByReplay(item, before)
 	rs.committer.write(c, &shardpb.Entry{
-		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint,
-		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1}},
+		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
+		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced}},
 	}, before, added)
 	return nil
 }

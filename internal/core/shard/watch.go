@@ -17,9 +17,10 @@ import (
 //
 //   - a tombstone for each delete, even of a record that was absent;
 //   - for each replay or retry, which items of the ledger it remade, since that is the one kind of
-//     later write that the next stranded write to the record expects to find.
+//     later write that the next stranded write to the record expects to find (order.go);
+//   - the idempotency record of each write that repeats an open item (namesakes.go).
 //
-// Both are only ever added by enact and removed by retract, so the regions keep the same ones, and a
+// All are only ever added by enact and removed by retract, so the regions keep the same ones, and a
 // snapshot carries them. A watch ends once the deposed region has rejoined and the tenant has no open
 // item. Each region ends it in its own time, which changes no verdict, as no item is left to judge.
 
@@ -99,7 +100,7 @@ func (l *ledger) unwatchCreated(c *change, tenant string) {
 
 // keepTombstones records a write's deletes, if its tenant is watched.
 func (l *ledger) keepTombstones(c *change, e *shardpb.Entry) {
-	if keys, period := l.countDeletes(c, e, 1); period != nil && period.Deletes <= mostTombstones {
+	if keys, period := l.countDeletes(c, e, 1); period != nil && (period.Deletes <= mostTombstones || isReplay(e)) {
 		for _, key := range keys {
 			c.set(c.tombstone(e.Tenant, key, e.Seq), nil)
 		}
@@ -133,9 +134,15 @@ func (l *ledger) countDeletes(c *change, e *shardpb.Entry, sign int64) (keys []s
 		return nil, nil
 	}
 	period = w.Periods[len(w.Periods)-1]
-	period.Deletes += sign * int64(len(keys))
-	c.set(c.named(tableWatches, e.Tenant), codec.Encode(w))
+	if !isReplay(e) { // The ledger bounds what replays can delete, and they must not leave the items after them in doubt.
+		period.Deletes += sign * int64(len(keys))
+		c.set(c.named(tableWatches, e.Tenant), codec.Encode(w))
+	}
 	return keys, period
+}
+
+func isReplay(e *shardpb.Entry) bool {
+	return slices.ContainsFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return r.State == replayed })
 }
 
 // lastDelete returns the seq of the newest tombstone of a record, or zero.
@@ -145,16 +152,6 @@ func (s *source) lastDelete(tenant, key string) (seq uint64) {
 		return false
 	})
 	return seq
-}
-
-// remakes reports whether a tenant's write was the replay or the retry of an item that matches.
-func (s *source) remakes(tenant string, seq uint64, matches func(p itemPlace, branch []byte) bool) (found bool) {
-	start := s.remake(tenant, seq, nil)
-	s.scan(start, s.remake(tenant, seq+1, nil), func(key, branch []byte) bool {
-		found = matches(placeOf(key[len(start):]), branch)
-		return !found
-	})
-	return found
 }
 
 // remadeBy returns the items that a tenant's write was the replay or the retry of.
@@ -200,8 +197,12 @@ func forkOf(w *shardpb.Watch, item *shardpb.Item) (afterSeq uint64, complete boo
 			afterSeq = min(afterSeq, f.AfterSeq)
 		}
 	}
-	overflowed := slices.ContainsFunc(w.Periods[first:], func(p *shardpb.WatchPeriod) bool { return p.Deletes > mostTombstones })
-	return afterSeq, afterSeq == began.AfterSeq && !overflowed
+	return afterSeq, afterSeq == began.AfterSeq && !overflowed(w.Periods[first:])
+}
+
+// overflowed reports whether some deletes of these periods have no tombstone.
+func overflowed(periods []*shardpb.WatchPeriod) bool {
+	return slices.ContainsFunc(periods, func(p *shardpb.WatchPeriod) bool { return p.Deletes > mostTombstones })
 }
 
 // endWatches drops all that is kept for tenants with no open item. It waits until the other region has

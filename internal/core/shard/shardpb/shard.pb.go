@@ -1974,6 +1974,8 @@ type Entry struct {
 	Fingerprint    uint64           `protobuf:"fixed64,16,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// It is a replay that was forced though a different write had taken its key.
 	KeyTaken bool `protobuf:"varint,18,opt,name=key_taken,json=keyTaken,proto3" json:"key_taken,omitempty"`
+	// Of a write to a watched tenant, if it has an idempotency key: the highest seq among the writes that it replaced. See order.go.
+	Replaced uint64 `protobuf:"varint,120,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Those that this entry is the first of its log to need.
 	Dictionaries [][]byte `protobuf:"bytes,17,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
 	// Set once the entry is stranded. Until then it is kept apart, and does not cross the link.
@@ -2094,6 +2096,13 @@ func (x *Entry) GetKeyTaken() bool {
 		return x.KeyTaken
 	}
 	return false
+}
+
+func (x *Entry) GetReplaced() uint64 {
+	if x != nil {
+		return x.Replaced
+	}
+	return 0
 }
 
 func (x *Entry) GetDictionaries() [][]byte {
@@ -2379,7 +2388,9 @@ type Resolution struct {
 	State homeportv1.StrandedState `protobuf:"varint,2,opt,name=state,proto3,enum=homeport.v1.StrandedState" json:"state,omitempty"`
 	Actor string                   `protobuf:"bytes,3,opt,name=actor,proto3" json:"actor,omitempty"`
 	// The seq of the tenant's write that made the item again, if one did.
-	RemadeBy      uint64 `protobuf:"varint,4,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
+	RemadeBy uint64 `protobuf:"varint,4,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
+	// As in that write's Entry.
+	Replaced      uint64 `protobuf:"varint,5,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2442,6 +2453,13 @@ func (x *Resolution) GetRemadeBy() uint64 {
 	return 0
 }
 
+func (x *Resolution) GetReplaced() uint64 {
+	if x != nil {
+		return x.Replaced
+	}
+	return 0
+}
+
 // Item is a stranded write or creation in the ledger.
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2455,7 +2473,10 @@ type Item struct {
 	ResolvedBy     string                   `protobuf:"bytes,6,opt,name=resolved_by,json=resolvedBy,proto3" json:"resolved_by,omitempty"`
 	ResolvedUnixMs int64                    `protobuf:"varint,7,opt,name=resolved_unix_ms,json=resolvedUnixMs,proto3" json:"resolved_unix_ms,omitempty"`
 	// If it is an operator's replay that was stranded in its turn, the name of the item that was replayed.
-	ReplayOf      []byte `protobuf:"bytes,8,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
+	ReplayOf []byte `protobuf:"bytes,8,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
+	// As in the Resolution that closed it.
+	RemadeBy      uint64 `protobuf:"varint,120,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
+	Replaced      uint64 `protobuf:"varint,121,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2544,6 +2565,20 @@ func (x *Item) GetReplayOf() []byte {
 		return x.ReplayOf
 	}
 	return nil
+}
+
+func (x *Item) GetRemadeBy() uint64 {
+	if x != nil {
+		return x.RemadeBy
+	}
+	return 0
+}
+
+func (x *Item) GetReplaced() uint64 {
+	if x != nil {
+		return x.Replaced
+	}
+	return 0
 }
 
 // Watch is kept for a tenant from a takeover until none of its stranded writes is open.
@@ -3710,7 +3745,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xb4\a\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xd0\a\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -3720,7 +3755,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x03ops\x18\x06 \x03(\v2\x0f.homeport.v1.OpR\x03ops\x12'\n" +
 	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\x12 \n" +
 	"\vfingerprint\x18\x10 \x01(\x06R\vfingerprint\x12\x1b\n" +
-	"\tkey_taken\x18\x12 \x01(\bR\bkeyTaken\x12\"\n" +
+	"\tkey_taken\x18\x12 \x01(\bR\bkeyTaken\x12\x1a\n" +
+	"\breplaced\x18x \x01(\x04R\breplaced\x12\"\n" +
 	"\fdictionaries\x18\x11 \x03(\fR\fdictionaries\x12(\n" +
 	"\x04undo\x18\b \x01(\v2\x14.homeport.shard.UndoR\x04undo\x126\n" +
 	"\thandovers\x18\t \x03(\v2\x18.homeport.shard.HandoverR\thandovers\x12<\n" +
@@ -3760,13 +3796,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12.\n" +
 	"\bwas_home\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\awasHome\x120\n" +
 	"\twas_owner\x18\x06 \x01(\x0e2\x13.homeport.v1.RegionR\bwasOwner\x12\x1b\n" +
-	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\"\x85\x01\n" +
+	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\"\xa1\x01\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1b\n" +
-	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\"\xb3\x02\n" +
+	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\x12\x1a\n" +
+	"\breplaced\x18\x05 \x01(\x04R\breplaced\"\xec\x02\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -3777,7 +3814,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vresolved_by\x18\x06 \x01(\tR\n" +
 	"resolvedBy\x12(\n" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\x12\x1b\n" +
-	"\treplay_of\x18\b \x01(\fR\breplayOf\"\x9c\x01\n" +
+	"\treplay_of\x18\b \x01(\fR\breplayOf\x12\x1b\n" +
+	"\tremade_by\x18x \x01(\x04R\bremadeBy\x12\x1a\n" +
+	"\breplaced\x18y \x01(\x04R\breplaced\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +
 	"\x05forks\x18\x02 \x03(\v2\x14.homeport.shard.ForkR\x05forks\x12\x12\n" +

@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A replay or a retry comes late in its tenant's order, but stands for a write that a client made earlier. A stranded write may
+// be replayed over it without force only if two things hold:
+//
+//   - The write that it stands for came before the stranded one (mayFollow).
+//   - It did not itself replace a write that came later. Say a=1 and a delete of a are stranded, a client writes a=3, and a=1
+//     is then forced or retried. The delete is still older than a=3, and nobody has looked at it.
+//
+// For the second, an entry says what it replaced: the highest seq among the writes that had last touched its records. Where such
+// a write stood for an earlier one in its turn, what that replaced counts in its place, so a run replays in order.
+
+// mayFollow reports whether the item may come after a write that made these items again.
+//
+// One takeover strands East's put of a record, and the next strands West's delete of it. The put's replay comes after
+// the delete in the tenant's order, but it stands for a write that came before, so the delete may follow it.
+// That does not hold if the put was also made after the delete: if its client retried it, or if West replayed it
+// over the delete. A replay that some other branch lost never saw the delete, and says nothing of their order.
+// Nor does that of a rescued item, which belongs to no branch and has the epoch in which it was filed.
+func (j judging) mayFollow(remade []*shardpb.Item) bool {
+	byOperator, ofOtherBranch := false, false
+	for _, r := range remade {
+		byOperator = byOperator || r.State == replayed && !isRescued(r)
+		if len(r.ReplayOf) > 0 && !sameBranch(r, j.item) {
+			continue
+		}
+		if earlier := r.Write.Epoch < j.item.Write.Epoch || j.earlierInBranch(r); !earlier {
+			return false
+		}
+		ofOtherBranch = ofOtherBranch || !j.earlierInBranch(r)
+	}
+	return byOperator || !ofOtherBranch && slices.ContainsFunc(remade, j.earlierInBranch)
+}
+
+// earlierInBranch reports whether another item is known to precede this one in its branch. A rescued item has no seq, and may stand for any
+// write: if it counted as the first, the retry of a later write would pass for that of an earlier one, and a replay could undo it.
+func (j judging) earlierInBranch(other *shardpb.Item) bool {
+	o, w := other.Write, j.item.Write
+	return o.Seq != 0 && o.Seq < w.Seq && (o.Epoch == w.Epoch || sameBranch(other, j.item))
+}
+
+// replacedBy returns what the write that made these items again replaced.
+func replacedBy(remade []*shardpb.Item) (seq uint64) {
+	for _, r := range remade {
+		seq = max(seq, r.Replaced)
+	}
+	return seq
+}
+
+// behind returns the write that counts as replaced, when the item is made again over the write at a seq.
+func (j judging) behind(seq uint64) uint64 {
+	if seq > j.fork {
+		if remade := j.remadeBy(j.item.Write.Tenant, seq); j.mayFollow(remade) {
+			return replacedBy(remade)
+		}
+	}
+	return seq
+}
+
+// replacedByReplay returns what the replay of an item replaces, given its operations' stored records.
+func (s *source) replacedByReplay(item *shardpb.Item, records [][]byte) (seq uint64) {
+	w := item.Write
+	j := s.judging(s.original(item), s.watchOf(w.Tenant))
+	for i, op := range w.Ops {
+		seq = max(seq, j.behind(s.lastWrite(w.Tenant, op.Key, records[i], j.deletesKnown)))
+	}
+	return seq
+}
+
+// replacedByCommit is the same for a client's write. It may be the retry of a write that has yet to reach the ledger, so
+// the writes that it replaces are looked behind only when it closes an item (replacedByRetry).
+func (c *change) replacedByCommit(r *pb.CommitRequest, records [][]byte) (seq uint64) {
+	if !c.state.Watching || r.IdempotencyKey == "" {
+		return 0
+	}
+	periods := c.watchOf(r.Tenant).Periods
+	if len(periods) == 0 {
+		return 0
+	}
+	for i, op := range r.Ops {
+		seq = max(seq, c.lastWrite(r.Tenant, op.Key, records[i], !overflowed(periods)))
+	}
+	return seq
+}
+
+// replacedByRetry looks behind the write that an item's retry replaced. With several records, it is not known which of them that write touched.
+func (s *source) replacedByRetry(item *shardpb.Item, replaced uint64) uint64 {
+	if replaced == 0 || len(item.Write.Ops) != 1 { // A large item has its operations apart, and they are not read for this.
+		return replaced
+	}
+	return s.judging(s.original(item), s.watchOf(item.Write.Tenant)).behind(replaced)
+}
+
+// anyWrite stands for a write whose seq is not known, and which may be later than any stranded write.
+const anyWrite = 1 << 62
+
+// lastWrite returns the seq of the write that last put or deleted a record, or zero if that was before its tenant was watched.
+func (s *source) lastWrite(tenant, key string, stored []byte, deletesKnown bool) uint64 {
+	switch {
+	case isStandIn(stored), stored == nil && !deletesKnown:
+		return anyWrite
+	case stored == nil:
+		return s.lastDelete(tenant, key)
+	default:
+		return parseRecord(stored).seq
+	}
+}
