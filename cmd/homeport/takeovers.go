@@ -1,6 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+)
 
 func takeoversCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -26,7 +30,11 @@ is a stretch of a log that went with its disks; only the clients can say what it
 				s.say("What term %d stranded is not yet known in full, since %s has not finished rejoining.", t.Term, t.From.Name())
 			}
 			if t.UndoneQuotas > 0 {
-				s.say("Term %d undid %d changes of quota. `homeport audit --region %s` lists them; make them again.", t.Term, t.UndoneQuotas, t.From.Name())
+				s.say("Term %d undid %d changes of quota. `homeport audit --region %s` lists them.", t.Term, t.UndoneQuotas, t.From.Name())
+			}
+			if len(t.UndoneSettingsOf) > 0 {
+				s.say("Term %d undid changes of the quota or the home of these tenants. As a rule they have been made again, unless there was a later one; check them: %s.",
+					t.Term, strings.Join(t.UndoneSettingsOf, ", "))
 			}
 			for _, w := range t.LossWindows {
 				s.say("Loss window in term %d: %s", t.Term, describeWindow(w))

@@ -939,10 +939,13 @@ type Takeover struct {
 	StrandedWrites  uint64                 `protobuf:"varint,5,opt,name=stranded_writes,json=strandedWrites,proto3" json:"stranded_writes,omitempty"`
 	UndoneMoves     uint64                 `protobuf:"varint,6,opt,name=undone_moves,json=undoneMoves,proto3" json:"undone_moves,omitempty"`
 	UndoneCreations uint64                 `protobuf:"varint,7,opt,name=undone_creations,json=undoneCreations,proto3" json:"undone_creations,omitempty"`
-	// Changes of quota that were made during a cut, and must be made again.
-	UndoneQuotas uint64        `protobuf:"varint,80,opt,name=undone_quotas,json=undoneQuotas,proto3" json:"undone_quotas,omitempty"`
-	LossWindows  []*LossWindow `protobuf:"bytes,8,rep,name=loss_windows,json=lossWindows,proto3" json:"loss_windows,omitempty"`
-	UnixMs       int64         `protobuf:"varint,9,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Changes of quota that were made during a cut.
+	UndoneQuotas uint64 `protobuf:"varint,80,opt,name=undone_quotas,json=undoneQuotas,proto3" json:"undone_quotas,omitempty"`
+	// The tenants of those changes, and of the undone moves that changed only a home; of each shard, the first twenty.
+	// As a rule the survivor has made the change again, unless there was a later one.
+	UndoneSettingsOf []string      `protobuf:"bytes,120,rep,name=undone_settings_of,json=undoneSettingsOf,proto3" json:"undone_settings_of,omitempty"`
+	LossWindows      []*LossWindow `protobuf:"bytes,8,rep,name=loss_windows,json=lossWindows,proto3" json:"loss_windows,omitempty"`
+	UnixMs           int64         `protobuf:"varint,9,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// False until the deposed region's writes are all in the ledger. Until then the counts are lower bounds.
 	Complete      bool `protobuf:"varint,30,opt,name=complete,proto3" json:"complete,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1033,6 +1036,13 @@ func (x *Takeover) GetUndoneQuotas() uint64 {
 		return x.UndoneQuotas
 	}
 	return 0
+}
+
+func (x *Takeover) GetUndoneSettingsOf() []string {
+	if x != nil {
+		return x.UndoneSettingsOf
+	}
+	return nil
 }
 
 func (x *Takeover) GetLossWindows() []*LossWindow {
@@ -3815,7 +3825,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"if_current\x18\x05 \x01(\tR\tifCurrent\"\x16\n" +
 	"\x14ListTakeoversRequest\"D\n" +
 	"\x15ListTakeoversResponse\x12+\n" +
-	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.TakeoverR\x05items\"\x86\x03\n" +
+	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.TakeoverR\x05items\"\xb4\x03\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12'\n" +
 	"\x04from\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04from\x12\x16\n" +
@@ -3824,7 +3834,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0fstranded_writes\x18\x05 \x01(\x04R\x0estrandedWrites\x12!\n" +
 	"\fundone_moves\x18\x06 \x01(\x04R\vundoneMoves\x12)\n" +
 	"\x10undone_creations\x18\a \x01(\x04R\x0fundoneCreations\x12#\n" +
-	"\rundone_quotas\x18P \x01(\x04R\fundoneQuotas\x12:\n" +
+	"\rundone_quotas\x18P \x01(\x04R\fundoneQuotas\x12,\n" +
+	"\x12undone_settings_of\x18x \x03(\tR\x10undoneSettingsOf\x12:\n" +
 	"\floss_windows\x18\b \x03(\v2\x17.homeport.v1.LossWindowR\vlossWindows\x12\x17\n" +
 	"\aunix_ms\x18\t \x01(\x03R\x06unixMs\x12\x1a\n" +
 	"\bcomplete\x18\x1e \x01(\bR\bcomplete\"\x81\x01\n" +

@@ -287,6 +287,11 @@ func (m *Takeover) CloneVT() *Takeover {
 	r.UndoneQuotas = m.UndoneQuotas
 	r.UnixMs = m.UnixMs
 	r.Complete = m.Complete
+	if rhs := m.UndoneSettingsOf; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UndoneSettingsOf = tmpContainer
+	}
 	if rhs := m.LossWindows; rhs != nil {
 		tmpContainer := make([]*LossWindow, len(rhs))
 		for k, v := range rhs {
@@ -1919,6 +1924,17 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UndoneSettingsOf) > 0 {
+		for iNdEx := len(m.UndoneSettingsOf) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UndoneSettingsOf[iNdEx])
+			copy(dAtA[i:], m.UndoneSettingsOf[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UndoneSettingsOf[iNdEx])))
+			i--
+			dAtA[i] = 0x7
+			i--
+			dAtA[i] = 0xc2
+		}
 	}
 	if m.UndoneQuotas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndoneQuotas))
@@ -4721,6 +4737,12 @@ func (m *Takeover) SizeVT() (n int) {
 	}
 	if m.UndoneQuotas != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UndoneQuotas))
+	}
+	if len(m.UndoneSettingsOf) > 0 {
+		for _, s := range m.UndoneSettingsOf {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7773,6 +7795,38 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoneSettingsOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UndoneSettingsOf = append(m.UndoneSettingsOf, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15721,6 +15775,42 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 120:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UndoneSettingsOf", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.UndoneSettingsOf = append(m.UndoneSettingsOf, stringValue)
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

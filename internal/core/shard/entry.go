@@ -90,6 +90,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 	for _, r := range e.Resolutions {
 		ef.ledger.enactResolution(c, r, e.UnixMs)
 	}
+	ef.ledger.countSettings(c, e, 1)
 }
 
 // retract is the inverse of enact, for the newest entry of the outbox that is still in effect.
@@ -109,6 +110,7 @@ func (ef *effects) retract(c *change, e *shardpb.Entry) {
 	for _, r := range e.Resolutions {
 		ef.ledger.retractResolution(c, r)
 	}
+	ef.ledger.countSettings(c, e, -1)
 }
 
 func kindName(k shardpb.Kind) string { return strings.ToLower(strings.TrimPrefix(k.String(), "KIND_")) }

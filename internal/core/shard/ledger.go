@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/binary"
 	"slices"
@@ -116,8 +117,12 @@ func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, 
 		}
 	case shardpb.Kind_KIND_MOVE:
 		in.Moves += countTenants(e.Handovers)
+		in.SettingsOf = firstNames(in.SettingsOf, settingsOf(e))
 	case shardpb.Kind_KIND_QUOTA:
 		in.Quotas++
+		in.SettingsOf = firstNames(in.SettingsOf, settingsOf(e))
+	case shardpb.Kind_KIND_RESOLUTION:
+		l.noteStrandedDiscards(c, e)
 	case shardpb.Kind_KIND_WRITE:
 		in.Writes++
 		return l.addItem(c, in, p, e)
@@ -154,8 +159,9 @@ func (l *ledger) countOpen(c *change, item *shardpb.Item, sign int) {
 
 // filing gathers what the other region's stranded entries call for in this one.
 type filing struct {
-	decided []*shardpb.Resolution
-	rivals  []*shardpb.Handover
+	decided  []*shardpb.Resolution
+	rivals   []*shardpb.Handover
+	settings []*shardpb.Entry // oldest first
 }
 
 // fileReceived files an entry that came from the other region and that a takeover stranded.
@@ -166,6 +172,16 @@ func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by own
 		l.noteIfDecided(c, f, item)
 	}
 	l.noteRescued(c, f, e)
+	for _, r := range e.Resolutions {
+		if item := (&shardpb.Item{}); r.State == discarded && c.load(c.item(r.Item), item) && item.State == open {
+			l.noteIfDecided(c, f, item)
+		}
+	}
+	if len(settingsOf(e)) > 0 {
+		setting := e.CloneVT()
+		setting.Term = uint64(p.Term)
+		f.settings = append(f.settings, setting)
+	}
 }
 
 // noteIfDecided closes an item whose write was made again, or discarded, before the item reached the tenant's owner.
@@ -177,6 +193,8 @@ func (l *ledger) noteIfDecided(c *change, f *filing, item *shardpb.Item) {
 		f.decided = append(f.decided, v.superseding(nameOf(item), ""))
 	} else if original := c.discardedOriginal(item); original != nil {
 		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: original.ResolvedBy})
+	} else if by := cmp.Or(item.StrandedDiscardBy, c.original(item).StrandedDiscardBy); by != nil {
+		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: *by})
 	}
 }
 
@@ -214,7 +232,7 @@ func (rs *resolver) matchStep(c *change, step *shardpb.Step) {
 	rs.actOn(c, &f)
 }
 
-// actOn closes the items that were already decided here, and raises each tenant past
+// actOn closes the items that were already decided, restores stranded settings, and raises each tenant past
 // any epoch that a stranded rival gave it, so that no epoch that a client has seen is still to come.
 func (rs *resolver) actOn(c *change, f *filing) {
 	if !c.shardState.Writable() {
@@ -222,6 +240,9 @@ func (rs *resolver) actOn(c *change, f *filing) {
 	}
 	if len(f.decided) > 0 {
 		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: f.decided})
+	}
+	for _, setting := range f.settings {
+		rs.restoreSettings(c, setting)
 	}
 	var raises []*shardpb.Handover
 	raised := map[string]bool{}

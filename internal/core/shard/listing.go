@@ -146,6 +146,7 @@ func (r *reading) listTakeovers() *pb.Response {
 			list.Items[i].UndoneMoves += s.Moves
 			list.Items[i].UndoneQuotas += s.Quotas
 			list.Items[i].UndoneCreations += s.Creations
+			list.Items[i].UndoneSettingsOf = firstNames(list.Items[i].UndoneSettingsOf, s.SettingsOf)
 		}
 	}
 	return &pb.Response{Body: &pb.Response_ListTakeovers{ListTakeovers: list}}

@@ -147,7 +147,7 @@ func (s *ledgerStory) replay(item *pb.StrandedWrite, force bool) bool {
 		s.tell("which writes nothing")
 		return s.isInForce(in)
 	}
-	s.require(!in.discarded, "write %d was discarded, and then replayed", in.number)
+	s.require(!in.discarded || s.away, "write %d was discarded, and then replayed", in.number) // The peer may have the only record of that.
 	for record := range in.documents {
 		var last *made
 		for _, m := range s.inForce[:len(s.inForce)-1] {
@@ -174,6 +174,16 @@ func (s *ledgerStory) replaySome() {
 func (s *ledgerStory) replayAny(force bool) {
 	if items := s.openItems(); len(items) > 0 {
 		s.replay(items[s.random.IntN(len(items))], force)
+	}
+}
+
+// discard decides against a write for good, unless a retry of it may still be on its way to the ledger.
+func (s *ledgerStory) discard() {
+	if items := s.openItems(); len(items) > 0 && !s.away {
+		item := items[s.random.IntN(len(items))]
+		s.tell("discard %d", s.intentOf(item).number)
+		s.owner.discard(item)
+		s.intentOf(item).discarded = true
 	}
 }
 
@@ -238,6 +248,8 @@ func TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger(t *testing.T) {
 					s.retry()
 				case n < 10:
 					s.replaySome()
+				case n < 11:
+					s.discard()
 				case n < 12:
 					s.replayAny(false)
 				case n < 13:

@@ -42,7 +42,11 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve) Result {
 	if !c.awaited {
 		return Result{}
 	}
-	return Result{Response: c.describeResolved(name, r.Request.Brief)}
+	answer := Result{Response: c.describeResolved(name, r.Request.Brief)}
+	if r.AwaitDelivery && !c.shardState.ForkOpen() {
+		answer.Offset = c.shardState.Outbox.End // If it is a repeat, the first may still be on its way.
+	}
+	return answer
 }
 
 // describeResolved answers with an item that is closed. Only the proposer builds an answer, so what that fails to read must not fail the
@@ -87,7 +91,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	case v.made:
 		rs.close(c, v.superseding(name, r.Actor))
 		return nil
-	case c.discardedOriginal(item) != nil:
+	case c.discardedOriginal(item) != nil || item.StrandedDiscardBy != nil || c.original(item).StrandedDiscardBy != nil:
 		return errAlready(discarded)
 	case !isCreation(item) && !c.current(w.Tenant).exists():
 		return c.errTenantUndone(item)

@@ -86,8 +86,11 @@ func TestTombstonesOutliveADiscardThatIsStranded(t *testing.T) {
 	west.put("b", "") // it is undone, and so is its tombstone
 	west.age(delivered)
 	east.takeOverIn(3)
-	west.rejoin(east)
-	bothSay(t, east, west, conflictWritten, noConflict, noConflict)
+	// Once East has filed the discards it makes them again. Until then the items are open in both regions.
+	west.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: east.ShardState().CloneVT(), Echo: west.ShardState().Incarnation}}})
+	west.do(UndoStep(0))
+	bothSay(t, east, east, conflictWritten, noConflict)
+	bothSay(t, west, west, conflictWritten, noConflict, noConflict)
 }
 
 func TestTooManyDeletesLeaveAnAbsentRecordInDoubt(t *testing.T) {

@@ -102,6 +102,7 @@ func (g *gatherer) listTakeovers(actor string, request *pb.Request, reply func(*
 				sum.UndoneMoves += t.UndoneMoves
 				sum.UndoneQuotas += t.UndoneQuotas
 				sum.UndoneCreations += t.UndoneCreations
+				sum.UndoneSettingsOf = append(sum.UndoneSettingsOf, t.UndoneSettingsOf...)
 				sum.LossWindows = append(sum.LossWindows, t.LossWindows...)
 				sum.UnixMs = min(sum.UnixMs, t.UnixMs)
 			}

@@ -216,7 +216,9 @@ func (w *writer) command(j *job) *shardpb.Command {
 		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !otherDeposed && !cut}
 		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
 	case *pb.Request_Resolve:
-		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor}}}
+		// A region that took over without the discard would find the item open, and could replay it.
+		resolve := &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor, AwaitDelivery: body.Resolve.Discard && !otherDeposed}
+		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: resolve}}
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}
 	default:

@@ -266,6 +266,8 @@ type Stranding struct {
 	Moves     uint64 `protobuf:"varint,7,opt,name=moves,proto3" json:"moves,omitempty"`
 	Creations uint64 `protobuf:"varint,8,opt,name=creations,proto3" json:"creations,omitempty"`
 	Quotas    uint64 `protobuf:"varint,80,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	// The first few, by name, of the tenants whose quota it changed, or their home alone.
+	SettingsOf []string `protobuf:"bytes,120,rep,name=settings_of,json=settingsOf,proto3" json:"settings_of,omitempty"`
 	// Nothing was left of these entries to file.
 	Lost          bool `protobuf:"varint,90,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -363,6 +365,13 @@ func (x *Stranding) GetQuotas() uint64 {
 		return x.Quotas
 	}
 	return 0
+}
+
+func (x *Stranding) GetSettingsOf() []string {
+	if x != nil {
+		return x.SettingsOf
+	}
+	return nil
 }
 
 func (x *Stranding) GetLost() bool {
@@ -702,7 +711,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
 	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\x12#\n" +
-	"\rafter_request\x18\v \x01(\x06R\fafterRequest\"\xfc\x01\n" +
+	"\rafter_request\x18\v \x01(\x06R\fafterRequest\"\x9d\x02\n" +
 	"\tStranding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -712,7 +721,9 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x01(\x04R\x06writes\x12\x14\n" +
 	"\x05moves\x18\a \x01(\x04R\x05moves\x12\x1c\n" +
 	"\tcreations\x18\b \x01(\x04R\tcreations\x12\x16\n" +
-	"\x06quotas\x18P \x01(\x04R\x06quotas\x12\x12\n" +
+	"\x06quotas\x18P \x01(\x04R\x06quotas\x12\x1f\n" +
+	"\vsettings_of\x18x \x03(\tR\n" +
+	"settingsOf\x12\x12\n" +
 	"\x04lost\x18Z \x01(\bR\x04lost\"\xcd\x06\n" +
 	"\n" +
 	"ShardState\x12+\n" +

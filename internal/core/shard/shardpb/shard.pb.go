@@ -944,9 +944,11 @@ func (x *Move) GetDryRun() bool {
 }
 
 type Resolve struct {
-	state         protoimpl.MessageState     `protogen:"open.v1"`
-	Request       *homeportv1.ResolveRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
-	Actor         string                     `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	state   protoimpl.MessageState     `protogen:"open.v1"`
+	Request *homeportv1.ResolveRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	Actor   string                     `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
+	// The other region is not deposed, so the answer to a discard is to wait until it has that.
+	AwaitDelivery bool `protobuf:"varint,120,opt,name=await_delivery,json=awaitDelivery,proto3" json:"await_delivery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +995,13 @@ func (x *Resolve) GetActor() string {
 		return x.Actor
 	}
 	return ""
+}
+
+func (x *Resolve) GetAwaitDelivery() bool {
+	if x != nil {
+		return x.AwaitDelivery
+	}
+	return false
 }
 
 // Batch is a run of the other region's log.
@@ -1976,6 +1985,8 @@ type Entry struct {
 	KeyTaken bool `protobuf:"varint,18,opt,name=key_taken,json=keyTaken,proto3" json:"key_taken,omitempty"`
 	// Of a write to a watched tenant, if it has an idempotency key: the highest seq among the writes that it replaced. See order.go.
 	Replaced uint64 `protobuf:"varint,120,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// It makes a stranded change of a quota or a home again. See decisions.go.
+	Restored bool `protobuf:"varint,121,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Those that this entry is the first of its log to need.
 	Dictionaries [][]byte `protobuf:"bytes,17,rep,name=dictionaries,proto3" json:"dictionaries,omitempty"`
 	// Set once the entry is stranded. Until then it is kept apart, and does not cross the link.
@@ -2103,6 +2114,13 @@ func (x *Entry) GetReplaced() uint64 {
 		return x.Replaced
 	}
 	return 0
+}
+
+func (x *Entry) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 func (x *Entry) GetDictionaries() [][]byte {
@@ -2475,10 +2493,12 @@ type Item struct {
 	// If it is an operator's replay that was stranded in its turn, the name of the item that was replayed.
 	ReplayOf []byte `protobuf:"bytes,8,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
 	// As in the Resolution that closed it.
-	RemadeBy      uint64 `protobuf:"varint,120,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
-	Replaced      uint64 `protobuf:"varint,121,opt,name=replaced,proto3" json:"replaced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RemadeBy uint64 `protobuf:"varint,120,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
+	Replaced uint64 `protobuf:"varint,121,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// Who made a discard of it that a takeover stranded, if one did. See decisions.go.
+	StrandedDiscardBy *string `protobuf:"bytes,122,opt,name=stranded_discard_by,json=strandedDiscardBy,proto3,oneof" json:"stranded_discard_by,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -2581,6 +2601,13 @@ func (x *Item) GetReplaced() uint64 {
 	return 0
 }
 
+func (x *Item) GetStrandedDiscardBy() string {
+	if x != nil && x.StrandedDiscardBy != nil {
+		return *x.StrandedDiscardBy
+	}
+	return ""
+}
+
 // Watch is kept for a tenant from a takeover until none of its stranded writes is open.
 type Watch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2660,7 +2687,10 @@ type WatchPeriod struct {
 	// The tenant's seq when it began.
 	AfterSeq uint64 `protobuf:"varint,2,opt,name=after_seq,json=afterSeq,proto3" json:"after_seq,omitempty"`
 	// Counts the deletes in it, with or without a tombstone.
-	Deletes       int64 `protobuf:"varint,3,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	Deletes int64 `protobuf:"varint,3,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	// Count the changes of the tenant's quota, and its moves, that were asked for in it.
+	Quotas        int64 `protobuf:"varint,4,opt,name=quotas,proto3" json:"quotas,omitempty"`
+	Moves         int64 `protobuf:"varint,5,opt,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2712,6 +2742,20 @@ func (x *WatchPeriod) GetAfterSeq() uint64 {
 func (x *WatchPeriod) GetDeletes() int64 {
 	if x != nil {
 		return x.Deletes
+	}
+	return 0
+}
+
+func (x *WatchPeriod) GetQuotas() int64 {
+	if x != nil {
+		return x.Quotas
+	}
+	return 0
+}
+
+func (x *WatchPeriod) GetMoves() int64 {
+	if x != nil {
+		return x.Moves
 	}
 	return 0
 }
@@ -3660,10 +3704,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x02to\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
 	"\atenants\x18\x03 \x03(\tR\atenants\x12\x1a\n" +
 	"\bfailback\x18\x04 \x01(\bR\bfailback\x12\x17\n" +
-	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"V\n" +
+	"\adry_run\x18\x05 \x01(\bR\x06dryRun\"}\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
-	"\x05actor\x18\x02 \x01(\tR\x05actor\"\xd0\x01\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
+	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\"\xd0\x01\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -3745,7 +3790,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xd0\a\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xec\a\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -3756,7 +3801,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fidempotency_key\x18\a \x01(\tR\x0eidempotencyKey\x12 \n" +
 	"\vfingerprint\x18\x10 \x01(\x06R\vfingerprint\x12\x1b\n" +
 	"\tkey_taken\x18\x12 \x01(\bR\bkeyTaken\x12\x1a\n" +
-	"\breplaced\x18x \x01(\x04R\breplaced\x12\"\n" +
+	"\breplaced\x18x \x01(\x04R\breplaced\x12\x1a\n" +
+	"\brestored\x18y \x01(\bR\brestored\x12\"\n" +
 	"\fdictionaries\x18\x11 \x03(\fR\fdictionaries\x12(\n" +
 	"\x04undo\x18\b \x01(\v2\x14.homeport.shard.UndoR\x04undo\x126\n" +
 	"\thandovers\x18\t \x03(\v2\x18.homeport.shard.HandoverR\thandovers\x12<\n" +
@@ -3803,7 +3849,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1b\n" +
 	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\x12\x1a\n" +
-	"\breplaced\x18\x05 \x01(\x04R\breplaced\"\xec\x02\n" +
+	"\breplaced\x18\x05 \x01(\x04R\breplaced\"\xb9\x03\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -3816,16 +3862,20 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\x12\x1b\n" +
 	"\treplay_of\x18\b \x01(\fR\breplayOf\x12\x1b\n" +
 	"\tremade_by\x18x \x01(\x04R\bremadeBy\x12\x1a\n" +
-	"\breplaced\x18y \x01(\x04R\breplaced\"\x9c\x01\n" +
+	"\breplaced\x18y \x01(\x04R\breplaced\x123\n" +
+	"\x13stranded_discard_by\x18z \x01(\tH\x00R\x11strandedDiscardBy\x88\x01\x01B\x16\n" +
+	"\x14_stranded_discard_by\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +
 	"\x05forks\x18\x02 \x03(\v2\x14.homeport.shard.ForkR\x05forks\x12\x12\n" +
 	"\x04open\x18\x03 \x01(\x04R\x04open\x12\x1c\n" +
-	"\tcreations\x18\x04 \x03(\fR\tcreations\"X\n" +
+	"\tcreations\x18\x04 \x03(\fR\tcreations\"\x86\x01\n" +
 	"\vWatchPeriod\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x18\n" +
-	"\adeletes\x18\x03 \x01(\x03R\adeletes\"O\n" +
+	"\adeletes\x18\x03 \x01(\x03R\adeletes\x12\x16\n" +
+	"\x06quotas\x18\x04 \x01(\x03R\x06quotas\x12\x14\n" +
+	"\x05moves\x18\x05 \x01(\x03R\x05moves\"O\n" +
 	"\x04Fork\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
@@ -4094,6 +4144,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_PeerRestart)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

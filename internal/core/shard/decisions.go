@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+)
+
+// A takeover can strand an operator's acknowledged decisions as it does writes: a discard that was made while the other region was
+// deposed, a quota that was set in a cut, or a move that changed only a tenant's home. None of them touches a record, so
+// the survivor makes them again as it files them, unless somebody has decided otherwise since the takeover.
+
+// noteStrandedDiscards marks the items that a stranded entry discarded. Both regions do, so whichever owns the tenant can close them.
+func (l *ledger) noteStrandedDiscards(c *change, e *shardpb.Entry) {
+	for _, r := range e.Resolutions {
+		if item := (&shardpb.Item{}); r.State == discarded && c.load(c.item(r.Item), item) && item.StrandedDiscardBy == nil {
+			item.StrandedDiscardBy = &r.Actor
+			c.set(c.item(r.Item), codec.Encode(item))
+		}
+	}
+}
+
+// settingsOf returns the tenants whose quota an entry changes, or their home and not their owner. A move that
+// hands a tenant over is not done until the other region has it, so no takeover can strand one that was acknowledged.
+func settingsOf(e *shardpb.Entry) (tenants []string) {
+	if e.Kind == shardpb.Kind_KIND_QUOTA {
+		return []string{e.Tenant}
+	}
+	for _, h := range e.Handovers {
+		if e.Kind == shardpb.Kind_KIND_MOVE && h.Owner == h.WasOwner {
+			tenants = append(tenants, h.Tenant)
+		}
+	}
+	return tenants
+}
+
+// firstNames adds names to a sorted list, and keeps its first few. The result does not depend on the order in which they are added.
+func firstNames(list, names []string) []string {
+	list = slices.Clone(list)
+	for _, name := range names {
+		list = append(list, strings.Clone(name))
+	}
+	slices.Sort(list)
+	list = slices.Compact(list)
+	return slices.Clone(list[:min(len(list), limits.NamedTenants)])
+}
+
+// countSettings notes in their watches that an operator has changed some tenants' quota or home, or with a sign of -1 takes that back.
+func (l *ledger) countSettings(c *change, e *shardpb.Entry, sign int64) {
+	count := func(tenant string, quotas, moves int64) {
+		if w := c.watchOf(tenant); len(w.Periods) > 0 {
+			period := w.Periods[len(w.Periods)-1]
+			period.Quotas, period.Moves = period.Quotas+quotas, period.Moves+moves
+			c.set(c.named(tableWatches, tenant), codec.Encode(w))
+		}
+	}
+	switch {
+	case !c.state.Watching || e.Restored:
+	case e.Kind == shardpb.Kind_KIND_QUOTA:
+		count(e.Tenant, sign, 0)
+	case e.Kind == shardpb.Kind_KIND_MOVE:
+		for _, h := range e.Handovers {
+			if h.Home != h.WasHome {
+				count(h.Tenant, 0, sign)
+			}
+		}
+	}
+}
+
+// restoreSettings makes a stranded change of a quota or of homes again. The entry has its term.
+func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
+	if stranded.Kind == shardpb.Kind_KIND_QUOTA {
+		if c.mayRestore(stranded.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetQuotas) {
+			was := c.current(stranded.Tenant).quota.maxBytes()
+			rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: stranded.Tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true})
+		}
+		return
+	}
+	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true}
+	for _, h := range stranded.Handovers {
+		if t := c.current(h.Tenant); h.Owner == h.WasOwner && t.home != h.Home && c.mayRestore(h.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetMoves) {
+			e.Handovers = append(e.Handovers, t.handOver(h.Tenant, h.Home, t.owner, t.epoch))
+		}
+	}
+	if len(e.Handovers) > 0 {
+		rs.outbox.append(c, e)
+	}
+}
+
+// mayRestore reports whether a tenant is surely the one that had a setting changed in some term, and has had no such change since.
+func (c *change) mayRestore(tenant string, term uint64, changes func(*shardpb.WatchPeriod) int64) bool {
+	t, w := c.current(tenant), c.watchOf(tenant)
+	since := slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term <= term })
+	return t.exists() && t.owner == c.here && len(since) > 0 && !slices.ContainsFunc(since, func(p *shardpb.WatchPeriod) bool { return changes(p) > 0 }) &&
+		!slices.ContainsFunc(w.Creations, func(name []byte) bool {
+			creation := &shardpb.Item{}
+			return !c.load(c.item(name), creation) || creation.State == discarded || creation.State == open && !judgeCreation(creation, t).made
+		})
+}

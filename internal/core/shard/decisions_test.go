@@ -1,0 +1,27 @@
+package shard
+
+import (
+	"fmt"
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// West owns acme since a takeover, and a move makes West its home. East takes over before it has heard of that.
+func TestAStrandedChangeOfHomeIsMadeAgain(t *testing.T) {
+	east, west := peerShards(t)
+	west.takeOver()
+	west.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: &shardpb.Move{Order: 1, To: pb.West, Tenants: []string{"acme"}}}})
+	east.takeOverIn(3)
+	west.rejoin(east)
+	east.deliver(west, east.ShardState().Outbox.End)
+	for _, l := range []*lone{east, west} {
+		tenant, _ := l.Read(&pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "acme"}}})
+		takeovers, _ := l.Read(&pb.Request{Body: &pb.Request_ListTakeovers{ListTakeovers: &pb.ListTakeoversRequest{}}})
+		got := fmt.Sprint(tenant.GetTenant().GetHome().Name(), " ", tenant.GetTenant().GetOwner().Name(), " ", takeovers.GetListTakeovers().GetItems()[0].UndoneSettingsOf)
+		if want := "west east [acme]"; got != want {
+			t.Errorf("in %s the home, the owner and the names are %q, want %q", l.region.Name(), got, want)
+		}
+	}
+}
