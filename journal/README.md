@@ -185,6 +185,13 @@ what that cost and which test shows it.
 - [46. A repeat for both regions was refused in a cut](bugs/46-a-repeat-for-both-regions-was-refused-in-a-cut.md)
 - [48. Smaller wrong answers](bugs/48-smaller-wrong-answers.md)
 - [70. A revoked token kept its streams](bugs/70-a-revoked-token-kept-its-streams.md)
+- [06. A stranded replay undid the replay of a newer write](bugs/06-a-stranded-replay-undid-a-newer-write.md)
+- [07. A replay undid a client's retry](bugs/07-a-replay-undid-a-clients-retry.md)
+- [08. An older use of its idempotency key superseded a stranded write](bugs/08-an-older-use-of-a-key-superseded-a-write.md)
+- [23. A takeover undid a discard, a quota or a move that had been acknowledged](bugs/23-a-takeover-undid-decisions.md)
+- [41. A write that was retried stayed open after a long cut, and was made twice](bugs/41-a-retried-write-was-made-twice.md)
+- [47. The ledger misjudged replays](bugs/47-the-ledger-misjudged-replays.md)
+- [51. Nodes panicked](bugs/51-nodes-panicked.md)
 
 ## Old words and new
 

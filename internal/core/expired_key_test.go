@@ -121,7 +121,6 @@ func TestARetryClosesItsItemThoughItsKeyHasExpired(t *testing.T) {
 }
 
 func TestTheRetryOfAFiledWriteIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
-	t.Parallel()
 	c, _ := strandUnderAnExpiredKey(t, put("acme", "a", "1", "hourly-job"))
 	c.bringBack(east)
 	c.must(west, put("acme", "a", "1", "hourly-job"))

@@ -31,7 +31,7 @@ record is `unknown`. With no watch in a shard, a write pays for one test of a bo
 A watch may not end as soon as its last item is closed. A discard can be stranded like any write, and the item is then open again.
 
 **What still counts as clean.** If an operator forces the first write of a run over a later write, the rest of the run replays without force.
-They overwrite only that replay.
+They overwrite only that replay. (That was wrong, and [is no longer so](../bugs/47-the-ledger-misjudged-replays.md).)
 
 ## Two wrong guesses, both found by the simulator
 

@@ -70,6 +70,28 @@ func (t *tenant) replaysEarlierEpoch(survivor, w *write) bool {
 		items[0].item.State == pb.StrandedState_STRANDED_STATE_REPLAYED
 }
 
+// replacesNothingLater reports whether a surviving write is surely a replay of a write from before w's epoch, and
+// so is every write that it replaced since w's branch left the trunk, and every write that those replaced. A forced one
+// must have replaced nothing since, because it may have been made out of order, or over a delete that only the winner of two rivals saw.
+func (t *tenant) replacesNothingLater(survivor, w *write) bool {
+	for pending, seen := []*write{survivor}, map[*write]bool{}; len(pending) > 0; pending = pending[1:] {
+		next := pending[0]
+		if !t.replaysEarlierEpoch(next, w) {
+			return false
+		}
+		for _, op := range next.ops {
+			replaced, sure := t.trunk.at(op.Key, next.seq-1)
+			if !sure || next.intent.forced() && (replaced.seq() > w.line.fork || t.rivalMayFollow(0)) {
+				return false
+			}
+			if replaced.seq() > w.line.fork && !seen[replaced.write] {
+				pending, seen[replaced.write] = append(pending, replaced.write), true
+			}
+		}
+	}
+	return true
+}
+
 // checkConflict judges what the final ledger says a replay of an item would meet.
 func (t *tenant) checkConflict(w *write) {
 	says := w.item.Conflict
@@ -93,20 +115,24 @@ func (t *tenant) checkConflict(w *write) {
 	if says == 0 && t.info == nil {
 		t.violate(ruleConflict, "an item has no conflict, though its tenant does not exist", w.item)
 	}
-	if !t.mayConflict(w) {
+	// A stranded replay has the conflicts of the item that was replayed, as well as its own.
+	original := func(of *write) bool {
+		return of.item != nil && of.epoch < w.epoch && len(t.resolves[of.item.Id]) > 0 && of.mayRepeat(w) && t.mayConflict(of, says, w.item.ConflictKey)
+	}
+	if !t.mayConflict(w, says, w.item.ConflictKey) && !slices.ContainsFunc(t.writes, original) {
 		t.violate(ruleConflict, "an item has a conflict that nothing accounts for", w.item)
 	}
 }
 
-// mayConflict reports whether the history has a reason for an item's conflict.
-func (t *tenant) mayConflict(w *write) bool {
+// mayConflict reports whether the history has a reason for a conflict of a stranded write's.
+func (t *tenant) mayConflict(w *write, conflict pb.StrandedConflict, key string) bool {
 	if t.disksLostSince(0) {
 		return true
 	}
-	switch key := w.item.ConflictKey; w.item.Conflict {
+	switch conflict {
 	case pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN:
 		last, sure := t.trunk.at(key, t.trunk.end())
-		return !sure || last.seq() > w.line.fork && !t.replaysEarlierEpoch(last.write, w)
+		return !sure || last.seq() > w.line.fork && !t.replacesNothingLater(last.write, w)
 	case pb.StrandedConflict_STRANDED_CONFLICT_EARLIER:
 		found, _ := w.line.at(key, w.seq-1)
 		return found.seq() > w.line.fork || key == "" && t.hasCreation(pb.StrandedState_STRANDED_STATE_OPEN)

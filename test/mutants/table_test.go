@@ -176,6 +176,26 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestALaterBranchDoesNotReplayOverAWriteThatFollowedIt"},
 	},
 	{
+		"order a stranded replay by its own epoch",
+		[]edit{{"shard/conflict.go", "v.conflict == noConflict && original != item", "false"}},
+		catcher{"internal/core/shard", "TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger"},
+	},
+	{
+		"judge only a record's last write, and not what that replaced",
+		[]edit{{"shard/conflict.go", " || replacedBy(remade) > j.fork", ""}},
+		catcher{"internal/core/shard", "TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger"},
+	},
+	{
+		"take an older use of a key for a retry",
+		[]edit{{"shard/namesakes.go", "return s.precedesFork(r, item) || ", "return "}},
+		catcher{"internal/core", "TestAnOlderUseOfAKeySupersedesNoStrandedWrite"},
+	},
+	{
+		"acknowledge a discard that the other region lacks",
+		[]edit{{"frontdoor/router/write.go", "body.Resolve.Discard && !otherDeposed", "false"}},
+		catcher{"internal/core", "TestAStrandedDiscardIsMadeAgain"},
+	},
+	{
 		"let a stranded replay outlive the discard of its item",
 		[]edit{{"shard/ledger.go", "item.ReplayOf = e.Resolutions[i].Item", ""}},
 		catcher{"internal/core", "TestADiscardClosesEveryItemOfItsWrite"},

@@ -89,6 +89,7 @@ func TestTombstonesOutliveADiscardThatIsStranded(t *testing.T) {
 	// Once East has filed the discards it makes them again. Until then the items are open in both regions.
 	west.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: east.ShardState().CloneVT(), Echo: west.ShardState().Incarnation}}})
 	west.do(UndoStep(0))
+	east.deliver(west, east.ShardState().Outbox.End)
 	bothSay(t, east, east, conflictWritten, noConflict)
 	bothSay(t, west, west, conflictWritten, noConflict, noConflict)
 }

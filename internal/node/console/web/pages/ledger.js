@@ -74,6 +74,7 @@ function prospect({ kind, conflict, conflict_key: key, before_unknown, outcome_u
     earlier: awaited ? `It builds on seq ${count(awaited.seq)}: decide on that first.` : 'It builds on a stranded write that has not been replayed.',
     key: 'A different write has since used its idempotency key.',
     tenant: 'The tenant that it was written to was not created again.',
+    quota: 'It would take the tenant past its quota, even by force.',
   }[conflict] ?? 'Its records are as it found them.';
 }
 
