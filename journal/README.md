@@ -192,6 +192,8 @@ what that cost and which test shows it.
 - [41. A write that was retried stayed open after a long cut, and was made twice](bugs/41-a-retried-write-was-made-twice.md)
 - [47. The ledger misjudged replays](bugs/47-the-ledger-misjudged-replays.md)
 - [51. Nodes panicked](bugs/51-nodes-panicked.md)
+- [42. A stale follower called an empty ledger complete](bugs/42-a-stale-follower-called-the-ledger-complete.md)
+- [44. A log's follower was sent back to its start](bugs/44-a-logs-follower-was-sent-back.md)
 
 ## Old words and new
 

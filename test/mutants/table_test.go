@@ -272,12 +272,12 @@ var mutants = []mutant{
 	},
 	{
 		"trim ahead of the other region",
-		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, ap.undos.unneeded(c))", "oldest.OutboxEnd"}},
+		[]edit{{"shard/retention.go", "min(through, ap.undos.unneeded(c))", "max(through, oldest.OutboxEnd)"}},
 		catcher{"internal/core", "TestLogsAreTrimmedOnlyBehindTheOtherRegion"},
 	},
 	{
 		"trim an entry that an undo refers to",
-		[]edit{{"shard/retention.go", "min(oldest.OutboxEnd, ap.undos.unneeded(c))", "min(oldest.OutboxEnd, a.UndoFloor)"}},
+		[]edit{{"shard/retention.go", "min(through, ap.undos.unneeded(c))", "min(max(through, oldest.OutboxEnd), a.UndoFloor)"}},
 		catcher{"internal/core/shard", "TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo"},
 	},
 	{
@@ -724,7 +724,7 @@ var mutants = []mutant{
 	},
 	{
 		"expire keys while a region is deposed",
-		[]edit{{"shard/retention.go", "unmatched := a.ForkOpen() || a.CatchingUp() || ", "unmatched := "}},
+		[]edit{{"shard/retention.go", "c.holdGenerations(); ", ""}},
 		catcher{"internal/core/shard", "TestIdempotencyKeysAreKeptWhileARegionIsDeposed"},
 	},
 	{

@@ -93,10 +93,11 @@ func (s *bloomFilter) complete(stored *bloomFilter) {
 	s.filters, s.partial = append(stored.filters, s.filters...), false
 }
 
-func (s *bloomFilter) dropBefore(generation uint32) {
+// drop forgets the generations from first up to end.
+func (s *bloomFilter) drop(first, end uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.filters = slices.DeleteFunc(s.filters, func(f *filter) bool { return f.generation < generation })
+	s.filters = slices.DeleteFunc(s.filters, func(f *filter) bool { return first <= f.generation && f.generation < end })
 }
 
 func (s *Shard) rebuildBloomFilters() {

@@ -15,7 +15,7 @@ func TestTheBloomFilterHoldsWhatWasAddedAndLittleElse(t *testing.T) {
 		[]*bloomFilter{s, stored}[i%2].add(uint32(i*2/keys), hashKey("acme", fmt.Sprint(i)))
 	}
 	s.complete(stored)
-	s.dropBefore(1)
+	s.drop(0, 1)
 
 	through := 0
 	for i := range keys {

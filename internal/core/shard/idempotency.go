@@ -12,6 +12,9 @@ import (
 // Idempotency records are stored by generation, so that the oldest go in one range deletion, and compaction only
 // rewrites the newest. Each is kept for at least four whole generations: an hour, and a margin for a
 // leader whose clock runs fast.
+//
+// Stranded writes are matched with their retries only when the deposed region returns, which may be weeks after a takeover. Those
+// retries came within an hour of it. So the generations of the hour before it and the hour after are held until then, and no others.
 const (
 	generationAge   = 15*time.Minute + 30*time.Second
 	liveGenerations = 5
@@ -58,7 +61,7 @@ func spareKey(key string, fingerprint uint64) string {
 
 // MayRemember reports false if no write with this idempotency key has been applied here. It reads only memory.
 func (s *Shard) MayRemember(tenant, key string) bool {
-	for range s.idempotencyRecords.generationsWith(hashKey(tenant, key), s.state.IdempotencyGeneration) {
+	for range s.idempotencyRecords.generationsWith(hashKey(tenant, key), s.state) {
 		return key != ""
 	}
 	return false
@@ -72,9 +75,9 @@ func (s *Shard) Remembers(tenant, key string) (found bool) {
 
 // findIdempotencyRecord asks the store for every generation, since a reader has no Bloom filter.
 func (r *reading) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
-	h, newest := hashKey(tenant, key), r.shard.ahead.Load().idempotencyGeneration
-	for back := range min(newest+1, liveGenerations) {
-		if found := parseIdempotencyRecord(r.get(r.idempotencyRecord(newest-back, h))); found != nil {
+	h, v := hashKey(tenant, key), r.shard.ahead.Load()
+	for generation := range keptGenerations(v.idempotencyGeneration, v.heldGenerations) {
+		if found := parseIdempotencyRecord(r.get(r.idempotencyRecord(generation, h))); found != nil {
 			return found
 		}
 	}
@@ -86,7 +89,7 @@ func (c *change) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
 		return nil
 	}
 	h := hashKey(tenant, key)
-	for generation := range c.bloomFilter.generationsWith(h, c.state.IdempotencyGeneration) {
+	for generation := range c.bloomFilter.generationsWith(h, c.state) {
 		if r := parseIdempotencyRecord(c.get(c.idempotencyRecord(generation, h))); r != nil {
 			return r
 		}
@@ -96,15 +99,34 @@ func (c *change) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
 
 // generationsWith yields the generations that are worth looking in, newest first. Nearly every key is
 // new, and then there are none.
-func (s *bloomFilter) generationsWith(h keyHash, newest uint32) func(yield func(uint32) bool) {
+func (s *bloomFilter) generationsWith(h keyHash, state *shardpb.State) func(yield func(uint32) bool) {
 	return func(yield func(uint32) bool) {
-		for back := range min(newest+1, liveGenerations) {
-			if s.mayHold(newest-back, h) && !yield(newest-back) {
+		for generation := range keptGenerations(state.IdempotencyGeneration, state.HeldGenerations) {
+			if s.mayHold(generation, h) && !yield(generation) {
 				return
 			}
 		}
 	}
 }
+
+// keptGenerations yields the live generations and then the held ones, newest first.
+func keptGenerations(newest uint32, held *shardpb.HeldGenerations) func(yield func(uint32) bool) {
+	return func(yield func(uint32) bool) {
+		oldest := oldestLive(newest)
+		for end := newest + 1; end > oldest; end-- {
+			if !yield(end - 1) {
+				return
+			}
+		}
+		for end := min(oldest, held.GetEnd()); end > held.GetFirst(); end-- {
+			if !yield(end - 1) {
+				return
+			}
+		}
+	}
+}
+
+func oldestLive(newest uint32) uint32 { return max(newest+1, liveGenerations) - liveGenerations }
 
 func (c *change) keepIdempotencyRecord(tenant, key string, r idempotencyRecord) {
 	h := hashKey(tenant, key)
@@ -114,18 +136,31 @@ func (c *change) keepIdempotencyRecord(tenant, key string, r idempotencyRecord) 
 
 func (c *change) dropIdempotencyRecord(tenant, key string) {
 	h := hashKey(tenant, key)
-	for generation := range c.bloomFilter.generationsWith(h, c.state.IdempotencyGeneration) {
+	for generation := range c.bloomFilter.generationsWith(h, c.state) {
 		c.delete(c.idempotencyRecord(generation, h))
 	}
 }
 
-// nextGeneration begins one, and drops the oldest.
+// holdGenerations begins, extends or ends the hold for a deposed region's writes.
+func (c *change) holdGenerations() {
+	a, state := c.shardState, c.state
+	switch held := state.HeldGenerations; {
+	case !a.ForkOpen() && !a.CatchingUp() && state.MatchFrom == nil:
+		state.HeldGenerations = nil
+	case a.ForkOpen() && held.GetTerm() != a.Term:
+		state.HeldGenerations = &shardpb.HeldGenerations{Term: a.Term, First: oldestLive(state.IdempotencyGeneration), End: state.IdempotencyGeneration + liveGenerations}
+		if held != nil {
+			state.HeldGenerations.First = held.First
+		}
+	}
+}
+
+// nextGeneration begins one, and drops those that are neither live nor held.
 func (c *change) nextGeneration() {
 	c.state.IdempotencyGeneration++
 	c.state.GenerationBeganMs = c.state.AgeMs
-	if newest := c.state.IdempotencyGeneration; newest >= liveGenerations {
-		oldest := newest - liveGenerations + 1
-		c.deleteRange(c.start(tableIdempotencyRecords, 0), c.idempotencyRecord(oldest, keyHash{}))
-		c.bloomFilter.dropBefore(oldest)
+	if first, end := c.state.HeldGenerations.GetEnd(), oldestLive(c.state.IdempotencyGeneration); first < end {
+		c.deleteRange(c.idempotencyRecord(first, keyHash{}), c.idempotencyRecord(end, keyHash{}))
+		c.bloomFilter.drop(first, end)
 	}
 }

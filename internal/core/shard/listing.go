@@ -85,7 +85,7 @@ func (r *reading) describeListed(name []byte, item *shardpb.Item) *pb.StrandedWr
 }
 
 func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb.ListStrandedResponse {
-	list, room, work := &pb.ListStrandedResponse{Complete: r.view.LedgerComplete()}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
+	list, room, work := &pb.ListStrandedResponse{Complete: r.view.leading && r.view.LedgerComplete()}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
 	r.scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {
 			list.Next = idSpelling.EncodeToString(r.rest(key))

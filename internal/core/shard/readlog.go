@@ -27,16 +27,29 @@ func (r *reading) entries(origin pb.Region, first, last uint64, items, size int)
 	return entries
 }
 
+// logCursor returns the offset after which to read. Of a mark and an offset the later counts, since a page's cursor may be sent beside
+// the mark that the page was asked for with.
 func logCursor(log *ownership.Log, q *pb.ReadLogRequest) uint64 {
-	switch {
-	case q.Mark != "":
-		p, _ := ownership.ParseToken(pb.LogName(q.Origin, q.Shard), q.Mark) // a token whose tenant is the log
-		return p.Offset
-	case q.After != nil:
-		return *q.After
-	default:
+	if q.Mark == "" && q.After == nil {
 		return log.Trimmed
 	}
+	p, _ := ownership.ParseToken(pb.LogName(q.Origin, q.Shard), q.Mark) // a token whose tenant is the log
+	return max(p.Offset, q.GetAfter())
+}
+
+// markAt returns the mark of a reader that has the log up to an offset. Past this replica's end it has no incarnation, and says no more than the offset.
+func (r *reading) markAt(q *pb.ReadLogRequest, offset uint64) string {
+	name := pb.LogName(q.Origin, q.Shard)
+	if p, given := ownership.ParseToken(name, q.Mark); given && p.Offset == offset && p.Incarnation != 0 {
+		return q.Mark
+	}
+	if offset == 0 {
+		return "" // which asks for the log from its start
+	}
+	if offset > r.view.Log(q.Origin).End {
+		return ownership.Position{Origin: q.Origin, Offset: offset}.Token(name)
+	}
+	return r.view.Position(q.Origin, offset).Token(name)
 }
 
 // strayed tells a reader whose place is no longer in the log. One whose place is there, but stranded,
@@ -48,10 +61,11 @@ func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 		if authenticity == ownership.Forged || p.Origin != q.Origin {
 			return pb.Errorf(pb.Code_CODE_INVALID, "the mark is damaged, or is of another log; send it exactly as it was given")
 		}
-		if !log.Has(p.Incarnation, p.Offset) {
+		if p.Incarnation != 0 && !log.Has(p.Incarnation, p.Offset) {
 			fate = r.view.Fate(p)
 		}
-	} else if q.Origin != r.view.Region && r.view.ForkOpen() && q.GetAfter() > log.End {
+	}
+	if fate == ownership.Served && q.Origin != r.view.Region && r.view.ForkOpen() && logCursor(log, q) > log.End {
 		fate = ownership.Stranded
 	}
 	switch fate {
@@ -75,9 +89,9 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 	}
 	log := r.view.Log(q.Origin)
 	after := logCursor(log, q)
-	page := &pb.ReadLogResponse{End: log.End, Mark: q.Mark}
+	page := &pb.ReadLogResponse{End: log.End}
 	if after >= log.End {
-		r.answer = Early
+		r.answer, page.Mark = Early, r.markAt(q, after)
 		return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
 	}
 	room := newPage(q.Limit)
@@ -99,7 +113,7 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		}
 		return pb.Errorf(pb.Code_CODE_TRIMMED, "the log no longer has the entries after offset %d; read it from its start, and the records for the rest", after).Response()
 	}
-	page.Mark = r.view.Position(q.Origin, after+uint64(len(page.Items))).Token(pb.LogName(q.Origin, q.Shard))
+	page.Mark = r.markAt(q, after+uint64(len(page.Items)))
 	return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
 }
 

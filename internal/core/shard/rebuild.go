@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -279,11 +280,17 @@ func (r *rebuilding) remakeFromCommit(commit *pb.CommitRequest) {
 		return
 	}
 	for _, src := range r.banks() {
-		var oldest uint32
 		start, end := src.table(tableIdempotencyRecords)
-		src.scan(start, end, func(key, _ []byte) bool { oldest = binary.BigEndian.Uint32(src.rest(key)); return false })
-		for later := range uint32(liveGenerations) {
-			if answer := parseIdempotencyRecord(src.get(src.idempotencyRecord(oldest+later, hashKey(commit.Tenant, commit.IdempotencyKey)))); answer != nil {
+		for {
+			generation, found := uint32(0), false
+			src.scan(start, end, func(key, _ []byte) bool {
+				generation, found = binary.BigEndian.Uint32(src.rest(key)), true
+				return false
+			})
+			if start = src.idempotencyRecord(generation+1, keyHash{}); !found || generation == math.MaxUint32 {
+				break
+			}
+			if answer := parseIdempotencyRecord(src.get(src.idempotencyRecord(generation, hashKey(commit.Tenant, commit.IdempotencyKey)))); answer != nil {
 				r.remake(answer.origin, answer.offset, &shardpb.Entry{Tenant: commit.Tenant, Ops: commit.Ops, Epoch: answer.epoch, Seq: answer.seq})
 			}
 		}

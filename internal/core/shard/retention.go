@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -17,11 +18,9 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 	}
 	c.restated = true
 	state.AgeMs += t.ElapsedMs
-	logged := t.LoggedBytes
-	if n := len(state.Milestones); n > 0 {
-		logged += state.Milestones[n-1].LoggedBytes
-	}
-	state.Milestones = append(state.Milestones, &shardpb.Milestone{AgeMs: state.AgeMs, OutboxEnd: a.Outbox.End, InboxEnd: a.Inbox.End, LoggedBytes: logged})
+	state.OwedBytes += t.OwedBytes
+	ap.undos.deliver(c, t.Term, t.Delivered)
+	logged := c.addMilestone(t.LoggedBytes)
 	expired := func(m *shardpb.Milestone) bool {
 		return m.AgeMs+t.RetentionMs <= state.AgeMs || logged-m.LoggedBytes > t.WindowBytes
 	}
@@ -29,12 +28,15 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 		state.Milestones = state.Milestones[1:]
 	}
 
-	state.OwedBytes += t.OwedBytes
-	ap.undos.deliver(c, t.Term, t.Delivered)
 	ap.undos.dropUndos(c)
 	ap.ledger.endWatches(c)
 	if oldest := state.Milestones[0]; expired(oldest) {
-		ap.logs.trim(c, c.here, min(oldest.OutboxEnd, ap.undos.unneeded(c)))
+		// An entry's retention counts from its delivery, unless what waited for that is more than the window may hold.
+		through := oldest.Delivered
+		if logged-oldest.LoggedBeforeUndelivered > t.WindowBytes {
+			through = oldest.OutboxEnd
+		}
+		ap.logs.trim(c, c.here, min(through, ap.undos.unneeded(c)))
 		ap.logs.trim(c, c.here.Other(), oldest.InboxEnd)
 	}
 	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.ForkOpen() {
@@ -48,11 +50,29 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 		ap.logs.abandonOutbox(c)
 	}
 
-	// Idempotency records do not expire while stranded writes are yet to be matched with their retries.
-	unmatched := a.ForkOpen() || a.CatchingUp() || state.MatchFrom != nil
-	if state.AgeMs-state.GenerationBeganMs >= uint64(generationAge.Milliseconds()) && !unmatched {
+	// Idempotency records do not expire while older items are being matched with their retries.
+	unmatched := a.CatchingUp() || state.MatchFrom != nil
+	if c.holdGenerations(); state.AgeMs-state.GenerationBeganMs >= uint64(generationAge.Milliseconds()) && !unmatched {
 		c.nextGeneration()
 	}
+}
+
+// addMilestone notes where the logs end, and returns the bytes that have ever been logged.
+func (c *change) addMilestone(grownBytes uint64) (logged uint64) {
+	a, state := c.shardState, c.state
+	m := &shardpb.Milestone{AgeMs: state.AgeMs, OutboxEnd: a.Outbox.End, InboxEnd: a.Inbox.End, LoggedBytes: grownBytes, Delivered: a.UndoFloor}
+	if n := len(state.Milestones); n > 0 {
+		m.LoggedBytes += state.Milestones[n-1].LoggedBytes
+		m.LoggedBeforeUndelivered = state.Milestones[n-1].LoggedBeforeUndelivered
+	}
+	state.Milestones = append(state.Milestones, m)
+	for _, earlier := range slices.Backward(state.Milestones) {
+		if earlier.OutboxEnd <= m.Delivered {
+			m.LoggedBeforeUndelivered = earlier.LoggedBytes
+			break
+		}
+	}
+	return m.LoggedBytes
 }
 
 // trim does nothing in the replay of a reassembled state, since the other region is known to have only what the checkpoints had trimmed.
@@ -75,8 +95,9 @@ func (s *Shard) Tick(t *shardpb.Tick, replicas int) *shardpb.Command {
 	return &shardpb.Command{Body: &shardpb.Command_Tick{Tick: t}}
 }
 
-// Retains reports whether either log has entries, which ticks will in time trim.
+// Retains reports whether either log has entries, which ticks will in time trim. It also does while a region is deposed,
+// when the outbox may be dropped at every tick and the idempotency records must still age.
 func (s *Shard) Retains() bool {
 	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
-	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox)
+	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil
 }

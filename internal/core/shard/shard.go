@@ -208,11 +208,12 @@ func (s *Shard) Report() *pb.ShardStatus {
 		Shard: s.ID, State: "serving", Term: ownership.Term(a.Term).Number(), RaftTerm: s.status.RaftTerm,
 		Tenants: uint64(s.census.all), TenantsOwned: uint64(s.census.owned), TenantsAway: uint64(s.census.away),
 		StrandedOpen: s.state.StrandedOpen - s.state.CreationsOpen, CreationsOpen: s.state.CreationsOpen,
-		StrandedComplete: a.LedgerComplete(), LossesOpen: openLosses(s.state.Losses), Alarm: s.state.Alarm,
+		LossesOpen: openLosses(s.state.Losses), Alarm: s.state.Alarm,
 		Ruler: ownership.Term(a.Term).Founder(), TakeoverId: a.TakeoverId, BacklogEvents: a.Outbox.End - a.UndoFloor,
 	}
 	if s.status.Leading {
 		report.Leader, report.Stalled = s.m.Self().Name, s.group.Stalled()
+		report.StrandedComplete = a.LedgerComplete() // A follower may have missed a whole takeover.
 	}
 	switch {
 	case a.Halted:

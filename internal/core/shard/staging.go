@@ -126,7 +126,7 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	a.Entrusted = nil
 	rc.confirm(c)
 	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = survivor.StrandedOpen, survivor.CreationsOpen, survivor.StrandedStates
-	state.Takeovers, state.IdempotencyGeneration = survivor.Takeovers, survivor.IdempotencyGeneration
+	state.Takeovers, state.IdempotencyGeneration, state.HeldGenerations = survivor.Takeovers, survivor.IdempotencyGeneration, nil
 	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
 	rc.ledger.reviewWatches(c)
 	loss := state.Loss

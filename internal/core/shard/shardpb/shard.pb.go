@@ -2898,6 +2898,8 @@ type State struct {
 	Milestones            []*Milestone `protobuf:"bytes,7,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	IdempotencyGeneration uint32       `protobuf:"varint,8,opt,name=idempotency_generation,json=idempotencyGeneration,proto3" json:"idempotency_generation,omitempty"`
 	GenerationBeganMs     uint64       `protobuf:"varint,9,opt,name=generation_began_ms,json=generationBeganMs,proto3" json:"generation_began_ms,omitempty"`
+	// Set while a fork is open: generations that are kept past their time. See idempotency.go.
+	HeldGenerations *HeldGenerations `protobuf:"bytes,120,opt,name=held_generations,json=heldGenerations,proto3" json:"held_generations,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the survivor's replicas, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -3070,6 +3072,13 @@ func (x *State) GetGenerationBeganMs() uint64 {
 		return x.GenerationBeganMs
 	}
 	return 0
+}
+
+func (x *State) GetHeldGenerations() *HeldGenerations {
+	if x != nil {
+		return x.HeldGenerations
+	}
+	return nil
 }
 
 func (x *State) GetCommon() uint64 {
@@ -3255,6 +3264,67 @@ func (x *Replay) GetStateLost() bool {
 	return false
 }
 
+// HeldGenerations are those from first up to end, for the takeover of a term.
+type HeldGenerations struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	First         uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	End           uint32                 `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldGenerations) Reset() {
+	*x = HeldGenerations{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldGenerations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldGenerations) ProtoMessage() {}
+
+func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
+func (*HeldGenerations) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *HeldGenerations) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *HeldGenerations) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *HeldGenerations) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 type TakeoverRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -3268,7 +3338,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3350,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3363,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -3346,7 +3416,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3428,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3441,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -3422,14 +3492,17 @@ type Milestone struct {
 	OutboxEnd uint64                 `protobuf:"varint,2,opt,name=outbox_end,json=outboxEnd,proto3" json:"outbox_end,omitempty"`
 	InboxEnd  uint64                 `protobuf:"varint,3,opt,name=inbox_end,json=inboxEnd,proto3" json:"inbox_end,omitempty"`
 	// The sum of all ticks' logged bytes.
-	LoggedBytes   uint64 `protobuf:"varint,4,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoggedBytes uint64 `protobuf:"varint,4,opt,name=logged_bytes,json=loggedBytes,proto3" json:"logged_bytes,omitempty"`
+	// How far the other region had the outbox, and that sum when the outbox last ended no later.
+	Delivered               uint64 `protobuf:"varint,5,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	LoggedBeforeUndelivered uint64 `protobuf:"varint,6,opt,name=logged_before_undelivered,json=loggedBeforeUndelivered,proto3" json:"logged_before_undelivered,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3514,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3527,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -3485,6 +3558,20 @@ func (x *Milestone) GetLoggedBytes() uint64 {
 	return 0
 }
 
+func (x *Milestone) GetDelivered() uint64 {
+	if x != nil {
+		return x.Delivered
+	}
+	return 0
+}
+
+func (x *Milestone) GetLoggedBeforeUndelivered() uint64 {
+	if x != nil {
+		return x.LoggedBeforeUndelivered
+	}
+	return 0
+}
+
 type LossRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One more than the highest that its shard knew of. It orders losses without a clock.
@@ -3496,7 +3583,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3595,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3608,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -3547,7 +3634,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3559,7 +3646,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3572,7 +3659,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -3592,7 +3679,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3604,7 +3691,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3617,7 +3704,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -3881,8 +3968,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xc3\n" +
-	"\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\x8f\v\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -3903,7 +3989,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"milestones\x18\a \x03(\v2\x19.homeport.shard.MilestoneR\n" +
 	"milestones\x125\n" +
 	"\x16idempotency_generation\x18\b \x01(\rR\x15idempotencyGeneration\x12.\n" +
-	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12\x16\n" +
+	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12J\n" +
+	"\x10held_generations\x18x \x01(\v2\x1f.homeport.shard.HeldGenerationsR\x0fheldGenerations\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
@@ -3934,7 +4021,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"stopped_at\x18\x02 \x01(\x04R\tstoppedAt\x12\x1d\n" +
 	"\n" +
-	"state_lost\x18\x03 \x01(\bR\tstateLost\"\x9c\x01\n" +
+	"state_lost\x18\x03 \x01(\bR\tstateLost\"M\n" +
+	"\x0fHeldGenerations\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\rR\x05first\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\rR\x03end\"\x9c\x01\n" +
 	"\x0eTakeoverRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
@@ -3947,13 +4038,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bgiven_up\x18\x05 \x01(\x04R\agivenUp\x12\x14\n" +
-	"\x05names\x18\x06 \x03(\tR\x05names\"\x81\x01\n" +
+	"\x05names\x18\x06 \x03(\tR\x05names\"\xdb\x01\n" +
 	"\tMilestone\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1d\n" +
 	"\n" +
 	"outbox_end\x18\x02 \x01(\x04R\toutboxEnd\x12\x1b\n" +
 	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd\x12!\n" +
-	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\"K\n" +
+	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\x12\x1c\n" +
+	"\tdelivered\x18\x05 \x01(\x04R\tdelivered\x12:\n" +
+	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"K\n" +
 	"\n" +
 	"LossRecord\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12%\n" +
@@ -3993,7 +4086,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -4027,24 +4120,25 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Namesakes)(nil),                  // 29: homeport.shard.Namesakes
 	(*State)(nil),                      // 30: homeport.shard.State
 	(*Replay)(nil),                     // 31: homeport.shard.Replay
-	(*TakeoverRecord)(nil),             // 32: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 33: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 34: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 35: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 36: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 37: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 38: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 39: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 40: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 41: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 42: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 43: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 44: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 45: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 46: homeport.v1.Loss
+	(*HeldGenerations)(nil),            // 32: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 33: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 34: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 35: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 36: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 37: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 38: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 39: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 40: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 41: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 42: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 43: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 44: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 45: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 46: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 47: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	38, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	39, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -4056,8 +4150,8 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	17, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	36, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	37, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	37, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	38, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	16, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
@@ -4066,51 +4160,52 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	9,  // 19: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
 	3,  // 20: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	2,  // 21: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	39, // 22: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	40, // 23: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	39, // 24: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	41, // 25: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	39, // 26: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	42, // 27: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	40, // 22: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	41, // 23: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	40, // 24: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	42, // 25: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	40, // 26: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	43, // 27: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	21, // 28: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	39, // 29: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	40, // 29: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
 	25, // 30: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
 	30, // 31: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	20, // 32: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
 	24, // 33: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,  // 34: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	43, // 35: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	44, // 35: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	22, // 36: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
 	23, // 37: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
 	24, // 38: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	44, // 39: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	45, // 39: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
 	25, // 40: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	39, // 41: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	39, // 42: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	39, // 43: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	39, // 44: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	39, // 45: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	45, // 46: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	40, // 41: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	40, // 42: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	40, // 43: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	40, // 44: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	40, // 45: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	46, // 46: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
 	21, // 47: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	39, // 48: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	45, // 49: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	40, // 48: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	46, // 49: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
 	27, // 50: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
 	28, // 51: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	42, // 52: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	32, // 53: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	33, // 54: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	35, // 55: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	34, // 56: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	44, // 57: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	31, // 58: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	44, // 59: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	46, // 60: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	35, // 61: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	43, // 52: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	33, // 53: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	34, // 54: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	36, // 55: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	35, // 56: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	32, // 57: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	45, // 58: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	31, // 59: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	45, // 60: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	47, // 61: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	36, // 62: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -4152,7 +4247,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
