@@ -152,10 +152,13 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 Reviews of `cd3f5b49` reproduced 70 bugs, and later ones are numbered from 71. Each page says how its bug showed, what caused it, how it was fixed,
 what that cost and which test shows it.
 
+- [13. A returning replica was erased with its unsent writes](bugs/13-a-returning-replica-was-erased-with-its-unsent-writes.md)
 - [14. A replaced node deleted its keys without asking](bugs/14-a-replaced-node-deleted-its-keys-without-asking.md)
 - [10. A restore trusted a stale copy](bugs/10-restore-trusted-a-stale-copy.md)
 - [11. A restore and an import missed a takeover that undid their work](bugs/11-restore-and-import-missed-a-takeover.md)
 - [12. A backup missed acknowledged writes](bugs/12-a-backup-missed-acknowledged-writes.md)
+- [16. An intact stranded write went to a file that nothing read](bugs/16-an-intact-write-went-to-a-file-that-nothing-read.md)
+- [21. The ledger was given writes that were in force, or never acknowledged](bugs/21-the-ledger-was-given-writes-in-force.md)
 - [24. Decisions on the ledger covered what was not shown](bugs/24-decisions-covered-what-was-not-shown.md)
 - [28. One node's settings decided for its region](bugs/28-one-nodes-settings-decided-for-its-region.md)
 - [29. An operator's word was carried out minutes after it was given](bugs/29-a-word-waited-for-hung-disks.md)

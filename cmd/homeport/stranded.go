@@ -170,6 +170,9 @@ func describeStranded(w *pb.StrandedWrite) string {
 		fmt.Fprintf(&text, "%s, epoch %d, seq %d: written %s, stranded in term %d\n",
 			w.Tenant, w.Epoch, w.Seq, moment(w.WrittenUnixMs), w.Term)
 	}
+	if w.MayBeInForce {
+		text.WriteString("The tenant may have this write already, so a forced replay may undo later ones.\n")
+	}
 	if w.Incomplete {
 		text.WriteString("It was made up from its records after damage, and may be only a part of what its client sent.\n")
 	}

@@ -291,7 +291,7 @@ func TestAStrandedWriteToAStandInHasAnUnknownConflict(t *testing.T) {
 }
 
 // The salvage waits for the only node that has a stranded write until that node is replaced, and then goes on without the write.
-func TestAReplacedNodePreservesWhatASalvageWentWithout(t *testing.T) {
+func TestAReplacedNodeFilesWhatASalvageWentWithout(t *testing.T) {
 	c := newClusterOf(t, 4, func(c *core.Config) { c.Shards, c.LogRetention, c.ReplaceAfter = 1, time.Second, 5*time.Minute })
 	c.create("acme", east)
 	c.must(east, put("acme", "a", scrambled("a"), ""))
@@ -318,11 +318,8 @@ func TestAReplacedNodePreservesWhatASalvageWentWithout(t *testing.T) {
 	c.Run(time.Minute)
 	c.converge()
 	equal(c, "that the replaced node still has its replica", hasShard(holder), false)
-	names, _ := holder.disk.List("data/copies/unsent")
-	equal(c, "that it has preserved the write", slices.ContainsFunc(names, func(name string) bool {
-		data, _ := holder.disk.UnsafeGetFileDataBuffer("data/copies/unsent/" + name)
-		return bytes.Contains(data, []byte(scrambled("x")))
-	}), true)
+	c.wantInForceOrFiled(west, "acme", "x")
+	equal(c, "the open items", c.status(west).StrandedOpen, fillers+1)
 }
 
 // East's stand-in is damaged on its three replicas, so its snapshot names the stand-in's checksum. West has found the record again.

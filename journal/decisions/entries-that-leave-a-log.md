@@ -2,6 +2,8 @@
 
 2027-01-05
 
+*Partly superseded:* bugs [13](../bugs/13-a-returning-replica-was-erased-with-its-unsent-writes.md) and [21](../bugs/21-the-ledger-was-given-writes-in-force.md) mend much of [what is left](#what-is-left).
+
 ## The problem
 
 [Repair never destroys](repair-never-destroys.md) held for the store, and not yet for the Raft log. A review on real processes showed two things.

@@ -342,12 +342,14 @@ type StrandedWrite struct {
 	// These documents were too large to show, or one of them is lost, so no op has one.
 	BeforeOmitted  bool `protobuf:"varint,18,opt,name=before_omitted,json=beforeOmitted,proto3" json:"before_omitted,omitempty"`
 	CurrentOmitted bool `protobuf:"varint,19,opt,name=current_omitted,json=currentOmitted,proto3" json:"current_omitted,omitempty"`
-	// It was rescued from a damaged Raft log, and its client may have been refused. It has no seq, token or term.
+	// It was rescued from a damaged Raft log, and its client may have been refused. It has no token or term, and as a rule no seq.
 	OutcomeUnknown bool `protobuf:"varint,20,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
 	// It was made up from its records after damage, so it may lack its deletes, its idempotency key and any put that was overwritten since.
 	Incomplete bool `protobuf:"varint,21,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Names the current documents that this answer shows, for ResolveRequest.if_current. Only an open item has it.
 	CurrentDigest string `protobuf:"bytes,30,opt,name=current_digest,json=currentDigest,proto3" json:"current_digest,omitempty"`
+	// It was rescued, and nothing tells whether the tenant has the write already. A forced replay may undo later writes.
+	MayBeInForce  bool `protobuf:"varint,70,opt,name=may_be_in_force,json=mayBeInForce,proto3" json:"may_be_in_force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,6 +536,13 @@ func (x *StrandedWrite) GetCurrentDigest() string {
 		return x.CurrentDigest
 	}
 	return ""
+}
+
+func (x *StrandedWrite) GetMayBeInForce() bool {
+	if x != nil {
+		return x.MayBeInForce
+	}
+	return false
 }
 
 // StrandedOp holds three documents. An empty one is absent.
@@ -3769,7 +3778,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06latest\x18\x04 \x01(\bR\x06latest\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\x84\x06\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xab\x06\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -3796,7 +3805,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x15 \x01(\bR\n" +
 	"incomplete\x12%\n" +
-	"\x0ecurrent_digest\x18\x1e \x01(\tR\rcurrentDigest\"\xc5\x01\n" +
+	"\x0ecurrent_digest\x18\x1e \x01(\tR\rcurrentDigest\x12%\n" +
+	"\x0fmay_be_in_force\x18F \x01(\bR\fmayBeInForce\"\xc5\x01\n" +
 	"\n" +
 	"StrandedOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +

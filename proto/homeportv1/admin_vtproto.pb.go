@@ -109,6 +109,7 @@ func (m *StrandedWrite) CloneVT() *StrandedWrite {
 	r.OutcomeUnknown = m.OutcomeUnknown
 	r.Incomplete = m.Incomplete
 	r.CurrentDigest = m.CurrentDigest
+	r.MayBeInForce = m.MayBeInForce
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*StrandedOp, len(rhs))
 		for k, v := range rhs {
@@ -1349,6 +1350,18 @@ func (m *StrandedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeInForce {
+		i--
+		if m.MayBeInForce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.CurrentDigest) > 0 {
 		i -= len(m.CurrentDigest)
@@ -4548,6 +4561,9 @@ func (m *StrandedWrite) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MayBeInForce {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6604,6 +6620,26 @@ func (m *StrandedWrite) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CurrentDigest = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeInForce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeInForce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14553,6 +14589,26 @@ func (m *StrandedWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CurrentDigest = stringValue
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeInForce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeInForce = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

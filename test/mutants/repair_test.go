@@ -44,17 +44,17 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: delete the keys of a replica that is left behind",
-		[]edit{{"raft/replica/erase.go", "er.giveUp(why, true, false)", "er.giveUp(why, false, false)"}},
+		[]edit{{"raft/replica/erase.go", "er.abandon(why, false)", "er.eraseKeysToo(why, nil)"}},
 		catcher{"internal/core/raft/replica", "TestAnErasedReplicaKeepsItsValuesUntilItIsReplaced"},
 	},
 	{
 		"repair: forget the entries of a log that is erased",
-		[]edit{{"raft/replica/erase.go", "er.log.keep(givenUp, &fragment{slots: er.log.slots})", ""}},
+		[]edit{{"raft/replica/erase.go", "l.setKept(append(l.head.Kept, stretches...))", ""}},
 		catcher{"internal/core/raft/replica", "TestWritesOfAReplicaThatAVouchLeftOutAreRescued"},
 	},
 	{
 		"repair: let the segments of an erased log be used again before a damaged value is sought in them",
-		[]edit{{"raft/replica/erase.go", "er.log.keep(givenUp, &fragment{slots: er.log.slots})", ""}},
+		[]edit{{"raft/replica/erase.go", "l.setKept(append(l.head.Kept, stretches...))", ""}},
 		catcher{"internal/core/raft/replica", "TestAnErasedReplicaKeepsItsEntriesUntilItIsReplaced"},
 	},
 	{
@@ -304,7 +304,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: drop the log of a replica that is left behind, if the group is placed elsewhere",
-		[]edit{{"raft/replica/erase.go", "(keepKeys || !er.verifier.unplaced())", "!er.verifier.unplaced()"}},
+		[]edit{{"raft/replica/erase.go", "forked || len(er.log.head.Kept) > 0", "forked || len(er.log.head.Kept) > 0 && !er.verifier.unplaced()"}},
 		catcher{"internal/core/raft/replica", "TestWritesOfAReplicaThatWasLeftOutAndReplacedAreRescued"},
 	},
 	{
@@ -338,8 +338,28 @@ var repairMutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestADocumentCannotPassForWrites"},
 	},
 	{
+		"repair: destroy keys without setting their writes aside",
+		[]edit{{"raft/replica/erase.go", "if !er.mayOwe(next.holdings) {", "if true {"}},
+		catcher{"internal/core", "TestDisksThatArePutBackOneAtATimeGiveTheLedgerTheirOutboxes"},
+	},
+	{
+		"repair: destroy keys whose writes could not be set aside",
+		[]edit{{"raft/replica/unfiled.go", "er.failure = err; err != nil {", "er.failure = err; false {"}},
+		catcher{"internal/core", "TestAReplicaThatCannotSetItsWritesAsideKeepsItsKeys"},
+	},
+	{
+		"repair: rescue as requests the commands whose places are known",
+		[]edit{{"raft/replica/unfiled.go", "kept != nil && whole &&", "kept != nil && !whole &&"}},
+		catcher{"internal/core", "TestAnOldDiskFilesNoWriteThatIsInForce"},
+	},
+	{
+		"repair: file rescued writes before the other region has said what it has",
+		[]edit{{"shard/rescue.go", "(agreed || len(rescue.Items) == 0)", "(agreed || len(rescue.Items) >= 0)"}},
+		catcher{"internal/core", "TestARegionThatWasVouchedForFilesNoWriteThatTheOtherHas"},
+	},
+	{
 		"repair: rescue writes that the group has applied",
-		[]edit{{"raft/replica/rescue.go", "if !inHistory(lm.applied, w.Entry) {", "if true {"}},
+		[]edit{{"raft/replica/rescue.go", "if w.Entry == nil || !inHistory(lm.applied, w.Entry) {", "if true {"}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem"},
 	},
 	{

@@ -227,7 +227,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave a stranded creation out of the ledger",
-		[]edit{{"shard/ledger.go", "e.Tenant, e.Epoch = h.Tenant, h.Epoch\n\t\t\treturn l.addItem(c, in, p, e)", "e.Tenant, e.Epoch = h.Tenant, h.Epoch"}},
+		[]edit{{"shard/ledger.go", "e.Tenant, e.Epoch = h.Tenant, h.Epoch\n\t\t\treturn l.addItem(c, strandedItem(in, p, e))", "e.Tenant, e.Epoch = h.Tenant, h.Epoch"}},
 		simulator,
 	},
 	{

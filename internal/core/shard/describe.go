@@ -21,7 +21,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs,
 	}
 	if described.OutcomeUnknown = isRescued(item); described.OutcomeUnknown {
-		described.Token = ""
+		described.Token, described.MayBeInForce = "", item.MayBeInForce
 	}
 	if isCreation(item) {
 		described.Home = homeOf(item)

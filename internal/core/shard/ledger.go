@@ -113,7 +113,7 @@ func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, 
 		for _, h := range e.Handovers { // it has one
 			in.Creations++
 			e.Tenant, e.Epoch = h.Tenant, h.Epoch
-			return l.addItem(c, in, p, e)
+			return l.addItem(c, strandedItem(in, p, e))
 		}
 	case shardpb.Kind_KIND_MOVE:
 		in.Moves += countTenants(e.Handovers)
@@ -125,16 +125,22 @@ func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, 
 		l.noteStrandedDiscards(c, e)
 	case shardpb.Kind_KIND_WRITE:
 		in.Writes++
-		return l.addItem(c, in, p, e)
+		return l.addItem(c, strandedItem(in, p, e))
 	case shardpb.Kind_KIND_RESCUE:
 		l.enactRescue(c, e)
 	}
 	return nil
 }
 
-func (l *ledger) addItem(c *change, in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
+func strandedItem(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	stamp(e, p)
-	name, item := itemName(p, e), &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term, State: open}
+	in.Incomplete = in.Incomplete || e.Incomplete
+	return &shardpb.Item{Write: e, Origin: p.Origin, Offset: p.Offset, StrandedBy: in.Term}
+}
+
+func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
+	name, e := nameOf(item), item.Write
+	item.State = open
 	if i := slices.IndexFunc(e.Resolutions, func(r *shardpb.Resolution) bool { return r.State == replayed }); i >= 0 {
 		item.ReplayOf = e.Resolutions[i].Item
 	}

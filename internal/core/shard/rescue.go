@@ -24,9 +24,10 @@ import (
 //
 // The commands may include batches of the other region's log. That region sends those again, unless it has lost them
 // too, and then they are filed as well. Both regions may file the same request, so it is known by its time and its content.
-
-// clockSlackMs is how far back in time the outbox is searched beyond a command, since leaders' clocks differ.
-const clockSlackMs = 60_000
+//
+// The writes that a replica sets aside before its keys are destroyed (owed.go) are filed in the same way. They have a place in a log, as
+// do those of a batch, and that says whether they are in force. A bare command has none. It is looked for in the outbox, and if that
+// has been trimmed of where it may have been, its item says that it may be in force.
 
 // isRescued reports whether an item was filed here, and not by a takeover.
 func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
@@ -93,10 +94,7 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 		} else if e.Kind != shardpb.Kind_KIND_WRITE {
 			continue
 		}
-		items = append(items, &shardpb.Item{Origin: b.Origin, Offset: b.First + uint64(i), Write: &shardpb.Entry{
-			Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: incarnation, Term: b.Term, Tenant: e.Tenant, Handovers: e.Handovers,
-			Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint,
-		}})
+		items = append(items, placedItem(ownership.Position{Origin: b.Origin, Incarnation: incarnation, Offset: b.First + uint64(i), Term: ownership.Term(b.Term)}, &e))
 	}
 	return items
 }
@@ -119,6 +117,8 @@ func (s *source) decompressor(find func(compression.ID) []byte) func(*shardpb.It
 	}
 }
 
+func (s *source) storedDictionary(id compression.ID) []byte { return s.get(s.dictionaryKey(id)) }
+
 func needsDictionary(item *shardpb.Item) bool {
 	return slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return compression.Needs(op.Value) != 0 })
 }
@@ -126,7 +126,7 @@ func needsDictionary(item *shardpb.Item) bool {
 // decompressRescued decompresses some items with the store's dictionaries, and leaves out those whose dictionary is lost. It reports
 // false if a re-seed may yet bring that.
 func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
-	decompress, all := r.decompressor(func(id compression.ID) []byte { return r.get(r.dictionaryKey(id)) }), len(rescue.Items)
+	decompress, all := r.decompressor(r.storedDictionary), len(rescue.Items)
 	for _, item := range rescue.Items {
 		decompress(item)
 	}
@@ -140,10 +140,13 @@ func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
 	return true
 }
 
-// Rescue implements replica.Rescuer. It waits until the shard has all that the other region has of either log.
+// Rescue implements replica.Rescuer. It files nothing until the shard has all that the other region has of either log.
 func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	rescue := &shardpb.Rescue{}
 	var settled, hadFirst bool
+	// Once the other region has taken an entry of this incarnation, it has no entry of this log that is not here. A vouch proves no such thing.
+	a := s.ShardState()
+	agreed := a.Outbox.Head().Incarnation == a.Incarnation && a.UndoFloor >= a.Outbox.Head().First && !a.ForkOpen()
 	s.m.Go(func() {
 		read := s.look(func(r *reading) {
 			for _, write := range writes {
@@ -153,8 +156,8 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			}
 			if r.err == nil && r.view.Writable() && !slices.ContainsFunc(rescue.Items, r.view.mayYetArrive) {
 				had := r.reachedOutbox(rescue.Items)
-				rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.view.received), had > 0
-				settled = r.decompressRescued(rescue)
+				rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.has), had > 0
+				settled = (agreed || len(rescue.Items) == 0) && r.decompressRescued(rescue)
 			}
 		})
 		settled = settled && read
@@ -167,16 +170,32 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	})
 }
 
-// received reports whether an item is of the other region's log, and has come again.
-func (v *view) received(item *shardpb.Item) bool {
-	fate := v.Fate(itemPosition(item))
-	return item.Origin != v.Region && (fate == ownership.Served || fate == ownership.Stranded)
+func isPlaced(item *shardpb.Item) bool { return item.LogOffset != 0 }
+
+// has reports whether an item's place is in force, or a takeover has filed its write whole.
+func (r *reading) has(item *shardpb.Item) (has bool) {
+	if !isPlaced(item) {
+		return false
+	}
+	if accountsFor(r.view.Log(item.Origin), item.LogIncarnation, item.LogOffset) {
+		return true
+	}
+	w := item.Write // A shard that was reassembled may have given it another incarnation.
+	r.scan(r.item(itemPrefix(w.Tenant, w.Epoch, w.Seq)), r.item(itemPrefix(w.Tenant, w.Epoch, w.Seq+1)), func(_, value []byte) bool {
+		var other shardpb.Item
+		r.check(other.UnmarshalVTUnsafe(value))
+		if r.err == nil && !isRescued(&other) && other.Offset == item.LogOffset {
+			has = w.Incomplete && other.Write.Incarnation == item.LogIncarnation || !other.Write.Incomplete && requestOf(other.Write) == requestOf(w)
+		}
+		return !has && w.Seq != 0
+	})
+	return has
 }
 
 // mayYetArrive reports whether an item is of the other region's log, and that region may still have it to send.
 func (v *view) mayYetArrive(item *shardpb.Item) bool {
-	p := itemPosition(item)
-	if p.Origin == v.Region || v.Inbox.Has(p.Incarnation, p.Offset) {
+	p := ownership.Position{Origin: item.Origin, Incarnation: item.LogIncarnation, Offset: item.LogOffset, Term: ownership.Term(item.Write.Term)}
+	if p.Origin == v.Region || !isPlaced(item) || v.Inbox.Has(p.Incarnation, p.Offset) {
 		return false
 	}
 	return v.Regaining() || v.ForkOpen() || v.Fate(p) == ownership.NotYet && p.Incarnation == v.Inbox.Head().Incarnation
@@ -187,36 +206,46 @@ func requestOf(e *shardpb.Entry) uint64 {
 	return xxh3.HashStringSeed(e.Tenant, xxh3.HashStringSeed(e.IdempotencyKey, e.Fingerprint^uint64(e.UnixMs)))
 }
 
-// reachedOutbox counts the items up to the last write that the outbox has. The outbox is a prefix of what was
-// accepted, so any of those that it lacks was refused.
-func (r *reading) reachedOutbox(items []*shardpb.Item) (n int) {
-	made, log := map[uint64]int{}, r.view.Outbox
-	since, until := items[0].Write.UnixMs-clockSlackMs, items[len(items)-1].Write.UnixMs+clockSlackMs
-	for last, older := log.End, false; last > log.Trimmed && !older && r.err == nil; {
-		first := last - min(last-log.Trimmed, UndoStepEntries) + 1
-		for next := first; next <= last; {
-			entries := r.entries(r.shard.region, next, last, UndoStepEntries, pieceBytes)
-			if len(entries) == 0 {
-				break // it was trimmed just now
+// writesIn visits the writes that a log has from an offset on.
+func (s *source) writesIn(origin pb.Region, first uint64, visit func(offset uint64, e *shardpb.Entry)) {
+	s.runs(s.log(origin), first, func(in run) bool {
+		for i, raw := range in.items {
+			var e shardpb.Entry
+			if s.check(e.UnmarshalVTUnsafe(raw)); e.Kind == shardpb.Kind_KIND_WRITE {
+				visit(in.first+uint64(i), &e)
 			}
-			for _, raw := range entries {
-				var e shardpb.Entry
-				if r.check(e.UnmarshalVT(raw)); e.Kind == shardpb.Kind_KIND_WRITE && e.UnixMs <= until {
-					made[requestOf(&e)]++
-					older = older || e.UnixMs < since
-				}
-			}
-			next += uint64(len(entries))
 		}
-		last = first - 1
+		return s.err == nil
+	})
+}
+
+// reachedOutbox counts the items up to the last bare command that the outbox has. The outbox is a prefix of what was
+// accepted, so any of those that it lacks was refused. It marks the later ones that it may have had, and has trimmed.
+func (r *reading) reachedOutbox(items []*shardpb.Item) (n int) {
+	isCommand := func(item *shardpb.Item) bool { return !isPlaced(item) && item.Write.Term == 0 } // one from a ledger has a term
+	if !slices.ContainsFunc(items, isCommand) {
+		return 0
 	}
+	made, retained, log := map[uint64]int{}, map[uint64]bool{}, r.view.Outbox
+	for _, item := range items {
+		made[requestOf(item.Write)] = 0
+	}
+	r.writesIn(r.shard.region, log.Trimmed+1, func(_ uint64, e *shardpb.Entry) {
+		if count, wanted := made[requestOf(e)]; wanted {
+			made[requestOf(e)], retained[requestOf(e)] = count+1, true
+		}
+	})
 	for _, span := range log.Spans { // they outlive the entries
 		made[span.AfterRequest] = max(made[span.AfterRequest], 1)
 	}
+	known := log.Trimmed == 0
 	for i, item := range items {
-		if q := requestOf(item.Write); made[q] > 0 {
-			made[q], n = made[q]-1, i+1
+		if q := requestOf(item.Write); made[q] > 0 && isCommand(item) {
+			made[q], n, known = made[q]-1, i+1, known || retained[q]
 		}
+	}
+	for _, item := range items[n:] {
+		item.MayBeInForce = item.MayBeInForce || isCommand(item) && !isCreation(item) && !known
 	}
 	return n
 }
@@ -231,8 +260,12 @@ func (rs *resolver) rescue(c *change, r *shardpb.Rescue) Result {
 		return Result{}
 	}
 	for _, item := range e.Rescued {
-		item.Write.Epoch, item.Write.Term = c.current(item.Write.Tenant).epoch, c.shardState.Term
-		if item.Origin != c.here {
+		// A write that a takeover stranded, and could not file whole, keeps its place among the others. No other has a place in its tenant's order.
+		if item.Write.Seq == 0 || c.shardState.Log(item.Origin).StrandingOf(item.LogIncarnation, item.LogOffset) == nil {
+			item.Write.Epoch, item.Write.Seq = c.current(item.Write.Tenant).epoch, 0
+		}
+		item.Write.Term = c.shardState.Term
+		if item.Origin != c.here && !isPlaced(item) {
 			item.Write.Incarnation = item.Offset // so that it sorts before those that its own region has kept
 		}
 	}
@@ -261,7 +294,8 @@ func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 	for _, item := range e.Rescued {
 		if item = item.CloneVT(); c.get(c.item(nameOf(item))) == nil {
 			c.restated = true
-			l.addItem(c, &ownership.Stranding{}, itemPosition(item), item.Write)
+			stamp(item.Write, itemPosition(item))
+			l.addItem(c, item)
 		}
 	}
 }

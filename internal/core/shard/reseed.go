@@ -31,6 +31,9 @@ func (rc *recovery) beginReseed(c *change, survivor *ownership.ShardState) {
 	if a.Damaged || a.Outbox.End == 0 || common < survivor.Inbox.End || common < a.Outbox.Trimmed { // this shard has forgotten entries
 		c.state.Loss = &pb.LossWindow{Log: pb.LogName(c.here, c.shard.ID), AfterOffset: survivor.Inbox.End}
 	}
+	if a.Phase < ownership.Phase_PHASE_SALVAGING { // or else the survivor's last write may be one that a salvage has made up
+		c.state.CommonRequest = survivor.Inbox.LastRequest
+	}
 	a.Phase, a.Term, a.ForkOffset = ownership.Phase_PHASE_SALVAGING, survivor.Term, survivor.ForkOffset
 	// The shard would have kept its keys if they were the only copy of what it has trimmed.
 	c.state.Common, c.state.InboxCommon = max(common, a.Outbox.Trimmed), max(inboxCommon, a.Inbox.Trimmed)

@@ -76,8 +76,9 @@ func (c *change) addMilestone(grownBytes uint64) (logged uint64) {
 }
 
 // trim does nothing in the replay of a reassembled state, since the other region is known to have only what the checkpoints had trimmed.
+// Nor does it in an audit, which needs the entries.
 func (l *logStore) trim(c *change, origin pb.Region, through uint64) {
-	if log := c.shardState.Log(origin); through > log.Trimmed && c.holes == nil {
+	if log := c.shardState.Log(origin); through > log.Trimmed && c.holes == nil && !c.auditing {
 		l.drop(c, c.log(origin), log.Trimmed, through)
 		log.Trimmed = through
 	}

@@ -30,6 +30,8 @@ type workspace struct {
 
 	holes *replica.Holes // see reassembled.go
 
+	auditing bool // see owed.go
+
 	finished *change // between Apply and Applied
 }
 

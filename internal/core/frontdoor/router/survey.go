@@ -163,6 +163,13 @@ func (v *surveys) damageAlarms(c replica.ReplicaReport) (alarms []string) {
 	if c.Held {
 		alarms = append(alarms, fmt.Sprintf("damage on %s keeps its replica of %s from applying writes", v.m.Self().Name, group))
 	}
+	if c.Stuck != nil {
+		alarms = append(alarms, fmt.Sprintf("%s may have the only copy of writes to %s, and its disk keeps it from handing them to the ledger. "+
+			"Do not empty it; see its log", v.m.Self().Name, group))
+	} else if c.Unfiled {
+		alarms = append(alarms, fmt.Sprintf("%s may have the only copy of writes to %s. They go to the ledger once both regions serve the shard; "+
+			"do not empty its disk until then", v.m.Self().Name, group))
+	}
 	for _, d := range c.Lost[:min(len(c.Lost), mostNamedLosses)] {
 		alarms = append(alarms, fmt.Sprintf("damage to %s cannot be repaired from any replica within reach", describe(d)))
 	}

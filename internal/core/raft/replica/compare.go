@@ -171,7 +171,7 @@ func (vf *verifier) found() bool {
 		}
 	}
 	if vf.eraser.abandoned() {
-		vf.eraser.eraseKeysToo("the group begins again from nothing")
+		vf.eraser.eraseKeysToo("the group begins again from nothing", nil)
 		return false
 	}
 	vf.logger().Debug("founding the group", "voters", vf.placement)

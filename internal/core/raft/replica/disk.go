@@ -52,6 +52,9 @@ func (h *Host) openReplicas() ([]storedReplica, error) {
 			return nil, err
 		}
 	}
+	if err := h.findUnfiled(); err != nil {
+		return nil, err
+	}
 	store, logs, err := openLogStore(f.fs, f.path(logFolder), segmentBytes(h.config.MemoryBytes), h.m.Random, h.m.Log())
 	if err != nil {
 		return nil, err
@@ -75,7 +78,7 @@ func (h *Host) openReplicas() ([]storedReplica, error) {
 
 // pair makes a replica of every group that has a log or a state. A crash may have left it only one.
 func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.Applied, damage map[GroupID]error) (replicas []storedReplica) {
-	for id := range states {
+	for _, id := range slices.Concat(slices.Collect(maps.Keys(states)), slices.Collect(maps.Keys(h.unfiled))) {
 		if logs[id] == nil {
 			logs[id] = newRaftLog(id, h.logs)
 		}

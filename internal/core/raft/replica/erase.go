@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage/segments"
@@ -10,14 +9,103 @@ import (
 
 var errAbandoned = errors.New("the group has left its history behind")
 
-// eraser empties a replica that has moved away, or whose history the group has given up.
+// eraser empties a replica that has moved away, or whose history the group has given up. All of it rests on one rule:
+//
+//	Only destroy deletes a replica's keys, and it first sets aside every write that their successor is not known to have (unfiled.go).
+//
+// A log is dropped with those keys, or else is kept until its writes have been rescued (kept.go).
 type eraser struct {
 	*Group
 
 	erasing bool
-	// preserved is the latest name for which PreserveLog has succeeded, and preserveAt is when leave may next try.
-	preserved  atomic.Pointer[string]
-	preserveAt ticks
+	// setAside says that the replica has set aside what these keys owed.
+	setAside bool
+	// failure is why the keys could not be destroyed, and retryAt is when that may next be tried.
+	failure error
+	retryAt ticks
+}
+
+// successor is what takes the place of a replica's keys.
+type successor struct {
+	keys *segments.Builder // nil for none
+	// holdings are from the Auditor of the group's leader. They are nil if nothing is known.
+	holdings []byte
+	// commit, if set, runs on the loop once nothing can keep the old keys any more. load, if set, runs on the worker that has replaced them.
+	commit, load func()
+}
+
+// destroy replaces the replica's keys, and tells done whether it has. If it cannot set aside what they owe, it keeps them and raises an alarm.
+func (er *eraser) destroy(next successor, done func(destroyed bool)) {
+	h := er.host
+	replace := func() {
+		if next.commit != nil {
+			next.commit()
+		}
+		er.whenIdle(func() {
+			er.occupy(h.m.Go, func() error {
+				err := er.keys.Replace(next.keys)
+				if err == nil && next.load != nil {
+					next.load()
+				}
+				return err
+			}, func(err error) {
+				if next.keys != nil || !isDamage(err) {
+					h.must(err, "replacing a replica's keys")
+				}
+				er.setAside, er.failure = false, nil
+				done(true)
+			})
+		})
+	}
+	er.snapshotter.abortIncoming()
+	er.stopRaft()
+	er.snapshotter.installing = true
+	er.publish()
+	if !er.mayOwe(next.holdings) {
+		replace()
+		return
+	}
+	er.setAsideOwed(next.holdings, func(ok bool) {
+		if ok {
+			replace()
+			return
+		}
+		if next.keys != nil {
+			h.discard(next.keys)
+		}
+		er.goOn()
+		done(false)
+	})
+}
+
+// goOn returns a replica whose keys have stayed to Raft.
+func (er *eraser) goOn() {
+	if er.snapshotter.installing = false; er.verifier.compared {
+		er.startRaft()
+	}
+	er.wake()
+	er.publish()
+}
+
+// waiting reports whether it is too soon to try again to destroy the keys.
+func (er *eraser) waiting() bool { return er.host.now < er.retryAt }
+
+func (er *eraser) occupied() bool { return er.erasing || er.snapshotter.installing }
+
+// hasSetAside reports whether a replica that has moved away has set aside what it owes. If not, it begins to. That cannot wait
+// for destroy, since the replica stays for as long as its leader has damage, which may be for ever.
+func (er *eraser) hasSetAside(holdings []byte) bool {
+	if er.setAside || !er.mayOwe(holdings) {
+		return true
+	}
+	if !er.occupied() && !er.waiting() {
+		er.snapshotter.abortIncoming()
+		er.stopRaft()
+		er.snapshotter.installing = true
+		er.publish()
+		er.setAsideOwed(holdings, func(bool) { er.goOn() })
+	}
+	return false
 }
 
 // erase gives up a replica that the group has left behind. Damage is no reason for that (repair.go), but see reassemble.go.
@@ -26,25 +114,87 @@ type eraser struct {
 // The empty replica still has the old keys, until a snapshot replaces them. Their history is of no use, but they may have
 // the only sound copy of a value, and nobody may know that until the snapshot is read. So it is held, and its log's
 // head says that the keys are abandoned. The old log's entries stay within reach for the same reason (kept.go),
-// and any of their writes that the group lacks go to the ledger (rescue.go). All that holds even if the group has moved away:
+// and any writes of either that the group lacks go to the ledger (rescue.go). All that holds even if the group has moved away:
 // the empty replica then stays until the leader has no more use for it (hearLeader).
-func (er *eraser) erase(why string) { er.giveUp(why, true, false) }
-
-// eraseKeysToo is erase for a replica whose keys are known to have nothing that the group needs.
-func (er *eraser) eraseKeysToo(why string) { er.giveUp(why, false, false) }
+func (er *eraser) erase(why string) { er.abandon(why, false) }
 
 // eraseOutdated is erase for a replica that lacks a committed Restart. The voters that committed it have all that this
 // one acknowledged and the group kept, so its successor has forgotten nothing that counts, as long as it remembers the term.
 // If that passed for an emptied disk, one node that boots late would void the standing word (absent.go).
 func (er *eraser) eraseOutdated(why string) {
-	er.giveUp(why, true, er.log.head.CaughtUp && !er.holder.stateless && !er.log.head.Forked && !er.verifier.unplaced())
+	er.abandon(why, er.log.head.CaughtUp && !er.holder.stateless && !er.log.head.Forked && !er.verifier.unplaced())
 }
 
-func (er *eraser) giveUp(why string, keepKeys, caughtUp bool) {
-	h := er.host
-	if er.erasing || er.snapshotter.installing {
+func (er *eraser) abandon(why string, caughtUp bool) {
+	if er.occupied() {
 		return
 	}
+	h, l := er.host, er.log
+	_, audits := er.state.(Auditor)
+	unsaved := er.checkpointer.sealed.applied.Index == 0 && !er.holder.stateless
+	abandons := !unsaved || audits && l.last().index != 0
+	stretches := l.stretchesOf(givenUp, []*fragment{{slots: l.slots}})
+	if !er.abandoned() {
+		for _, k := range l.head.Kept {
+			k.Last = nil // It was the log of earlier keys.
+		}
+		for _, k := range stretches {
+			k.Last = &replicapb.Position{Term: l.last().term, Index: l.last().index}
+		}
+	}
+	if len(stretches) > 0 {
+		l.setKept(append(l.head.Kept, stretches...))
+	}
+	next, inherits := er.closeLog(why)
+	if abandons {
+		next.log.head.Abandoned, next.applied.Summary = true, er.applied.Summary
+	}
+	if next.log.head.CaughtUp = caughtUp; caughtUp {
+		next.log.adoptTerm(er.term())
+	}
+	if inherits = inherits || abandons || caughtUp; inherits {
+		next.log.saveHeadWith(next.applied)
+	}
+	er.whenIdle(func() {
+		er.state.Close()
+		er.keys.Rewind()
+		er.occupy(h.m.Go, er.keys.Save, func(err error) {
+			if !isDamage(err) {
+				h.must(err, "erasing a replica")
+			}
+			if g := er.makeWayFor(next, inherits); abandons && unsaved {
+				g.eraser.replaceKeys(nil, g.applied) // It has no value that a snapshot could need.
+			}
+		})
+	})
+}
+
+// eraseKeysToo erases a replica of which the group needs nothing but the writes that the holdings lack.
+func (er *eraser) eraseKeysToo(why string, holdings []byte) {
+	if er.occupied() || er.waiting() {
+		return
+	}
+	var next storedReplica
+	var inherits bool
+	closeLog := func() {
+		er.log.head.Kept = keptFor(er.log.head.Kept, beyondGap, givenUp, overtaken, unreadable) // the next snapshot may need the others' room
+		next, inherits = er.closeLog(why)
+		if inherits = inherits || len(er.host.unfiled[er.id]) > 0; inherits {
+			next.log.saveHeadWith(next.applied)
+		}
+		er.whenIdle(er.state.Close)
+	}
+	er.destroy(successor{holdings: holdings, commit: closeLog}, func(destroyed bool) {
+		if destroyed {
+			er.makeWayFor(next, inherits)
+		}
+	})
+}
+
+// closeLog takes the replica out of use and drops its log, but for what is kept. It returns the empty replica that is to
+// follow, and whether that inherits anything.
+func (er *eraser) closeLog(why string) (next storedReplica, inherits bool) {
+	h := er.host
 	er.logger().Info("erasing the replica", "because", why)
 	er.erasing = true
 	h.watermark.disarm()
@@ -53,42 +203,24 @@ func (er *eraser) giveUp(why string, keepKeys, caughtUp bool) {
 	er.publish()
 
 	forked := er.log.head.Forked && !er.verifier.unplaced()
-	if keepKeys {
-		er.log.keep(givenUp, &fragment{slots: er.log.slots})
-	} else { // the next snapshot may need their room
-		er.log.head.Kept = keptFor(er.log.head.Kept, beyondGap, givenUp, overtaken, unreadable)
-	}
-	keepHead := forked || len(er.log.head.Kept) > 0 && (keepKeys || !er.verifier.unplaced())
-	er.log.erase(keepHead)
-	next, finish := h.emptyReplica(er.id), func() error { return er.keys.Replace(nil) }
-	if keepKeys = keepKeys && (er.checkpointer.sealed.applied.Index != 0 || er.holder.stateless); keepKeys {
-		next.log.head.Abandoned, next.applied.Summary, finish = true, er.applied.Summary, er.keys.Save
-	}
-	if next.log.head.CaughtUp = caughtUp; caughtUp {
-		next.log.adoptTerm(er.term())
-	}
-	if keepHead {
+	inherits = forked || len(er.log.head.Kept) > 0
+	er.log.erase(inherits)
+	if next = h.emptyReplica(er.id); inherits {
 		next.log.head.Forked, next.log.head.Kept = forked, er.log.head.Kept
-	}
-	inherits := keepKeys || caughtUp || keepHead
-	if inherits {
-		next.log.saveHeadWith(next.applied)
 	}
 	h.syncer.request()
 	h.turnSoon()
-	er.whenIdle(func() {
-		er.state.Close()
-		er.keys.Rewind()
-		er.occupy(h.m.Go, finish, func(err error) {
-			if !isDamage(err) {
-				h.must(err, "erasing a replica")
-			}
-			if h.remove(er.Group); inherits {
-				h.openGroup(next)
-			}
-			h.Place(er.id, er.placement)
-		})
-	})
+	return next, inherits
+}
+
+// makeWayFor removes the replica from its host, and returns the one that has its place, or nil.
+func (er *eraser) makeWayFor(next storedReplica, inherits bool) *Group {
+	h := er.host
+	if h.remove(er.Group); inherits {
+		h.openGroup(next)
+	}
+	h.Place(er.id, er.placement)
+	return h.groups[er.id]
 }
 
 func (er *eraser) abandoned() bool { return er.log.head.Abandoned }
@@ -96,7 +228,7 @@ func (er *eraser) abandoned() bool { return er.log.head.Abandoned }
 // hasWholeLog reports whether a replica with abandoned keys has been sent all that its group has ever committed.
 func (er *eraser) hasWholeLog() bool {
 	l := er.log
-	return er.abandoned() && er.verifier.compared && l.head.BaseIndex == 0 && !l.hasGap() && l.head.Commit >= max(er.verifier.bestLog.index, foundingIndex)
+	return er.abandoned() && !er.waiting() && er.verifier.compared && l.head.BaseIndex == 0 && !l.hasGap() && l.head.Commit >= max(er.verifier.bestLog.index, foundingIndex)
 }
 
 // startOver deletes the abandoned keys, and applies the log from its first entry. It is for when no replica can send a snapshot.
@@ -107,21 +239,17 @@ func (er *eraser) startOver() {
 
 // replaceKeys puts other keys in the replica's place, or none, and applies the log from the entry after theirs.
 func (er *eraser) replaceKeys(with *segments.Builder, applied *replicapb.Applied) {
-	er.snapshotter.abortIncoming()
-	er.stopRaft()
-	er.snapshotter.installing = true
-	er.publish()
-	er.whenIdle(func() {
-		er.occupy(er.host.m.Go, func() error { return er.keys.Replace(with) }, func(err error) {
-			er.host.must(err, "replacing a replica's keys")
-			er.snapshotter.installing, er.log.head.Abandoned, er.holder.holding = false, false, holding{spoiled: true, shown: er.holder.shown}
-			er.repairer.merge, er.repairer.reassembly, er.repairer.repair.indexDamaged = nil, nil, false
-			er.applied, er.checkpointer.sealed.applied, er.checkpointer.saved = applied, applied, applied.Index
-			er.log.head.Commit = max(er.log.head.Commit, applied.Index) // another replica may have known more to be committed
-			er.log.saveHead()
-			er.host.syncer.request()
-			er.host.turnSoon()
-			er.holder.rewind()
-		})
+	er.destroy(successor{keys: with}, func(destroyed bool) {
+		if er.repairer.merge, er.repairer.reassembly = nil, nil; !destroyed {
+			return
+		}
+		er.snapshotter.installing, er.log.head.Abandoned, er.holder.holding = false, false, holding{spoiled: true, shown: er.holder.shown}
+		er.repairer.repair.indexDamaged = false
+		er.applied, er.checkpointer.sealed.applied, er.checkpointer.saved = applied, applied, applied.Index
+		er.log.head.Commit = max(er.log.head.Commit, applied.Index) // another replica may have known more to be committed
+		er.log.saveHead()
+		er.host.syncer.request()
+		er.host.turnSoon()
+		er.holder.rewind()
 	})
 }

@@ -38,6 +38,7 @@ type logMender struct {
 
 	gapSearch gapSearch
 	rescue    rescue
+	filing    filing
 }
 
 func (f *fragment) last() position {

@@ -180,8 +180,8 @@ func (g *Group) tend() bool {
 	switch {
 	case g.lead != nil:
 		return g.replicator.tendLeadership()
-	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0 && !g.eraser.abandoned():
-		g.eraser.eraseKeysToo("it is placed elsewhere")
+	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0 && !g.eraser.abandoned() && len(g.host.unfiled[g.id]) == 0:
+		g.eraser.eraseKeysToo("it is placed elsewhere", nil)
 		return false
 	case g.leader != nil && !g.leader.up():
 		g.elector.forgetLeader()

@@ -101,6 +101,9 @@ type Host struct {
 	gaps      *call.Line[replicapb.GapRequest, replicapb.GapReply, *replicapb.GapRequest, *replicapb.GapReply]
 	repaired  uint64
 
+	unfiled     map[GroupID][]string // the files of writes that were set aside, oldest first
+	lastUnfiled uint64
+
 	now          ticks
 	vouchedUntil ticks
 	sending      []*outgoing
@@ -191,6 +194,10 @@ type ReplicaReport struct {
 	Held    bool
 	// Lost are the values that no replica within reach has supplied.
 	Lost []*engine.Damage
+	// Unfiled says that the node has set aside writes of the group which are not yet known to be in force or in the ledger.
+	Unfiled bool
+	// Stuck is why it cannot set such writes aside, or read them back.
+	Stuck error
 }
 
 // Replicas describes this node's replicas, in order of ID.
@@ -203,16 +210,17 @@ func (h *Host) Replicas() []ReplicaReport {
 			reports = append(reports, ReplicaReport{
 				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.replicator.settled(),
 				Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned(), Lost: g.LostValues(),
+				Unfiled: len(h.unfiled[g.id]) > 0, Stuck: cmp.Or(g.eraser.failure, g.logMender.filing.failure),
 			})
 		}
 	}
 	return reports
 }
 
-// Rescuing returns the groups whose replicas here have given up entries whose writes they have yet to hand to the leader (rescue.go).
+// Rescuing returns the groups whose replicas here may have writes that they have yet to hand to the leader (rescue.go).
 func (h *Host) Rescuing() (ids []GroupID) {
 	for _, g := range h.sorted {
-		if !g.eraser.erasing && len(keptFor(g.logMender.log.head.Kept, needRescue...)) > 0 {
+		if len(keptFor(g.log.head.Kept, needRescue...)) > 0 || len(h.unfiled[g.id]) > 0 || g.eraser.mayOwe(nil) && !g.eraser.setAside {
 			ids = append(ids, g.id)
 		}
 	}

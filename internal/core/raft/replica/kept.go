@@ -84,11 +84,20 @@ func (l *raftLog) stretchesOf(why replicapb.Kept_Reason, fragments []*fragment) 
 			k = widen(k, f.slots[i].at)
 		}
 		if k != nil {
-			k.Reason, k.Lineage = why, l.state.GetLineage()
+			k.Reason, k.Lineage = why, lineageOf(l.head, l.state)
 			stretches = append(stretches, k)
 		}
 	}
 	return stretches
+}
+
+// lineageOf returns the history of a log's entries. If damage has taken every head that had the state, its last restart ID is
+// still known. Without that the entries would seem to be from before a loss, and writes that were never committed would be filed.
+func lineageOf(head *replicapb.Head, state *replicapb.Applied) []uint32 {
+	if id := head.GetRestartId(); id != 0 && !slices.Contains(state.GetLineage(), id) {
+		return append(slices.Clip(state.GetLineage()), id)
+	}
+	return state.GetLineage()
 }
 
 // widen returns a stretch that takes in a record too. It may be given nil.
@@ -203,7 +212,7 @@ func ofHistory(restartID uint32, k *replicapb.Kept, found []*fragment) bool {
 // tendKept runs once a tick. A replica that is ready has a leader with all that the group has, so no gap is left to fill.
 func (lm *logMender) tendKept() {
 	l := lm.log
-	if len(l.head.Kept) == 0 || !lm.status.Ready || !lm.rescued(lm.status.Leader) || lm.repairer.repair.damaged > 0 || len(lm.keys.Damage()) > 0 {
+	if len(l.head.Kept) == 0 && len(lm.host.unfiled[lm.id]) == 0 || !lm.status.Ready || !lm.rescued(lm.status.Leader) || lm.repairer.repair.damaged > 0 || len(lm.keys.Damage()) > 0 {
 		return
 	}
 	l.setKept(nil)

@@ -216,7 +216,7 @@ func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
 		summary = l.state.GetSummary()
 	}
 	l.state = &replicapb.Applied{Membership: applied.Membership, Lineage: applied.Lineage, Summary: summary}
-	l.head.State = l.state
+	l.head.State, l.head.RestartId = l.state, lastRestartID(applied.Lineage)
 	l.saveHead()
 	l.store.writePadding()
 	l.saveHead()

@@ -313,7 +313,7 @@ func (r *replay) readCutOff(seg *segment, data []byte, offset uint32) {
 		case kind != recordEntry || r.groups[id] == nil:
 		case stretches[id] == nil:
 			k := widen(nil, at)
-			k.Reason, k.Lineage = givenUp, r.groups[id].state.GetLineage()
+			k.Reason, k.Lineage = givenUp, lineageOf(r.groups[id].head, r.groups[id].state)
 			stretches[id], r.cutOff[id] = k, append(r.cutOff[id], k)
 		default:
 			widen(stretches[id], at)

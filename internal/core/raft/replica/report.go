@@ -22,7 +22,6 @@ func (vf *verifier) report() *replicapb.Report {
 		Suspect: !vf.compared, Sound: vf.sound, Leading: vf.status.Leading, Intact: vf.intact && !vf.eraser.erasing,
 		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
 		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
-		PreservedLog: vf.eraser.lastPreserved(),
 	}
 }
 
@@ -32,6 +31,9 @@ func (vf *verifier) sendReport(to *peer, ask bool) {
 	}
 	r := vf.report()
 	r.Ask, r.Echo = ask, vf.reports[to.name].GetNonce()
+	if r.Leading && !isMember(r.Membership, to.name) {
+		r.Holdings = vf.eraser.holdings()
+	}
 	vf.pipeline.acked = position{} // the receiver may start counting afresh
 	to.send(envelope{group: vf.id, report: r})
 	vf.host.turnSoon()
@@ -110,10 +112,8 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 
 // hearLeader learns from a leader's report whether this replica still belongs to the group.
 func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
-	name := vf.host.name
-	member := slices.Contains(r.Membership.GetVoters(), name) || slices.Contains(r.Membership.GetLearners(), name)
 	switch {
-	case member:
+	case isMember(r.Membership, vf.host.name):
 		if vf.compared && r.Term >= vf.term() && !holdsRestartID(r, lastRestartID(vf.applied.Lineage)) && (!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r.Term)) {
 			vf.historian.noteFork(r)
 			vf.eraser.erase("its leader has another history")
@@ -125,13 +125,17 @@ func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 		// and the leader's report may come before those that compare needs to do that.
 		vf.historian.noteFork(r)
 		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
-	case vf.unplaced() && vf.logMender.rescued(from.name) && !r.Damaged:
-		vf.eraser.leave(r.PreservedLog)
+	case vf.unplaced() && vf.eraser.hasSetAside(r.Holdings) && vf.logMender.rescued(from.name) && !r.Damaged:
+		vf.eraser.eraseKeysToo("it has moved away", r.Holdings)
 	case vf.compared && r.Term >= vf.term() && r.Membership.GetIndex() >= vf.membership().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.
 		vf.suspect()
 		vf.publish()
 	}
+}
+
+func isMember(m *replicapb.Membership, node string) bool {
+	return slices.Contains(m.GetVoters(), node) || slices.Contains(m.GetLearners(), node)
 }
 
 // MovedAway reports whether the group is placed elsewhere, so that this replica stays only for the others' sake.

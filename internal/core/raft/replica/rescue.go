@@ -71,6 +71,7 @@ func (lm *logMender) rescued(leader string) bool {
 	state, can := lm.state.(Rescuer)
 	beforeALoss := func(k *replicapb.Kept) bool { return lastRestartID(k.Lineage) != lastRestartID(lm.applied.Lineage) }
 	switch {
+	case !lm.filed(leader): // Those are the older writes, and their places are known.
 	case len(stretches) == 0:
 		return true
 	case r.busy || lm.host.now < r.at:
@@ -172,17 +173,23 @@ func (lm *logMender) sendGivenUp(leader string) {
 			r.unsent[0] = writes[:n]
 		}
 	}
-	if r.busy = leader != ""; leader == h.name {
-		lm.answerRescue(writes[n:], answered)
-	} else if r.busy {
-		h.gaps.Ask(h.want(leader).address, &replicapb.GapRequest{Group: uint32(lm.id), GivenUp: writes[n:]}, h.m.Now().Add(rescueWait), answered)
+	if r.busy = leader != ""; r.busy {
+		lm.handOver(leader, writes[n:], answered)
+	}
+}
+
+func (lm *logMender) handOver(leader string, writes []*replicapb.GivenUp, answered func(*replicapb.GapReply)) {
+	if h := lm.host; leader == h.name {
+		lm.answerRescue(writes, answered)
+	} else {
+		h.gaps.Ask(h.want(leader).address, &replicapb.GapRequest{Group: uint32(lm.id), GivenUp: writes}, h.m.Now().Add(rescueWait), answered)
 	}
 }
 
 func (lm *logMender) answerRescue(given []*replicapb.GivenUp, answer func(*replicapb.GapReply)) {
 	var lost [][]byte
 	for _, w := range given {
-		if !inHistory(lm.applied, w.Entry) {
+		if w.Entry == nil || !inHistory(lm.applied, w.Entry) {
 			lost = append(lost, w.Write)
 		}
 	}

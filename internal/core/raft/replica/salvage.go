@@ -176,7 +176,7 @@ func (r *replay) noteUnreadable(seg *segment, data []byte) {
 	for offset, p := range searchProposals(data, seg.salt) {
 		var lineage []uint32
 		if g := r.groups[p.group]; g != nil {
-			lineage = g.state.GetLineage()
+			lineage = lineageOf(g.head, g.state)
 		}
 		r.unreadable[p.group] = withUnreadable(r.unreadable[p.group], location{seg.number, seg.size + uint32(offset), uint32(len(p.record))}, lineage)
 	}
@@ -228,7 +228,7 @@ func (l *raftLog) keepUnreadable(fragments ...*fragment) {
 	for _, f := range fragments {
 		for i, e := range f.entries {
 			if e == nil {
-				stretches = withUnreadable(stretches, f.slots[i].at, l.state.GetLineage())
+				stretches = withUnreadable(stretches, f.slots[i].at, lineageOf(l.head, l.state))
 			}
 		}
 	}

@@ -57,7 +57,7 @@ func (sn *snapshotter) sendReply(to *peer, id uint64, verdict replicapb.Reply_Ve
 // judge decides on an offer, when it arrives and again just before it is installed.
 func (sn *snapshotter) judge(from *peer, o *replicapb.Offer) replicapb.Reply_Verdict {
 	switch {
-	case sn.installing || o.Term < sn.term() || o.RecoveryGeneration.GetNumber() != sn.recoveryGeneration():
+	case sn.installing || sn.eraser.waiting() || o.Term < sn.term() || o.RecoveryGeneration.GetNumber() != sn.recoveryGeneration():
 		return replicapb.Reply_REFUSED
 	case o.Seed && sn.votesUnderAnother(from):
 		// Either the group has moved here, and the sender and its quorum are back from disks older
@@ -85,6 +85,12 @@ func (sn *snapshotter) receiveOffer(from *peer, id uint64, offer *replicapb.Offe
 	h := sn.host
 	sn.historian.followRecoveryGeneration(offer.RecoveryGeneration)
 	verdict := sn.judge(from, offer)
+	if verdict == replicapb.Reply_MORE && offer.Seed && sn.log.last().index != 0 && !sn.historian.holdsRestartID(lastRestartID(offer.Applied.Lineage)) {
+		// A seed would drop this log, which may have writes that the group went on without.
+		sn.historian.noteFork(&replicapb.Report{Lineage: offer.Applied.Lineage})
+		sn.eraser.erase("the group has restarted since this disk was part of it")
+		verdict = replicapb.Reply_REFUSED
+	}
 	if verdict == replicapb.Reply_MORE {
 		sn.abortIncoming()
 		if take, rehearse := sn.findRoom(offer); !take || h.receiving >= transfersAtOnce {
@@ -154,21 +160,14 @@ func (sn *snapshotter) install(in *incoming) {
 	}
 	sn.stopRaft()
 	sn.checkpointer.seal() // the log may be cut back meanwhile, and a crash may yet leave the old state
-	sn.installing, sn.incoming = true, nil
-	sn.publish()
+	sn.incoming = nil
 	var loadErr error
-	replace := func() (err error) {
-		if err = sn.keys.Replace(in.builder); err == nil {
-			loadErr = sn.state.Load()
-		}
-		return err
-	}
-	sn.whenIdle(func() {
-		sn.occupy(h.m.Go, replace, func(err error) {
-			h.receiving--
-			h.must(err, "installing a snapshot")
+	sn.eraser.destroy(successor{keys: in.builder, holdings: in.offer.Holdings, load: func() { loadErr = sn.state.Load() }}, func(destroyed bool) {
+		if h.receiving--; destroyed {
 			sn.installed(in, loadErr)
-		})
+		} else {
+			sn.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
+		}
 	})
 }
 

@@ -86,6 +86,6 @@ func (sn *snapshotter) endRehearsal(in *incoming) {
 	sn.sendReply(in.from, in.id, replicapb.Reply_REFUSED)
 	if verdict == replicapb.Reply_MORE && sn.redundant() {
 		sn.host.warnOfRoomAt = sn.host.now + transferTimeout // by when the disk has been measured again
-		sn.eraser.eraseKeysToo("the disk cannot hold both it and the snapshot that replaces it")
+		sn.eraser.eraseKeysToo("the disk cannot hold both it and the snapshot that replaces it", in.offer.Holdings)
 	}
 }

@@ -96,6 +96,7 @@ func (sn *snapshotter) offer(o *outgoing) {
 		}
 		o.view = sn.keys.Snapshot()
 		offer := &replicapb.Offer{RecoveryGeneration: sn.log.head.RecoveryGeneration, Term: sn.term(), Applied: sn.applied, Seed: o.seed, Bytes: sn.host.StoredBytes(sn.id)}
+		offer.Holdings = sn.eraser.holdings()
 		o.index, o.logAt = sn.applied.Index, sn.host.logs.appended
 		o.sentAt = sn.host.m.Now()
 		o.to.transfer(&replicapb.Transfer{Group: uint32(sn.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})

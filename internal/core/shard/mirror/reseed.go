@@ -169,8 +169,15 @@ func (s *stream) salvageWithout(lost shard.LostValues, term uint64, origin pb.Re
 			s.shard.Propose(&shardpb.Command{Body: preserve}, func(shard.Result) { s.reseeding = false })
 			return
 		}
-		s.ask(&mirrorpb.SeedQuestion{Term: term, Salvage: salvage}, func(*shardpb.Seed) {
-			s.salvage(term, origin, first+uint64(len(salvage.Entries)))
+		s.shard.SetAsideCommands(salvage, lost, func(err error) {
+			if err != nil {
+				s.m.Log().Error("could not set aside the commands of entries that are lost; the re-seed waits", "shard", s.shard.ID, "error", err)
+				s.reseeding = false
+				return
+			}
+			s.ask(&mirrorpb.SeedQuestion{Term: term, Salvage: salvage}, func(*shardpb.Seed) {
+				s.salvage(term, origin, first+uint64(len(salvage.Entries)))
+			})
 		})
 	})
 }

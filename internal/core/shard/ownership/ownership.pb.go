@@ -269,7 +269,9 @@ type Stranding struct {
 	// The first few, by name, of the tenants whose quota it changed, or their home alone.
 	SettingsOf []string `protobuf:"bytes,120,rep,name=settings_of,json=settingsOf,proto3" json:"settings_of,omitempty"`
 	// Nothing was left of these entries to file.
-	Lost          bool `protobuf:"varint,90,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost bool `protobuf:"varint,90,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Some of these entries were made up from their records.
+	Incomplete    bool `protobuf:"varint,91,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +379,13 @@ func (x *Stranding) GetSettingsOf() []string {
 func (x *Stranding) GetLost() bool {
 	if x != nil {
 		return x.Lost
+	}
+	return false
+}
+
+func (x *Stranding) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
 	}
 	return false
 }
@@ -711,7 +720,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
 	"\ttoken_key\x18\x04 \x01(\fR\btokenKey\x12#\n" +
-	"\rafter_request\x18\v \x01(\x06R\fafterRequest\"\x9d\x02\n" +
+	"\rafter_request\x18\v \x01(\x06R\fafterRequest\"\xbd\x02\n" +
 	"\tStranding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x12\n" +
@@ -724,7 +733,10 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x06quotas\x18P \x01(\x04R\x06quotas\x12\x1f\n" +
 	"\vsettings_of\x18x \x03(\tR\n" +
 	"settingsOf\x12\x12\n" +
-	"\x04lost\x18Z \x01(\bR\x04lost\"\xcd\x06\n" +
+	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18[ \x01(\bR\n" +
+	"incomplete\"\xcd\x06\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +

@@ -2497,8 +2497,13 @@ type Item struct {
 	Replaced uint64 `protobuf:"varint,121,opt,name=replaced,proto3" json:"replaced,omitempty"`
 	// Who made a discard of it that a takeover stranded, if one did. See decisions.go.
 	StrandedDiscardBy *string `protobuf:"bytes,122,opt,name=stranded_discard_by,json=strandedDiscardBy,proto3,oneof" json:"stranded_discard_by,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Of a rescued item whose place in its region's log is known. Its name then ends in other numbers.
+	LogIncarnation uint64 `protobuf:"fixed64,70,opt,name=log_incarnation,json=logIncarnation,proto3" json:"log_incarnation,omitempty"`
+	LogOffset      uint64 `protobuf:"varint,71,opt,name=log_offset,json=logOffset,proto3" json:"log_offset,omitempty"`
+	// Of a rescued item: the log may have it after all.
+	MayBeInForce  bool `protobuf:"varint,72,opt,name=may_be_in_force,json=mayBeInForce,proto3" json:"may_be_in_force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
@@ -2606,6 +2611,27 @@ func (x *Item) GetStrandedDiscardBy() string {
 		return *x.StrandedDiscardBy
 	}
 	return ""
+}
+
+func (x *Item) GetLogIncarnation() uint64 {
+	if x != nil {
+		return x.LogIncarnation
+	}
+	return 0
+}
+
+func (x *Item) GetLogOffset() uint64 {
+	if x != nil {
+		return x.LogOffset
+	}
+	return 0
+}
+
+func (x *Item) GetMayBeInForce() bool {
+	if x != nil {
+		return x.MayBeInForce
+	}
+	return false
 }
 
 // Watch is kept for a tenant from a takeover until none of its stranded writes is open.
@@ -2925,6 +2951,8 @@ type State struct {
 	MayHaveStandIns bool `protobuf:"varint,97,opt,name=may_have_stand_ins,json=mayHaveStandIns,proto3" json:"may_have_stand_ins,omitempty"`
 	// The spare bank still has the keys that the last re-seed replaced. See staging.go.
 	OldBankKept bool `protobuf:"varint,117,opt,name=old_bank_kept,json=oldBankKept,proto3" json:"old_bank_kept,omitempty"`
+	// While it is re-seeded: the request that made the last write which the survivor had of its outbox, if that is known.
+	CommonRequest uint64 `protobuf:"fixed64,110,opt,name=common_request,json=commonRequest,proto3" json:"common_request,omitempty"`
 	// What the leader compresses with, and the last few that the outbox has carried.
 	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
@@ -3184,6 +3212,13 @@ func (x *State) GetOldBankKept() bool {
 		return x.OldBankKept
 	}
 	return false
+}
+
+func (x *State) GetCommonRequest() uint64 {
+	if x != nil {
+		return x.CommonRequest
+	}
+	return 0
 }
 
 func (x *State) GetDictionary() uint32 {
@@ -3936,7 +3971,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1b\n" +
 	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\x12\x1a\n" +
-	"\breplaced\x18\x05 \x01(\x04R\breplaced\"\xb9\x03\n" +
+	"\breplaced\x18\x05 \x01(\x04R\breplaced\"\xa8\x04\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -3950,7 +3985,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\treplay_of\x18\b \x01(\fR\breplayOf\x12\x1b\n" +
 	"\tremade_by\x18x \x01(\x04R\bremadeBy\x12\x1a\n" +
 	"\breplaced\x18y \x01(\x04R\breplaced\x123\n" +
-	"\x13stranded_discard_by\x18z \x01(\tH\x00R\x11strandedDiscardBy\x88\x01\x01B\x16\n" +
+	"\x13stranded_discard_by\x18z \x01(\tH\x00R\x11strandedDiscardBy\x88\x01\x01\x12'\n" +
+	"\x0flog_incarnation\x18F \x01(\x06R\x0elogIncarnation\x12\x1d\n" +
+	"\n" +
+	"log_offset\x18G \x01(\x04R\tlogOffset\x12%\n" +
+	"\x0fmay_be_in_force\x18H \x01(\bR\fmayBeInForceB\x16\n" +
 	"\x14_stranded_discard_by\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +
@@ -3968,7 +4007,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x8f\v\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xb6\v\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -4009,7 +4048,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x12#\n" +
 	"\rpreserved_log\x18` \x01(\tR\fpreservedLog\x12+\n" +
 	"\x12may_have_stand_ins\x18a \x01(\bR\x0fmayHaveStandIns\x12\"\n" +
-	"\rold_bank_kept\x18u \x01(\bR\voldBankKept\x12\x1e\n" +
+	"\rold_bank_kept\x18u \x01(\bR\voldBankKept\x12%\n" +
+	"\x0ecommon_request\x18n \x01(\x06R\rcommonRequest\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +

@@ -944,6 +944,9 @@ func (m *Item) CloneVT() *Item {
 	r.ResolvedUnixMs = m.ResolvedUnixMs
 	r.RemadeBy = m.RemadeBy
 	r.Replaced = m.Replaced
+	r.LogIncarnation = m.LogIncarnation
+	r.LogOffset = m.LogOffset
+	r.MayBeInForce = m.MayBeInForce
 	if rhs := m.ReplayOf; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1101,6 +1104,7 @@ func (m *State) CloneVT() *State {
 	r.PreservedLog = m.PreservedLog
 	r.MayHaveStandIns = m.MayHaveStandIns
 	r.OldBankKept = m.OldBankKept
+	r.CommonRequest = m.CommonRequest
 	r.Dictionary = m.Dictionary
 	if rhs := m.ShardState; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
@@ -3777,6 +3781,33 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.MayBeInForce {
+		i--
+		if m.MayBeInForce {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.LogOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogOffset))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.LogIncarnation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LogIncarnation))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb1
+	}
 	if len(m.ReplayOf) > 0 {
 		i -= len(m.ReplayOf)
 		copy(dAtA[i:], m.ReplayOf)
@@ -4103,6 +4134,14 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xa8
+	}
+	if m.CommonRequest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommonRequest))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.MayHaveStandIns {
 		i--
@@ -5945,6 +5984,15 @@ func (m *Item) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LogIncarnation != 0 {
+		n += 10
+	}
+	if m.LogOffset != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LogOffset))
+	}
+	if m.MayBeInForce {
+		n += 3
+	}
 	if m.RemadeBy != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemadeBy))
 	}
@@ -6183,6 +6231,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.MayHaveStandIns {
 		n += 3
+	}
+	if m.CommonRequest != 0 {
+		n += 10
 	}
 	if m.OldBankKept {
 		n += 3
@@ -11689,6 +11740,55 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				m.ReplayOf = []byte{}
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogIncarnation", wireType)
+			}
+			m.LogIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogOffset", wireType)
+			}
+			m.LogOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeInForce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeInForce = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemadeBy", wireType)
@@ -13143,6 +13243,16 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveStandIns = bool(v != 0)
+		case 110:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommonRequest", wireType)
+			}
+			m.CommonRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommonRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 117:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldBankKept", wireType)
@@ -19599,6 +19709,55 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReplayOf = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 70:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogIncarnation", wireType)
+			}
+			m.LogIncarnation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LogIncarnation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogOffset", wireType)
+			}
+			m.LogOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeInForce", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeInForce = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RemadeBy", wireType)
@@ -21054,6 +21213,16 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayHaveStandIns = bool(v != 0)
+		case 110:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommonRequest", wireType)
+			}
+			m.CommonRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CommonRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 117:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OldBankKept", wireType)

@@ -383,8 +383,10 @@ type Head struct {
 	// The replica has caught up at some time since it was last empty.
 	CaughtUp bool `protobuf:"varint,20,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
 	// The replica gave up a rival history, and the group has yet to report that loss. See rival.go.
-	Forked        bool    `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
-	Kept          []*Kept `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
+	Forked bool    `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
+	Kept   []*Kept `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
+	// The last restart ID of that lineage. Every head has it.
+	RestartId     uint32 `protobuf:"fixed32,70,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -496,6 +498,13 @@ func (x *Head) GetKept() []*Kept {
 	return nil
 }
 
+func (x *Head) GetRestartId() uint32 {
+	if x != nil {
+		return x.RestartId
+	}
+	return 0
+}
+
 // Kept is a stretch of the node's segments, with entries that have left a group's log. See kept.go.
 type Kept struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +513,9 @@ type Kept struct {
 	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To   uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Of the history that the entries were part of.
-	Lineage       []uint32 `protobuf:"fixed32,4,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage []uint32 `protobuf:"fixed32,4,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// Set if the entries are the log of the abandoned keys: its last entry. See unfiled.go.
+	Last          *Position `protobuf:"bytes,70,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +574,13 @@ func (x *Kept) GetTo() uint64 {
 func (x *Kept) GetLineage() []uint32 {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Kept) GetLast() *Position {
+	if x != nil {
+		return x.Last
 	}
 	return nil
 }
@@ -658,8 +676,8 @@ type Report struct {
 	PresumedIntact bool `protobuf:"varint,31,opt,name=presumed_intact,json=presumedIntact,proto3" json:"presumed_intact,omitempty"`
 	// It has values that it cannot read, or stand-ins, so a replica that the group has left is still needed.
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
-	// The name under which it last preserved its log, if it has. See preserve.go.
-	PreservedLog string `protobuf:"bytes,41,opt,name=preserved_log,json=preservedLog,proto3" json:"preserved_log,omitempty"`
+	// From a leader to a node that is no member: what its state has. See Auditor.
+	Holdings []byte `protobuf:"bytes,70,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	// It is Raft's leader in its term, even if it has yet to commit anything and so is not leading.
 	Elected bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
 	// It leads, and most voters know that its membership is committed.
@@ -824,11 +842,11 @@ func (x *Report) GetDamaged() bool {
 	return false
 }
 
-func (x *Report) GetPreservedLog() string {
+func (x *Report) GetHoldings() []byte {
 	if x != nil {
-		return x.PreservedLog
+		return x.Holdings
 	}
-	return ""
+	return nil
 }
 
 func (x *Report) GetElected() bool {
@@ -1358,7 +1376,9 @@ type Offer struct {
 	// The receiver is a learner, and a quorum has confirmed that since its process started.
 	Seed bool `protobuf:"varint,4,opt,name=seed,proto3" json:"seed,omitempty"`
 	// About how much the snapshot will take on a disk.
-	Bytes         uint64 `protobuf:"varint,21,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Bytes uint64 `protobuf:"varint,21,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// What the snapshot has. See Auditor.
+	Holdings      []byte `protobuf:"bytes,70,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1426,6 +1446,13 @@ func (x *Offer) GetBytes() uint64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *Offer) GetHoldings() []byte {
+	if x != nil {
+		return x.Holdings
+	}
+	return nil
 }
 
 // Chunk is a run of keys and values.
@@ -2185,9 +2212,10 @@ func (x *GapRequest) GetGivenUp() []*GivenUp {
 
 // GivenUp is a client's write, as the state machine extracted it from an entry.
 type GivenUp struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entry         *Position              `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Write         []byte                 `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the write was set aside. See unfiled.go.
+	Entry         *Position `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Write         []byte    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2351,7 +2379,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\asummary\x18= \x01(\fR\asummary\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x89\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa8\x03\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -2364,12 +2392,15 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\tabandoned\x18) \x01(\bR\tabandoned\x12\x1b\n" +
 	"\tcaught_up\x18\x14 \x01(\bR\bcaughtUp\x12\x16\n" +
 	"\x06forked\x182 \x01(\bR\x06forked\x12*\n" +
-	"\x04kept\x18< \x03(\v2\x16.homeport.replica.KeptR\x04kept\"\xd0\x01\n" +
+	"\x04kept\x18< \x03(\v2\x16.homeport.replica.KeptR\x04kept\x12\x1d\n" +
+	"\n" +
+	"restart_id\x18F \x01(\aR\trestartId\"\x80\x02\n" +
 	"\x04Kept\x125\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1d.homeport.replica.Kept.ReasonR\x06reason\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x18\n" +
-	"\alineage\x18\x04 \x03(\aR\alineage\"S\n" +
+	"\alineage\x18\x04 \x03(\aR\alineage\x12.\n" +
+	"\x04last\x18F \x01(\v2\x1a.homeport.replica.PositionR\x04last\"S\n" +
 	"\x06Reason\x12\f\n" +
 	"\bREPLACED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2382,7 +2413,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xd9\x05\n" +
+	"heirNonces\"\xd6\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -2405,10 +2436,10 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
 	"\x06intact\x18\x1e \x01(\bR\x06intact\x12'\n" +
 	"\x0fpresumed_intact\x18\x1f \x01(\bR\x0epresumedIntact\x12\x18\n" +
-	"\adamaged\x18( \x01(\bR\adamaged\x12#\n" +
-	"\rpreserved_log\x18) \x01(\tR\fpreservedLog\x12\x18\n" +
+	"\adamaged\x18( \x01(\bR\adamaged\x12\x1a\n" +
+	"\bholdings\x18F \x01(\fR\bholdings\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
-	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnounced\"\xb6\x02\n" +
+	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedJ\x04\b)\x10*\"\xb6\x02\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -2449,13 +2480,14 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05offer\x18\x04 \x01(\v2\x17.homeport.replica.OfferH\x00R\x05offer\x12/\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x17.homeport.replica.ChunkH\x00R\x05chunk\x12/\n" +
 	"\x05reply\x18\x06 \x01(\v2\x17.homeport.replica.ReplyH\x00R\x05replyB\x06\n" +
-	"\x04step\"\xd1\x01\n" +
+	"\x04step\"\xed\x01\n" +
 	"\x05Offer\x12U\n" +
 	"\x13recovery_generation\x18\x01 \x01(\v2$.homeport.replica.RecoveryGenerationR\x12recoveryGeneration\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x123\n" +
 	"\aapplied\x18\x03 \x01(\v2\x19.homeport.replica.AppliedR\aapplied\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\bR\x04seed\x12\x14\n" +
-	"\x05bytes\x18\x15 \x01(\x04R\x05bytes\"\xa2\x01\n" +
+	"\x05bytes\x18\x15 \x01(\x04R\x05bytes\x12\x1a\n" +
+	"\bholdings\x18F \x01(\fR\bholdings\"\xa2\x01\n" +
 	"\x05Chunk\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
@@ -2595,31 +2627,32 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	3,  // 4: homeport.replica.Head.state:type_name -> homeport.replica.Applied
 	6,  // 5: homeport.replica.Head.kept:type_name -> homeport.replica.Kept
 	0,  // 6: homeport.replica.Kept.reason:type_name -> homeport.replica.Kept.Reason
-	7,  // 7: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	2,  // 8: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
-	2,  // 9: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
-	11, // 10: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
-	10, // 11: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
-	15, // 12: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	16, // 13: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	17, // 14: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	7,  // 15: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 16: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	22, // 17: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 18: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	22, // 19: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	21, // 20: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	19, // 21: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	21, // 22: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 23: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	20, // 24: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	25, // 25: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	4,  // 26: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	4,  // 7: homeport.replica.Kept.last:type_name -> homeport.replica.Position
+	7,  // 8: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	2,  // 9: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
+	2,  // 10: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
+	11, // 11: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
+	10, // 12: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
+	15, // 13: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	16, // 14: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	17, // 15: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	7,  // 16: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 17: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	22, // 18: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 19: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	22, // 20: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	21, // 21: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	19, // 22: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	21, // 23: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 24: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	20, // 25: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	25, // 26: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	4,  // 27: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }

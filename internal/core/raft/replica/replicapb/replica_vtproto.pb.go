@@ -124,6 +124,7 @@ func (m *Head) CloneVT() *Head {
 	r.Abandoned = m.Abandoned
 	r.CaughtUp = m.CaughtUp
 	r.Forked = m.Forked
+	r.RestartId = m.RestartId
 	if rhs := m.Kept; rhs != nil {
 		tmpContainer := make([]*Kept, len(rhs))
 		for k, v := range rhs {
@@ -150,6 +151,7 @@ func (m *Kept) CloneVT() *Kept {
 	r.Reason = m.Reason
 	r.From = m.From
 	r.To = m.To
+	r.Last = m.Last.CloneVT()
 	if rhs := m.Lineage; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -212,7 +214,6 @@ func (m *Report) CloneVT() *Report {
 	r.Intact = m.Intact
 	r.PresumedIntact = m.PresumedIntact
 	r.Damaged = m.Damaged
-	r.PreservedLog = m.PreservedLog
 	r.Elected = m.Elected
 	r.MembershipAnnounced = m.MembershipAnnounced
 	if rhs := m.Pending; rhs != nil {
@@ -236,6 +237,11 @@ func (m *Report) CloneVT() *Report {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.PendingLineage = tmpContainer
+	}
+	if rhs := m.Holdings; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Holdings = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -434,6 +440,11 @@ func (m *Offer) CloneVT() *Offer {
 	r.Applied = m.Applied.CloneVT()
 	r.Seed = m.Seed
 	r.Bytes = m.Bytes
+	if rhs := m.Holdings; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Holdings = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1017,6 +1028,14 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestartId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb5
+	}
 	if len(m.Kept) > 0 {
 		for iNdEx := len(m.Kept) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Kept[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1147,6 +1166,18 @@ func (m *Kept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Last != nil {
+		size, err := m.Last.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
+	}
 	if len(m.Lineage) > 0 {
 		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
@@ -1260,14 +1291,14 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.PreservedLog) > 0 {
-		i -= len(m.PreservedLog)
-		copy(dAtA[i:], m.PreservedLog)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreservedLog)))
+	if len(m.Holdings) > 0 {
+		i -= len(m.Holdings)
+		copy(dAtA[i:], m.Holdings)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holdings)))
 		i--
-		dAtA[i] = 0x2
+		dAtA[i] = 0x4
 		i--
-		dAtA[i] = 0xca
+		dAtA[i] = 0xb2
 	}
 	if m.Damaged {
 		i--
@@ -1986,6 +2017,15 @@ func (m *Offer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Holdings) > 0 {
+		i -= len(m.Holdings)
+		copy(dAtA[i:], m.Holdings)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Holdings)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.Bytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
@@ -2978,6 +3018,9 @@ func (m *Head) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.RestartId != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2999,6 +3042,10 @@ func (m *Kept) SizeVT() (n int) {
 	}
 	if len(m.Lineage) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Lineage)*4)) + len(m.Lineage)*4
+	}
+	if m.Last != nil {
+		l = m.Last.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3100,7 +3147,7 @@ func (m *Report) SizeVT() (n int) {
 	if m.Damaged {
 		n += 3
 	}
-	l = len(m.PreservedLog)
+	l = len(m.Holdings)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3330,6 +3377,10 @@ func (m *Offer) SizeVT() (n int) {
 	}
 	if m.Bytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Bytes))
+	}
+	l = len(m.Holdings)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4562,6 +4613,16 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
+			}
+			m.RestartId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4722,6 +4783,42 @@ func (m *Kept) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Last == nil {
+				m.Last = &Position{}
+			}
+			if err := m.Last.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5426,11 +5523,11 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
-		case 41:
+		case 70:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreservedLog", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Holdings", wireType)
 			}
-			var stringLen uint64
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5440,23 +5537,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
+			if byteLen < 0 {
 				return protohelpers.ErrInvalidLength
 			}
-			postIndex := iNdEx + intStringLen
+			postIndex := iNdEx + byteLen
 			if postIndex < 0 {
 				return protohelpers.ErrInvalidLength
 			}
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.PreservedLog = string(dAtA[iNdEx:postIndex])
+			m.Holdings = append(m.Holdings[:0], dAtA[iNdEx:postIndex]...)
+			if m.Holdings == nil {
+				m.Holdings = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -6690,6 +6789,40 @@ func (m *Offer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Holdings", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Holdings = append(m.Holdings[:0], dAtA[iNdEx:postIndex]...)
+			if m.Holdings == nil {
+				m.Holdings = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,347 @@
+package replica
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"iter"
+	"path/filepath"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/durable"
+	"tidewell.dev/homeport/internal/vfs"
+)
+
+// Keys that are about to be destroyed may have the only copy of acknowledged writes:
+//
+//  1. In a cut, East acknowledges writes until its Raft logs have been trimmed past them. They wait in its outboxes.
+//  2. East starts once with its volumes not mounted, and West re-seeds it.
+//  3. One real disk is put back. Its replica is of a history that the group has left, and a snapshot replaces it.
+//
+// The replica cannot keep its keys until the writes are in the ledger, since the leader may need it to commit them. So it sets
+// them aside in a file, which outlives the keys. It hands the file's writes to its leader (rescue.go), and only then deletes the file.
+
+const (
+	// unfiledFolder has those files. Each is named for its group, and has a checksum before each write.
+	unfiledFolder = "copies/unfiled"
+	// keepFor is how long a replica that could not set its writes aside waits before it tries again.
+	keepFor = 10 * second
+)
+
+// Auditor is a Rescuer that can tell which writes of one replica another lacks.
+type Auditor interface {
+	// Holdings runs on the loop, and describes the writes that the state has, in force or in its ledger.
+	Holdings() []byte
+	// HasGaps reports whether a state with these holdings has gone on without some writes of its own history.
+	HasGaps(holdings []byte) bool
+	// Owed yields the writes of some old keys that the holdings lack, in the form that Rescue takes. It blocks, and leaves the state machine
+	// unfit for anything but Load. It reports whether it has accounted for all that the keys and the entries ever wrote. It goes on past
+	// damage that will last, and returns any other error.
+	Owed(old OldKeys, holdings []byte, yield func(write []byte)) (whole bool, _ error)
+}
+
+// OldKeys is a replica that is about to be destroyed. The store has its last checkpoint.
+type OldKeys struct {
+	// Entries follow that checkpoint, and may be applied to Batch, which is never committed. They are nil if they are not known.
+	Entries iter.Seq[Entry]
+	Batch   storage.Batch
+	// Proposals are all that its log has.
+	Proposals []Proposal
+	// Summary is the checkpoint's, as the log has it.
+	Summary []byte
+}
+
+func (er *eraser) holdings() []byte {
+	if a, can := er.state.(Auditor); can {
+		return a.Holdings()
+	}
+	return nil
+}
+
+// mayOwe reports whether the keys may have writes that the holdings lack. Keys of the group's own history have only what the
+// group has applied too, so they owe nothing unless it has lost some of that.
+func (er *eraser) mayOwe(holdings []byte) bool {
+	a, can := er.state.(Auditor)
+	if er.abandoned() {
+		return can
+	}
+	return can && (er.applied.Index != 0 || er.log.last().index != 0) && a.HasGaps(holdings)
+}
+
+// setAsideOwed writes what the keys owe to a file. The replica must be out of Raft and not ready.
+func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
+	h, l := er.host, er.log
+	er.whenIdle(func() {
+		var ownLog *fragment
+		var kept *replicapb.Kept
+		var last position
+		if !er.abandoned() {
+			er.holder.spoiled, er.holder.rewinding = true, false
+			last.index = max(min(l.head.Commit, l.last().index), l.head.BaseIndex)
+			last.term, _ = l.Term(last.index) // the log has it
+			ownLog = l.from(l.head.BaseIndex + 1)
+		} else if i := slices.IndexFunc(l.head.Kept, func(k *replicapb.Kept) bool { return k.Last != nil }); i >= 0 {
+			kept = l.head.Kept[i]
+			last = position{kept.Last.Term, kept.Last.Index}
+		}
+		reader, file, whole := h.logs.reader(), h.newUnfiled(er.id), false
+		old := OldKeys{Summary: l.state.GetSummary()}
+		er.keys.Rewind()
+		er.occupy(h.m.Go, func() (err error) {
+			var fragments []*fragment
+			if ownLog != nil {
+				reader.fill(ownLog)
+				fragments = readable([]*fragment{ownLog})
+			} else if kept != nil {
+				fragments, _ = reader.readKept(er.id, kept) // what it misses stays kept
+			}
+			old.Entries, old.Batch = er.entriesAfterCheckpoint(fragments, last), er.keys.Batch()
+			for _, e := range entriesOf(fragments) {
+				order := e.GetIndex() << placeBits
+				yieldProposals(e, func(data []byte) bool {
+					old.Proposals, order = append(old.Proposals, Proposal{order, data}), order+1
+					return true
+				})
+			}
+			whole, err = er.state.(Auditor).Owed(old, holdings, file.addChecked)
+			return file.finish(err)
+		}, func(err error) {
+			er.keys.Rewind()
+			if er.failure = err; err != nil {
+				er.logger().Error("could not set aside the writes that only this replica may have; keeping it", "error", err)
+				er.retryAt = h.now + keepFor
+				done(false)
+				return
+			}
+			if h.noteUnfiled(er.id, file); kept != nil && whole && old.Entries != nil {
+				// Its proposals are known by their places now, so they need not be rescued as requests.
+				others := slices.DeleteFunc(slices.Clone(l.head.Kept), func(k *replicapb.Kept) bool { return k == kept })
+				l.setKept(append(others, &replicapb.Kept{Reason: replaced, From: kept.From, To: kept.To, Lineage: kept.Lineage}))
+				h.syncer.request()
+				h.turnSoon()
+			}
+			er.setAside = true
+			done(true)
+		})
+	})
+}
+
+// entriesAfterCheckpoint returns those that lead from the keys' checkpoint to the last entry of their log. It returns nil
+// if one is missing, or if damage had a say in how they were applied. It blocks.
+//
+// Some may never have been committed. Any history that parts from them has a Branch or a Restart there, so the state machine
+// does not take what it makes of them for what it made of others.
+func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) iter.Seq[Entry] {
+	applied := &replicapb.Applied{}
+	if value, err := er.keys.Get(er.id.appliedKey()); err != nil || applied.UnmarshalVT(value) != nil || applied.Marker != nil {
+		return nil
+	}
+	var entries []*raftpb.Entry
+	for last.index > applied.Index {
+		i := slices.IndexFunc(fragments, func(f *fragment) bool { return f.termAt(last.index) == last.term })
+		if i < 0 || last.term == 0 {
+			return nil
+		}
+		e := fragments[i].entries[last.index-fragments[i].first]
+		if voidIn(e) != nil || nonceIn(e, kindMarker) != 0 {
+			return nil
+		}
+		entries, last = append(entries, e), position{fragments[i].termFollowedBy(last.index), last.index - 1}
+	}
+	if last != (position{applied.Term, applied.Index}) {
+		return nil
+	}
+	return func(yield func(Entry) bool) {
+		job := &applyJob{group: er.Group, applied: applied.CloneVT()}
+		for _, e := range slices.Backward(entries) {
+			if !job.take(e, yield) {
+				return
+			}
+		}
+	}
+}
+
+// SetAside makes the writes that fill yields durable, to be handed to the group's leader. fill runs off the loop.
+func (g *Group) SetAside(fill func(yield func(write []byte)) error, done func(error)) {
+	file := g.host.newUnfiled(g.id)
+	g.host.offLoop(func() error { return file.finish(fill(file.addChecked)) }, func(err error) {
+		if err == nil {
+			g.host.noteUnfiled(g.id, file)
+		}
+		done(err)
+	})
+}
+
+func (h *Host) newUnfiled(id GroupID) *fieldFile {
+	h.lastUnfiled++
+	return &fieldFile{fs: h.folder.fs, path: h.unfiledPath(id, h.lastUnfiled)}
+}
+
+func (h *Host) unfiledPath(id GroupID, number uint64) string {
+	return h.folder.path(fmt.Sprintf("%s/%d-%010d", unfiledFolder, id, number))
+}
+
+func (h *Host) noteUnfiled(id GroupID, file *fieldFile) {
+	if file.file != nil {
+		h.unfiled[id] = append(h.unfiled[id], file.path)
+	}
+}
+
+// findUnfiled lists the files that an earlier process has left. It blocks.
+func (h *Host) findUnfiled() error {
+	folder := h.folder.path(unfiledFolder)
+	names, err := h.folder.fs.List(folder)
+	if h.unfiled = map[GroupID][]string{}; errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		var id GroupID
+		var number uint64
+		path := filepath.Join(folder, name)
+		if _, bad := fmt.Sscanf(name, "%d-%d", &id, &number); bad == nil && path == h.unfiledPath(id, number) {
+			h.unfiled[id], h.lastUnfiled = append(h.unfiled[id], path), max(h.lastUnfiled, number)
+		} else if filepath.Ext(name) == unfinished {
+			err = errors.Join(err, h.folder.fs.Remove(path)) // Its keys are still there.
+		}
+	}
+	return err
+}
+
+// filing is how far a replica has come with the files of its group. It starts over after a restart.
+type filing struct {
+	busy bool
+	at   ticks // no sooner
+	// The writes of one file have been filed up to an offset.
+	path   string
+	offset int64
+	// failure is why a file could not be read, until it has been.
+	failure error
+}
+
+// filed reports whether the group has all the writes that this node has set aside. If not, it takes the next step.
+func (lm *logMender) filed(leader string) bool {
+	h, f := lm.host, &lm.filing
+	files := h.unfiled[lm.id]
+	if len(files) == 0 || f.busy || h.now < f.at || leader == "" {
+		return len(files) == 0
+	}
+	if f.path != files[0] {
+		f.path, f.offset = files[0], 0
+	}
+	var writes []*replicapb.GivenUp
+	var next int64
+	path, offset := f.path, f.offset
+	f.busy = true
+	h.offLoop(func() (err error) {
+		if writes, next, err = readUnfiled(h.folder.fs, path, offset); len(writes) > 0 {
+			return nil
+		} else if err == nil {
+			err = h.folder.fs.Remove(path)
+		}
+		return err
+	}, func(err error) {
+		others := slices.DeleteFunc(slices.Clone(h.unfiled[lm.id]), func(other string) bool { return other == path })
+		switch f.busy = false; {
+		case err != nil && !errors.Is(err, fs.ErrNotExist):
+			lm.logger().Error("could not read writes that were set aside; see docs/runbooks/damaged-data.md", "file", path, "error", err)
+			f.failure, f.at, h.unfiled[lm.id] = err, h.now+rereadAfter, append(others, path)
+		case len(writes) == 0:
+			f.failure, h.unfiled[lm.id] = nil, others
+		default:
+			f.busy = true
+			lm.handOver(leader, writes, func(reply *replicapb.GapReply) {
+				if f.busy = false; reply.GetRescued() {
+					f.offset = next
+					lm.filed(leader)
+				} else {
+					f.at = h.now + second/2
+				}
+			})
+		}
+	})
+	return false
+}
+
+var errUnfiledDamaged = errors.New("a write fails its checksum")
+
+// readUnfiled returns some of a file's writes from an offset on, and the offset after them. It blocks.
+func readUnfiled(from vfs.FS, path string, offset int64) (writes []*replicapb.GivenUp, next int64, _ error) {
+	file, err := from.Open(path)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	r := bufio.NewReader(io.NewSectionReader(file, offset, info.Size()-offset))
+	for next = offset; next < info.Size() && next-offset < rescueBytes; {
+		size, err := binary.ReadUvarint(r)
+		if err != nil || size <= crc32.Size || size > uint64(info.Size()-next) {
+			return writes, next, errors.Join(errUnfiledDamaged, err)
+		}
+		field := make([]byte, size)
+		if _, err := io.ReadFull(r, field); err != nil || binary.LittleEndian.Uint32(field) != crc32.ChecksumIEEE(field[crc32.Size:]) {
+			return writes, next, errors.Join(errUnfiledDamaged, err)
+		}
+		writes = append(writes, &replicapb.GivenUp{Write: field[crc32.Size:]})
+		next += int64(len(binary.AppendUvarint(nil, size))) + int64(size)
+	}
+	return writes, next, nil
+}
+
+// unfinished ends the name of a fieldFile until it is durable.
+const unfinished = ".new"
+
+// fieldFile writes a file of fields, each after its length as a varint. It is created with the first. Its methods block.
+type fieldFile struct {
+	fs   vfs.FS
+	path string
+	file vfs.File
+	w    *bufio.Writer
+	err  error
+}
+
+func (f *fieldFile) create() {
+	if f.err = durable.MakeFolder(f.fs, filepath.Dir(f.path)); f.err != nil {
+		return
+	}
+	if file, err := f.fs.Create(f.path + unfinished); err != nil {
+		f.err = err
+	} else {
+		f.file, f.w = file, bufio.NewWriter(file)
+	}
+}
+
+func (f *fieldFile) add(field []byte) {
+	if f.file == nil && f.err == nil {
+		f.create()
+	}
+	if f.err == nil {
+		_, f.err = f.w.Write(appendBytesField(nil, field))
+	}
+}
+
+func (f *fieldFile) addChecked(write []byte) {
+	f.add(append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(write)), write...))
+}
+
+// finish makes the file durable under its name, or removes it if there has been an error.
+func (f *fieldFile) finish(err error) error {
+	if err = errors.Join(err, f.err); f.file == nil {
+		return err
+	}
+	if err := errors.Join(err, f.w.Flush(), f.file.Sync(), f.file.Close()); err != nil {
+		return errors.Join(err, f.fs.Remove(f.path+unfinished))
+	}
+	return durable.Switch(f.fs, f.path)
+}

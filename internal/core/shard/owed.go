@@ -1,0 +1,321 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Before a replica's keys are destroyed, it sets aside the writes that its group may lack (replica/unfiled.go). A write is known by its
+// place: its region, incarnation and offset. The replica leaves out the places that its leader's logs have. The leader judges the rest
+// again as it files them (rescue.go), since by then the other region may have brought them back.
+
+// Holdings implements replica.Auditor, as do HasGaps and Owed.
+func (s *Shard) Holdings() []byte {
+	return codec.Encode(&ownership.ShardState{Region: s.region, Outbox: s.ShardState().Outbox, Inbox: s.ShardState().Inbox})
+}
+
+func (s *Shard) decodeState(encoded []byte) *ownership.ShardState {
+	if a := ownership.NewShardState(s.region); a.UnmarshalVT(encoded) == nil {
+		return a
+	}
+	return ownership.NewShardState(s.region)
+}
+
+func (s *Shard) HasGaps(holdings []byte) bool {
+	a := s.decodeState(holdings)
+	return slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), hasGaps)
+}
+
+func hasGaps(s *ownership.Stranding) bool { return s.Lost || s.Incomplete }
+
+// accountsFor reports whether a log has an entry in force, or has given it to the ledger whole.
+func accountsFor(l *ownership.Log, incarnation, offset uint64) bool {
+	if s := l.StrandingOf(incarnation, offset); s != nil {
+		return !hasGaps(s)
+	}
+	return l.Has(incarnation, offset)
+}
+
+// audit goes through old keys for the writes that a group lacks.
+type audit struct {
+	source
+	own, group *ownership.ShardState
+	decompress func(*shardpb.Item)
+	yield      func(write []byte)
+	// partial says that some write may have been missed, and failure that trying again may find it.
+	partial bool
+	failure error
+}
+
+func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(write []byte)) (whole bool, _ error) {
+	a := &audit{group: s.decodeState(holdings), yield: yield}
+	a.source = source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
+	// A command has no place until it has been applied.
+	loaded := old.Entries != nil && a.survives(s.Load()) && s.work.holes == nil
+	if s.work.auditing = true; loaded && a.survives(s.Apply(old.Batch, old.Entries)) {
+		a.from, a.keys, a.own = old.Batch, s.bank(s.work.state), s.work.state.ShardState
+	} else {
+		a.partial = true
+		a.openCheckpoint(s, old.Summary)
+	}
+	a.decompress = a.decompressor(a.storedDictionary)
+	trimmed := false
+	for _, origin := range []pb.Region{pb.East, pb.West} {
+		a.auditLog(origin)
+		trimmed = trimmed || a.firstOwed(origin) <= a.own.Log(origin).Trimmed
+	}
+	if trimmed {
+		a.auditRecords()
+		a.auditCommands(old.Proposals)
+	}
+	a.auditLedger()
+	return !a.partial, a.failure
+}
+
+// survives reports whether err is nil.
+func (a *audit) survives(err error) bool {
+	if d, damaged := errors.AsType[*engine.Damage](err); damaged && !d.Lasting() {
+		a.failure = err
+	}
+	a.partial = a.partial || err != nil
+	return err == nil
+}
+
+// checked reports whether all has been read since it was last called.
+func (a *audit) checked() bool {
+	err := a.err
+	a.err = nil
+	return a.survives(err)
+}
+
+func (a *audit) openCheckpoint(s *Shard, summary []byte) {
+	state := &shardpb.State{}
+	if stored := a.load(a.stateKey(), state); a.checked() && stored {
+		a.keys, a.own = s.bank(state), state.ShardState
+	} else {
+		a.own = s.decodeState(summary)
+		start, end := a.table(tableTenants)
+		inFirst := false
+		if a.scan(start, end, func(_, _ []byte) bool { inFirst = true; return false }); a.checked() && !inFirst {
+			a.keys = a.otherBank()
+		}
+	}
+	for _, origin := range []pb.Region{pb.East, pb.West} {
+		log := a.own.Log(origin)
+		log.End = a.end(a.log(origin), log.End)
+		a.checked()
+	}
+}
+
+func (a *audit) owes(p ownership.Position) bool {
+	return !accountsFor(a.group.Log(p.Origin), p.Incarnation, p.Offset)
+}
+
+// firstOwed returns the first offset of a log that the group lacks, or one past its end.
+func (a *audit) firstOwed(origin pb.Region) uint64 {
+	own, group := a.own.Log(origin), a.group.Log(origin)
+	offset := own.Common(group) + 1
+	for _, s := range group.Strandings {
+		if hasGaps(s) && own.Has(s.Incarnation, s.First) {
+			offset = min(offset, s.First)
+		}
+	}
+	for offset <= own.End && !a.owes(a.own.Position(origin, offset)) {
+		offset++
+	}
+	return offset
+}
+
+func (a *audit) auditLog(origin pb.Region) {
+	log, entries := a.own.Log(origin), &cursor{series: a.log(origin)}
+	for offset := max(a.firstOwed(origin), log.Trimmed+1); offset <= log.End && a.failure == nil; offset++ {
+		p := a.own.Position(origin, offset)
+		if !a.owes(p) {
+			continue
+		}
+		e, raw := &shardpb.Entry{}, a.itemAt(entries, offset)
+		if a.check(e.UnmarshalVT(raw)); !a.checked() || raw == nil {
+			a.partial = true
+			continue
+		}
+		if e.Kind == shardpb.Kind_KIND_CREATION {
+			e.Tenant, e.Epoch = e.Handovers[0].Tenant, e.Handovers[0].Epoch
+		} else if e.Kind != shardpb.Kind_KIND_WRITE {
+			continue
+		}
+		inLedger := log.StrandingOf(p.Incarnation, offset) != nil && a.get(a.item(itemName(p, e))) != nil
+		if a.checked(); !inLedger && !isReplay(e) { // auditLedger has those, and what was replayed
+			a.setAside(placedItem(p, e))
+		}
+	}
+}
+
+// auditRecords is for keys whose logs have been trimmed of entries that the group lacks. Each record that one of those wrote is all
+// that is left of it.
+func (a *audit) auditRecords() {
+	a.scanPastDamage(tableRecords, func(key, value []byte) {
+		r := parseRecord(value)
+		if !r.origin.Valid() || r.offset > a.own.Log(r.origin).Trimmed || !a.owes(a.own.Position(r.origin, r.offset)) {
+			return
+		}
+		p := a.own.Position(r.origin, r.offset)
+		tenant, name, _ := strings.Cut(string(a.rest(key)), "\x00")
+		item := placedItem(p, &shardpb.Entry{
+			Tenant: tenant, Epoch: r.epoch, Seq: r.seq, Ops: []*pb.Op{{Key: name, Value: bytes.Clone(r.compressed)}},
+			Fingerprint: xxh3.HashString(p.ETag() + name), Incomplete: true,
+		})
+		item.Offset = item.Write.Fingerprint // One write may have left several records.
+		a.setAside(item)
+	})
+}
+
+// auditCommands is for the same keys, since no record tells of a delete. A command that made no entry which the outbox still has is given the
+// place of the last that was trimmed. If the group turns out to have that, it has them all. Otherwise it may have any of them.
+func (a *audit) auditCommands(proposals []replica.Proposal) {
+	here, retained := a.own.Region, map[uint64]bool{}
+	trimmed := a.own.Position(here, a.own.Outbox.Trimmed)
+	a.writesIn(here, trimmed.Offset+1, func(_ uint64, e *shardpb.Entry) { retained[requestOf(e)] = true })
+	a.checked()
+	x := extraction{stored: map[compression.ID][]byte{}}
+	for _, p := range proposals {
+		for _, item := range x.itemsOf(p, here) {
+			if !isPlaced(item) && !retained[requestOf(item.Write)] {
+				item.LogIncarnation, item.LogOffset, item.MayBeInForce = trimmed.Incarnation, trimmed.Offset, true
+			}
+			if isPlaced(item) && item.LogOffset <= a.own.Log(item.Origin).Trimmed && a.owes(a.own.Position(item.Origin, item.LogOffset)) {
+				a.setAside(item)
+			}
+		}
+	}
+}
+
+// auditLedger leaves out the items that were discarded, or that a client has made again.
+func (a *audit) auditLedger() {
+	a.scanPastDamage(tableLedger, func(_, value []byte) {
+		item := &shardpb.Item{}
+		if a.check(item.UnmarshalVT(value)); a.err != nil || item.State != open && item.State != replayed || len(item.ReplayOf) > 0 {
+			return
+		}
+		switch p := itemPosition(item); {
+		case isRescued(item) && a.group.Outbox.Extends(a.own.Outbox) && a.group.Inbox.Extends(a.own.Inbox):
+		case isRescued(item):
+			a.loadOps(item)
+			item.State, item.ResolvedBy, item.ResolvedUnixMs = 0, "", 0
+			a.setAside(item)
+		case a.owes(p):
+			a.loadOps(item)
+			a.setAside(placedItem(p, item.Write))
+		}
+	})
+}
+
+func (a *audit) scanPastDamage(t table, visit func(key, value []byte)) {
+	start, end := a.table(t)
+	a.survives(storage.ScanPastDamage(a.from, start, end, func(key, value []byte, damage *engine.Damage) bool {
+		if damage != nil {
+			a.survives(damage)
+		} else {
+			visit(key, value)
+			a.checked()
+		}
+		return a.failure == nil
+	}))
+}
+
+// setAside leaves a document whose dictionary cannot be read to the leader.
+func (a *audit) setAside(item *shardpb.Item) {
+	if a.checked() {
+		a.decompress(item)
+		a.checked()
+		a.yield(codec.Encode(item))
+	}
+}
+
+// placedItem makes a rescued item of a write or a creation. Its name sorts by its offset.
+func placedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
+	return &shardpb.Item{Origin: p.Origin, Offset: p.Incarnation, LogIncarnation: p.Incarnation, LogOffset: p.Offset, Write: &shardpb.Entry{
+		Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: p.Offset, Term: uint64(p.Term), Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Handovers: e.Handovers,
+		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete,
+	}}
+}
+
+// SetAsideCommands must come before a salvage that goes without some entries. Their commands may be intact in the Raft log, where they lie
+// between those of the writes on either side. Nothing says which of the commands there were accepted, so all are set aside for the
+// ledger, but for those that the salvage has or whose idempotency records tell.
+func (s *Shard) SetAsideCommands(salvage *shardpb.Salvage, lost LostValues, done func(error)) {
+	if !salvage.Incomplete || salvage.Origin != s.region || !slices.ContainsFunc(salvage.Entries, lacksCommand) {
+		done(nil)
+		return
+	}
+	proposals, crossed, last := s.group.PlacedProposals(), s.state.CommonRequest, s.ShardState().Outbox.LastRequest
+	s.group.SetAside(func(yield func([]byte)) error {
+		if !s.look(func(r *reading) {
+			r.from = storage.Omitting{Reader: r.from, Omits: lost.has}
+			r.commandsOf(salvage, proposals, crossed, last, yield)
+		}) {
+			return errors.New("the replica cannot be read")
+		}
+		return nil
+	}, done)
+}
+
+// lacksCommand is for an entry that was made up. Only its command has a time.
+func lacksCommand(e *shardpb.Entry) bool { return e.UnixMs == 0 }
+
+// commandsOf is given the requests that made the last write which crossed the link, and the last of all.
+func (r *reading) commandsOf(salvage *shardpb.Salvage, proposals iter.Seq[replica.Proposal], crossed, last uint64, yield func([]byte)) {
+	offsets := map[uint64]uint64{crossed: 0} // of writes, by request
+	r.writesIn(r.shard.region, r.view.Outbox.Trimmed+1, func(offset uint64, e *shardpb.Entry) { offsets[requestOf(e)] = offset })
+	missing := offsetRange{first: math.MaxUint64}
+	for i, e := range salvage.Entries {
+		if offset := salvage.First + uint64(i); lacksCommand(e) {
+			missing = offsetRange{min(missing.first, offset), offset}
+		} else {
+			offsets[requestOf(e)] = offset
+		}
+	}
+	x := extraction{}
+	commits := func(visit func(order uint64, item *shardpb.Item)) {
+		for p := range proposals {
+			var command shardpb.Command
+			if command.UnmarshalVTUnsafe(p.Data) == nil && command.GetCommit() != nil {
+				visit(p.Order, x.itemsOf(p, r.shard.region)[0])
+			}
+		}
+	}
+	after, through := uint64(0), uint64(math.MaxUint64)
+	commits(func(order uint64, item *shardpb.Item) {
+		switch offset, known := offsets[requestOf(item.Write)]; {
+		case known && offset < missing.first:
+			after = max(after, order)
+		case known && offset > missing.last, requestOf(item.Write) == last:
+			through = min(through, order)
+		}
+	})
+	decompress, p := r.decompressor(r.storedDictionary), r.view.Position(salvage.Origin, missing.first)
+	commits(func(order uint64, item *shardpb.Item) {
+		w := item.Write
+		if _, known := offsets[requestOf(w)]; known || order <= after || order > through || r.findIdempotencyRecord(w.Tenant, w.IdempotencyKey) != nil {
+			return
+		}
+		offsets[requestOf(w)] = missing.first // The log may have it twice.
+		item.LogIncarnation, item.LogOffset, item.MayBeInForce = p.Incarnation, p.Offset, after == 0
+		decompress(item)
+		yield(codec.Encode(item))
+	})
+}

@@ -1,0 +1,22 @@
+# 21. The ledger was given writes that were in force, or never acknowledged
+
+**How it showed.** One node started on an old copy of its disk, and the ledger got writes that both regions had long had. The runbook's forced replay then turned `shipped` back into `placed`.
+A region that was vouched for in a cut filed a write that the other region had. And one ruined disk filed a write that was never committed, though no loss was listed.
+
+**The cause.** A command in a Raft log has no place in the outbox. The leader looked for it there by its content and its time, and filed whatever it did not find, although the outbox keeps only five minutes.
+It did so as soon as it could write, even if it had not heard from the other region. And a replica whose heads had lost their lineage took all its entries for ones from before a loss.
+
+**The fix** has four parts.
+
+- A replica that is erased applies its old log in memory, which gives each accepted command its place ([bug 13](13-a-returning-replica-was-erased-with-its-unsent-writes.md)). The place says whether it is in force, and refused commands drop out.
+- The leader files nothing until the other region has taken an entry of its present incarnation. That region then has no entry that the leader lacks.
+- Damage may leave a command with no place. The leader then searches the whole outbox, with no regard to the calendar. If the outbox may have trimmed the write, the item has `may_be_in_force`, and the runbook says not to force it.
+- Every head of a Raft log has the last restart ID.
+
+We did not let the leader judge by Raft terms whether an entry was committed. A rival history may have used the same terms, and a mistake would drop an acknowledged write.
+
+**The tests** are `TestAnOldDiskFilesNoWriteThatIsInForce`, `TestARegionThatWasVouchedForFilesNoWriteThatTheOtherHas`, `TestAnItemSaysThatItMayBeInForceIfNothingTells` and `TestARuinedDiskFilesNothingIfItsGroupHasLostNothing` in `internal/core`.
+
+**The cost.** Rescued writes wait on their nodes' disks while the link is cut or the other region is down. A head is six bytes longer. Many items that follow a lost entry have `may_be_in_force` though they are not in force.
+
+**What is left.** After a restart that lists a possible loss, a replica cannot tell whether the last writes of its log were acknowledged, and they are filed as `outcome_unknown`.
