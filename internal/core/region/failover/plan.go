@@ -38,11 +38,11 @@ func (l *leadership) noteSignsOfLife(plan *pb.FailoverPlan, theirs *pb.StatusRes
 }
 
 func newPlan(survivor pb.Region, standing lease.Standing, shards []*pb.ShardStatus) *pb.FailoverPlan {
-	rules := standing.Deposed == survivor.Other()
+	rules := standing.Deposed == survivor.Other() && !standing.Absent
 	plan := &pb.FailoverPlan{
 		From:                survivor.Other(),
 		SecondsAtRisk:       pb.LagSecondsOf(shards),
-		NeedsConfirmDown:    !rules && (standing.Witness != "up" || standing.Deposed == survivor),
+		NeedsConfirmDown:    !rules && (standing.Witness != "up" || standing.Deposed == survivor || standing.Absent),
 		NeedsWitnessStopped: !rules && standing.Witness == "down",
 	}
 	silent := 0

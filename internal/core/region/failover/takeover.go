@@ -55,14 +55,25 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 			reason, word = reason+" and the witness stopped", lease.WitnessStoppedToo
 		}
 		given := l.m.Now()
-		l.survey(func([]*pb.ShardStatus) {
+		l.survey(func(shards []*pb.ShardStatus) {
 			if l.m.Now().Sub(given) >= lease.WordLasts {
 				reply(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the order was held up, and may no longer be meant; send it again").Response())
 				return
 			}
+			if standing := l.lease.Standing(); l.gaveTenantsBack(standing, shards) {
+				l.lease.Miscounted(standing.Term)
+			}
 			l.lease.TakeOver(reason, word, func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
 		})
 	}
+}
+
+// gaveTenantsBack reports whether some shard of this survivor has been re-seeded since it took over. That gave its tenants to
+// the deposed region, which cannot write them. The other directory answers, and would have told of a rival takeover.
+func (l *leadership) gaveTenantsBack(standing lease.Standing, shards []*pb.ShardStatus) bool {
+	return standing.Deposed == l.region.Other() && standing.RemoteDirectoryUp && slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
+		return s.GetTerm() >= standing.Term && s.GetTenantsOwned() < s.GetTenants()
+	})
 }
 
 // ordered answers an operator's order. If the region ruled already, it is with that takeover.

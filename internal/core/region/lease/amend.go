@@ -27,6 +27,8 @@ type order struct {
 	given  machine.Instant
 	// rehearsed says that the directory has committed something since. See dropStaleWords.
 	rehearsed bool
+	// decided says that a takeover has been committed for it.
+	decided bool
 }
 
 // amendment is a lease record to replace the current one.
@@ -42,6 +44,8 @@ type amendment struct {
 	proposes bool
 	// rehearses is the order for whose sake it commits a lease record that is unchanged.
 	rehearses *order
+	// decides is the order, if any, that its takeover carries out.
+	decides *order
 }
 
 // amend returns the next change that the lease record needs, or nil. Each is worked out afresh from the
@@ -90,12 +94,12 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case k.elected() && k.share.present(now) && k.voteRequest(now) != leasepb.VoteRequest_VOTE_REQUEST_NONE:
 		k.decide(now, c)
 		c.FailoverTerm.Elected, c.Voted, k.votedTerm = true, true, c.GetFailoverTerm().GetTerm()
-		return &amendment{leaseRecord: c, what: "took over, with the witness's vote"}
+		return &amendment{leaseRecord: c, what: "took over, with the witness's vote", decides: k.order}
 	case k.overridden(now):
 		k.decide(now, c)
 		k.supposeDeposed(now, c)
-		c.Alone = true
-		return &amendment{leaseRecord: c, what: "took over, on an operator's word", word: true}
+		c.Voted, c.Alone = false, true
+		return &amendment{leaseRecord: c, what: "took over, on an operator's word", word: true, decides: k.order}
 	default:
 		return k.tidy(now, c)
 	}
@@ -185,6 +189,9 @@ func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 	}
 	if a.rehearses != nil {
 		a.rehearses.rehearsed = true
+	}
+	if a.decides != nil {
+		a.decides.decided = true
 	}
 	if a.proposes {
 		k.proposedEpochBumps = a.leaseRecord.GetReservation().GetProposed()

@@ -84,7 +84,7 @@ func (s *Service) Outranked(term uint64) {
 	}
 }
 
-// Miscounted says that some shard below the term refuses its takeover, as Skip explains. If this region is still the survivor
+// Miscounted says that some shard will not carry out the takeover of the term, though no rival has won: see Skip. If this region is still the survivor
 // in that term, it takes over again. It does nothing except at the directory's leader.
 func (s *Service) Miscounted(term uint64) {
 	if l := s.leadership(); l != nil {
@@ -98,9 +98,9 @@ func (l *leadership) answerOrder() {
 	k := l.keeper
 	switch {
 	case k.order == nil:
-	case k.current() && k.isSurvivor():
+	case k.orderFulfilled(l.s.m.Now()):
 		l.endOrder(nil)
-	case l.swapping || k.order.word == WitnessStoppedToo || k.overridden(l.s.m.Now()):
+	case l.swapping || k.order.word == WitnessStoppedToo || k.overridden(l.s.m.Now()) || k.mayYetRenew(l.s.m.Now()):
 	case k.twoSites():
 		l.endOrder(needsConfirmDown(k.region, "there is no witness to vote"))
 	case l.s.m.Now().Sub(k.order.given) < limits.VoteWait:
@@ -124,7 +124,7 @@ func (l *leadership) dropStaleWords(now machine.Instant) {
 	stale := func() *pb.Error {
 		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the directory could not record it in time; look at the status, and send it again")
 	}
-	if k := l.keeper; k.order != nil && (k.waiting() || !k.isSurvivor()) && now.Sub(k.order.given) >= WordLasts {
+	if k := l.keeper; k.order != nil && !k.orderFulfilled(now) && now.Sub(k.order.given) >= WordLasts {
 		l.endOrder(stale())
 	}
 	if l.keeper.vouch && now.Sub(l.vouchGiven) >= WordLasts {

@@ -41,7 +41,7 @@ func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
 // the witness as proof that it was not taken over, so the witness must have recorded the order, or be stopped.
 func (k *keeper) overridden(now machine.Instant) bool {
 	switch {
-	case k.order == nil || k.order.word == NoWord || k.isSurvivor():
+	case k.order == nil || k.order.word == NoWord || k.orderFulfilled(now) || k.mayYetRenew(now):
 		return false
 	case k.twoSites() || k.hasVote():
 		return true
@@ -49,6 +49,18 @@ func (k *keeper) overridden(now machine.Instant) bool {
 		// If the witness answers after all, its vote is safer than the word.
 		return k.order.word == WitnessStoppedToo && (!k.witnessUp(now) || now.Sub(k.order.given) >= limits.VoteWait)
 	}
+}
+
+// orderFulfilled reports whether an order has nothing left to do. That the region is the survivor is not enough. One that has
+// lost its lease may have been taken over in turn, and writes again only after another takeover.
+func (k *keeper) orderFulfilled(now machine.Instant) bool {
+	writes := k.share.present(now) && now < k.share.expires && k.miscounted != k.leaseRecord.GetFailoverTerm().GetTerm()
+	return k.current() && k.isSurvivor() && (k.order.decided || writes)
+}
+
+// mayYetRenew reports whether an order should wait a moment, in case a survivor that has just woken gets its lease back without it.
+func (k *keeper) mayYetRenew(now machine.Instant) bool {
+	return k.isSurvivor() && now.Sub(k.order.given) < 2*listen
 }
 
 // decide begins this region's failover term.
