@@ -103,6 +103,12 @@ func (l *leadership) resume() {
 		j.tenants = l.byShard(tenants.GetNames())
 		l.jobs = append(l.jobs, j)
 	}
+	// A move whose leader died while it stored its tenants has no record. A later move must not take those for its own.
+	for _, name := range l.directory.Documents(tenantsPrefix) {
+		digits, _, _ := strings.Cut(strings.TrimPrefix(name, tenantsPrefix), "/")
+		serial, _ := strconv.ParseUint(digits, 10, 64) // tenantsOf wrote it
+		l.serial = max(l.serial, serial)
+	}
 }
 
 // save writes the job's next document, if it has one, and goes on from there. After a failure the
