@@ -39,7 +39,7 @@ func (l *leadership) admit(actor, kind string, to pb.Region, tenants []string, r
 		return
 	}
 	trial := &job{record: &failoverpb.Record{
-		Operation: &pb.Operation{Kind: kind}, Term: l.lease.Standing().Term, To: to, Order: l.m.Random() | 1,
+		Operation: &pb.Operation{Kind: kind}, Term: l.lease.Standing().Term, To: to, Order: l.m.Random() | 1, Restart: l.directory.Restart().Nonce,
 	}}
 	trial.tenants = l.byShard(tenants)
 	record := trial.record

@@ -54,6 +54,10 @@ func (l *leadership) advance(j *job) {
 		j.end(stateFailed, fmt.Sprintf("%s took over every tenant in term %d; nothing more will be moved",
 			standing.Survivor.Name(), standing.Term))
 	case j.record.GetOperation().GetKind() == kindFailover: // the shards do it, and watchTakeover follows
+	case len(j.record.GetPending()) > 0 && j.record.GetRestart() != l.directory.Restart().Nonce:
+		// On old disks it may have ended long ago, and its tenants have been moved again since.
+		j.end(stateFailed, fmt.Sprintf("%s restarted on disks that may be old, so nothing more will be moved; "+
+			"see which tenants have moved, and send the order again if it is still wanted", l.region.Name()))
 	case len(j.record.GetPending()) > 0:
 		l.dispatch(j)
 	case j.record.GetRefusal() != "":

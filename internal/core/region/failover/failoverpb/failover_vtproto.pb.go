@@ -29,6 +29,7 @@ func (m *Record) CloneVT() *Record {
 	r.To = m.To
 	r.Order = m.Order
 	r.Refusal = m.Refusal
+	r.Restart = m.Restart
 	if rhs := m.Operation; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Operation }); ok {
 			r.Operation = vtpb.CloneVT()
@@ -102,6 +103,11 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Restart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Restart))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Refusal) > 0 {
 		i -= len(m.Refusal)
@@ -247,6 +253,9 @@ func (m *Record) SizeVT() (n int) {
 	l = len(m.Refusal)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Restart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Restart))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -506,6 +515,25 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Refusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Restart", wireType)
+			}
+			m.Restart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Restart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
