@@ -67,8 +67,8 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
-	if i := slices.IndexFunc(c.state.Orders, func(o *shardpb.OrderRecord) bool { return o.Order == m.Order }); i >= 0 && !m.DryRun {
-		return Result{Tenants: c.state.Orders[i].Tenants, Offset: c.state.Orders[i].Offset}
+	if order := findOrder(c.state.Orders, m); order != nil {
+		return Result{Tenants: order.Tenants, Offset: order.Offset}
 	}
 	if c.shardState.ForkOpen() && m.To != c.here {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
@@ -81,6 +81,9 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if !m.Failback {
 		done.Tenants = uint64(len(m.Tenants))
 	}
+	if !m.DryRun && m.To != c.here {
+		done.Offset = c.shardState.Outbox.End // an earlier move may have given the tenants up, and still be on its way
+	}
 	if m.DryRun || len(handovers) == 0 {
 		return done
 	}
@@ -89,6 +92,16 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	}
 	w.rememberOrder(c, &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset, Term: c.shardState.Term}, handovers)
 	return done
+}
+
+// CarriedOut reports whether the shard remembers a move, so that a repeat of it would change nothing.
+func (s *Shard) CarriedOut(m *shardpb.Move) bool { return findOrder(s.state.Orders, m) != nil }
+
+func findOrder(orders []*shardpb.OrderRecord, m *shardpb.Move) *shardpb.OrderRecord {
+	if i := slices.IndexFunc(orders, func(o *shardpb.OrderRecord) bool { return o.Order == m.Order }); i >= 0 && !m.DryRun {
+		return orders[i]
+	}
+	return nil
 }
 
 func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, handovers []*shardpb.Handover) {

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
@@ -169,21 +171,36 @@ func (w *writer) mayMove(j *job, s *shard.Shard) bool {
 	move, standing := j.GetMove(), w.lease.Standing()
 	report := w.mirror.Report(s)
 	switch {
-	case move.To == w.region:
+	case move.To == w.region || s.CarriedOut(move):
 		return w.mayPropose(j, s)
 	case standing.Deposed == move.To:
 		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and is not yet reinstated; wait until its status is serving", move.To.Name()))
 	case !w.mirror.Linked(s.ID):
 		w.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "shard %d cannot reach %s; try again once the link is up", s.ID, move.To.Name()), standing.LinkUp)
+	case !standing.RemoteDirectoryUp:
+		w.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "the directory of %s does not answer, so that region could not write the tenants; see its status", move.To.Name()), true)
 	case report.BacklogEvents > longestMoveBacklog:
 		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is %d events behind on shard %d; wait until the backlog has drained", move.To.Name(), report.BacklogEvents, s.ID))
 	case !w.mirror.ProvedSince(s.ID, j.began):
 		// The tenants are still written while the move waits here, so this adds nothing to their pause.
 		w.jobs.later(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s has not answered shard %d; try again once the link is up", move.To.Name(), s.ID))
+	case w.mayBeArriving(j, s, report):
+		w.jobs.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d is behind %s, which may be handing these tenants over; try again", s.ID, move.To.Name()))
 	default:
 		return w.mayPropose(j, s)
 	}
 	return false
+}
+
+// mayBeArriving reports whether a tenant that seems to be at a move's target already may have been given up there before the
+// order came. The move would then be done at once, and the tenant would arrive here afterwards. It must follow a round trip.
+func (w *writer) mayBeArriving(j *job, s *shard.Shard, report *pb.ShardStatus) bool {
+	applied := s.ShardState().Inbox.End
+	j.inboxAwaited = cmp.Or(j.inboxAwaited, applied+report.MissingEvents)
+	return applied < j.inboxAwaited && slices.ContainsFunc(j.GetMove().Tenants, func(tenant string) bool {
+		owner, _, cached := s.Owner(tenant)
+		return !cached || owner != w.region
+	})
 }
 
 // propose replicates the job as a command, and calls ended once that is applied or given up.
