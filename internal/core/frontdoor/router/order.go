@@ -38,6 +38,19 @@ func (o *orderRunner) order(j *job) {
 		}
 		return
 	}
+	// A leader that has been replaced does not know it, and an answer that commits nothing would come from its old state.
+	o.directory.Barrier(func(err error) {
+		switch {
+		case j.answered():
+		case err != nil || o.m.Now().Sub(j.began) > leaderWait:
+			o.jobs.later(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the directory of %s is changing its leader; try again", o.region.Name()))
+		default:
+			o.carryOut(j)
+		}
+	})
+}
+
+func (o *orderRunner) carryOut(j *job) {
 	j.out = true
 	request, reply := j.GetRequest(), func(response *pb.Response) { o.jobs.respond(j, response) }
 	switch request.GetBody().(type) {
