@@ -104,9 +104,15 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		Admission: control, Directory: d, Lease: l, Mirror: link, Traffic: c.Traffic, Mismatches: mismatches, PassedBytes: c.PassedBytes,
 		TenantCacheBytes: c.TenantCacheBytes, HandoverBytes: c.HandoverBytes, DefaultMaxBytes: c.DefaultMaxBytes, Usage: &quota.Usage{},
 	})
+	handicap := func(id replica.GroupID) uint32 {
+		if id == replica.DirectoryGroup && l.MissesWitness() {
+			return link.Handicap(id) + 1
+		}
+		return link.Handicap(id)
+	}
 	host, err := replica.Open(m, replica.Config{
 		FS: c.FS, Dir: c.Dir, Cluster: c.Cluster, Shards: c.Shards, MemoryBytes: c.MemoryBytes, JobBytes: c.HandoverBytes,
-		Resolve: d.Resolve, Handicap: link.Handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
+		Resolve: d.Resolve, Handicap: handicap, Watermark: c.Watermark, VouchAfter: c.VouchAfter, NewJob: c.NewJob,
 		NewestLevel: c.NewestLevel, AtLevel: c.AtLevel,
 		RemoteReplicas: link.RemoteReplicas, Recall: shard.Recall, Rebuild: shard.Rebuild, Scavenge: shard.Scavenge, Splice: shard.Splice, Unsent: link.Unsent,
 		CanReseed: func(id replica.GroupID, summary []byte) bool {

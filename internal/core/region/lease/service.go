@@ -55,6 +55,8 @@ type Service struct {
 	lapses  uint64
 
 	proposals proposals
+	// witnessUnanswered counts the pings to the witness since it last answered one.
+	witnessUnanswered int
 	// refusal is the one that was last logged.
 	refusal string
 }
@@ -136,10 +138,22 @@ func (s *Service) probe() {
 	}
 	// The witness hears only the directory's leader. If that has fallen silent in a cut, nothing else shows that the region runs.
 	witness := s.agreedSettings(&s.view).WitnessFor(s.config.Witness)
-	if witness != "" && s.view.share.expires.Sub(now) < s.config.Length.lasts()/2 && s.rank() < callers {
+	unrenewed := s.view.share.expires.Sub(now) < s.config.Length.lasts()/2 && s.rank() < callers
+	if witness == "" || !unrenewed && !s.holdsDirectory() {
+		s.witnessUnanswered = 0
+	} else {
+		s.witnessUnanswered++
 		s.send(machine.Peer{Site: machine.Witness, Address: witness}, ping)
 	}
 }
+
+func (s *Service) holdsDirectory() bool {
+	return slices.Contains(directoryPeers(s.directory.Near()), s.m.Self().Peer)
+}
+
+// MissesWitness reports whether this node cannot reach the witness. It should then not lead the directory, since in a
+// cut its region would lose its lease and be taken over. Call it on the loop.
+func (s *Service) MissesWitness() bool { return s.witnessUnanswered > witnessMisses }
 
 // shareSources returns whom to ask for the lease now. While the leader is silent the directory's
 // other members may have more left than this node. So may they when this node has just come to lead,
@@ -196,7 +210,9 @@ func (s *Service) receiveRemote(from machine.Sender, e *leasepb.Envelope) {
 	case *leasepb.Envelope_Ping:
 		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: body.Ping}})
 	case *leasepb.Envelope_Pong:
-		if from.Site != machine.Witness && s.stamped(body.Pong) {
+		if from.Site == machine.Witness {
+			s.witnessUnanswered = 0
+		} else if s.stamped(body.Pong) {
 			s.view.link.answered(from.Peer, machine.Instant(body.Pong.GetInstant()))
 		}
 	default:

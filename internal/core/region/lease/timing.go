@@ -131,6 +131,8 @@ const (
 	// probeEvery is how often a node probes the link, and probeOverdue how long it waits for its usual partner.
 	probeEvery   = 250 * time.Millisecond
 	probeOverdue = 2*probeEvery + probeEvery/2
+	// witnessMisses is how many pings in a row the witness may leave unanswered before a node counts it as out of reach.
+	witnessMisses = 2
 	// callers is how many of a region's nodes tell the witness that they run, while its lease is not being renewed.
 	callers = 16
 	// contactTimeout is how long after they last answered the witness and the other region's directory count as up.

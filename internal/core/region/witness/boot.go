@@ -31,7 +31,7 @@ type side struct {
 	// heard is when the region last showed that it both speaks and hears, as it has done without a
 	// Gap from since. asked is when it last asked for a lease.
 	heard, since, asked machine.Instant
-	// pinged is when any of its nodes last said that it runs, as they do while their lease is not being renewed.
+	// pinged is when any of its nodes last said that it runs, as the directory's always do, and others while their lease is not being renewed.
 	pinged machine.Instant
 	// length is that of the leases that it last asked for. All that it may hold are over by outstanding.
 	length      lease.Length

@@ -39,6 +39,7 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	region, ask := from.Site.Region(), e.GetAsk()
 	if e.GetPing() != nil && region.Valid() {
 		w.boot.side(region).pinged = w.m.Now()
+		w.m.Send(from.Peer, machine.TopicGrant, codec.Encode(&leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: e.GetPing()}}))
 	}
 	if ask == nil || !region.Valid() {
 		return

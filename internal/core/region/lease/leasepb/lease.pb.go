@@ -674,7 +674,7 @@ type Envelope_Nudge struct {
 }
 
 type Envelope_Ping struct {
-	// Between nodes of different regions. A ping also tells the witness that a node runs, and is not answered.
+	// Between nodes of different regions. A ping also tells the witness that a node runs, and its pong that the node reaches it.
 	Ping *Stamp `protobuf:"bytes,7,opt,name=ping,proto3,oneof"`
 }
 
