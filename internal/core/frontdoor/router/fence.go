@@ -71,7 +71,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 // The lease must also be the one that the write was proposed under. A takeover in between would raise the term that Holds
 // demands, but only if some directory still remembers it, and the survivor may have lost its disks.
 func (w *writer) acknowledge(j *job, result shard.Result) {
-	if result.Term != 0 && (!w.lease.Holds(result.Term.Tolerates(w.region)) || w.lease.Lapses() != j.lapses) {
+	if result.Term != 0 && (!w.lease.Holds(max(result.Term.Tolerates(w.region), j.forgottenTerm)) || w.lease.Lapses() != j.lapses) {
 		e := w.fence.errFenced()
 		e.OutcomeUnknown = result.Response.GetError() == nil
 		w.jobs.refuse(j, e)
@@ -90,7 +90,7 @@ type fence struct {
 // leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
 func (f *fence) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
 	a := s.ShardState()
-	return f.lease.Holds(ownership.Term(a.Term).Tolerates(f.region)) && !standing.Skip.Fences(a.TakeoverId)
+	return f.lease.Holds(max(ownership.Term(a.Term).Tolerates(f.region), a.ForgottenTerm)) && !standing.Skip.Fences(a.TakeoverId)
 }
 
 func (f *fence) errFenced() *pb.Error {

@@ -63,6 +63,8 @@ type job struct {
 	confirmed uint64
 	// lapses is the lease's count of them as the job was proposed.
 	lapses uint64
+	// forgottenTerm is the shard's at that time.
+	forgottenTerm uint64
 	// inboxAwaited is where the peer shard's log ended, after a move had arrived.
 	inboxAwaited uint64
 	// fallback is the answer if time runs out.

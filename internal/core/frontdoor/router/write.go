@@ -205,7 +205,7 @@ func (w *writer) mayBeArriving(j *job, s *shard.Shard, report *pb.ShardStatus) b
 
 // propose replicates the job as a command, and calls ended once that is applied or given up.
 func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
-	j.out, j.lapses = true, w.lease.Lapses()
+	j.out, j.lapses, j.forgottenTerm = true, w.lease.Lapses(), s.ShardState().ForgottenTerm
 	done := func(result shard.Result) {
 		ended(result)
 		w.applied(j, s, result)

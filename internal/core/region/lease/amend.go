@@ -87,6 +87,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case k.isSurvivor() && k.settled == c.GetFailoverTerm().GetTerm():
 		c.FailoverTerm.Reinstated, c.Voted, c.Alone = true, false, false
 		c.Attempt++
+		c.FailoverTerm.NextAttempt, c.FailoverTerm.Incarnation = c.GetAttempt(), c.GetIncarnation()
 		return &amendment{leaseRecord: c, what: "reinstated the other region"}
 	case k.mustRetake(now):
 		k.passShards(c.FailoverTerm)

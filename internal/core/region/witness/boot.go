@@ -84,6 +84,7 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 	if leaseRecord.GetFailoverTerm().Outranks(l.failoverTerm) {
 		l.failoverTerm = leaseRecord.GetFailoverTerm()
 	}
+	l.releaseVote(now, r.Other(), leaseRecord.GetFailoverTerm())
 	s.length = lease.Announced(ask.GetLength())
 	if !ask.GetDeaf() {
 		if now.Sub(s.heard) >= s.length.Gap() {
@@ -107,6 +108,15 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 	a.FailoverTerm, a.Active, a.Attempt = l.failoverTerm, l.active(), s.attempt
 	a.Quiet, a.Outstanding = int64(now.Sub(other.asked)), int64(other.outstanding.Sub(now))
 	return a
+}
+
+// releaseVote ends a survivor's vote once the other region tells of its reinstatement, since the survivor may no longer
+// reach the witness. Attempts compare only within one incarnation of a directory. The survivor granted its own
+// lease until it raised its attempt, and for how long is not known.
+func (l *boot) releaseVote(now machine.Instant, survivor pb.Region, t *leasepb.FailoverTerm) {
+	if s := l.side(survivor); t.GetSurvivor() == survivor && t.GetIncarnation() == s.incarnation && t.GetNextAttempt() > s.attempt {
+		s.attempt, s.voted, s.outstanding = t.GetNextAttempt(), false, now.Add(lease.Longest.WaitOut())
+	}
 }
 
 // read takes in a lease record: its registration, its attempt and its decision.

@@ -5,7 +5,7 @@
 //
 //   - While it holds a vote for one region it grants nothing to the other, and casts no vote for it
 //     except to record an operator's word. So its grant proves that the asker has not been taken over.
-//   - A vote is released only when the region that asked for it reports a later attempt.
+//   - A vote is released only when the region that asked for it has committed a later attempt.
 //   - A boot grants and votes only after both directories have registered it, and so after it has
 //     read every decision that an earlier boot's vote allowed.
 package witness

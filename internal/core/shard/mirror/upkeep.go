@@ -106,11 +106,22 @@ func (s *stream) routine(standing lease.Standing) {
 	switch a := s.shard.ShardState(); {
 	case a.Writable() && a.Outbox.EpochBumps < standing.EpochBumps && standing.Deposed != a.Region:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_EpochBumps{EpochBumps: standing.EpochBumps}})
+	case s.forgotTakeover(standing):
+		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
 	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
 		s.tick(standing)
 	case a.Writable() && s.shard.State().MatchFrom != nil:
 		s.step(shard.MatchStep)
 	}
+}
+
+// forgotTakeover reports whether the shard is fenced by a takeover that neither it nor its peer shard has any more, as when a cluster is
+// rebuilt and the witness remembers. Both went through that takeover before it could be ended. So if they now agree on an earlier
+// term, both have lost it, and no rejoin will ever come.
+func (s *stream) forgotTakeover(standing lease.Standing) bool {
+	a, holder := s.shard.ShardState(), s.mirror.lease
+	return !standing.Deposed.Valid() && !holder.Holds(max(ownership.Term(a.Term).Tolerates(a.Region), a.ForgottenTerm)) &&
+		holder.Holds(standing.Term) && s.settled()
 }
 
 func (s *stream) takeOver(standing lease.Standing, takeover *shardpb.Takeover) {

@@ -436,6 +436,8 @@ type ShardState struct {
 	InboxKey uint64 `protobuf:"fixed64,121,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
 	// The restart that set may_have_shown was on proved disks, so the inbox lacks nothing that it once had.
 	ForgotNothing bool `protobuf:"varint,122,opt,name=forgot_nothing,json=forgotNothing,proto3" json:"forgot_nothing,omitempty"`
+	// The last failover term whose takeover was over, and forgotten by this shard and its peer shard alike.
+	ForgottenTerm uint64 `protobuf:"varint,53,opt,name=forgotten_term,json=forgottenTerm,proto3" json:"forgotten_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +633,13 @@ func (x *ShardState) GetForgotNothing() bool {
 	return false
 }
 
+func (x *ShardState) GetForgottenTerm() uint64 {
+	if x != nil {
+		return x.ForgottenTerm
+	}
+	return 0
+}
+
 type Entrusted struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	OutboxOffset      uint64                 `protobuf:"varint,1,opt,name=outbox_offset,json=outboxOffset,proto3" json:"outbox_offset,omitempty"`
@@ -736,7 +745,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xcd\x06\n" +
+	"incomplete\"\xf4\x06\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -766,7 +775,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x11unsent_dictionary\x18, \x01(\aR\x10unsentDictionary\x12)\n" +
 	"\x10peer_incarnation\x18x \x01(\x06R\x0fpeerIncarnation\x12\x1b\n" +
 	"\tinbox_key\x18y \x01(\x06R\binboxKey\x12%\n" +
-	"\x0eforgot_nothing\x18z \x01(\bR\rforgotNothing\"\xaf\x01\n" +
+	"\x0eforgot_nothing\x18z \x01(\bR\rforgotNothing\x12%\n" +
+	"\x0eforgotten_term\x185 \x01(\x04R\rforgottenTerm\"\xaf\x01\n" +
 	"\tEntrusted\x12#\n" +
 	"\routbox_offset\x18\x01 \x01(\x04R\foutboxOffset\x12-\n" +
 	"\x12outbox_incarnation\x18\x02 \x01(\x06R\x11outboxIncarnation\x12!\n" +

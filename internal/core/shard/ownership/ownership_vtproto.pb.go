@@ -141,6 +141,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.PeerIncarnation = m.PeerIncarnation
 	r.InboxKey = m.InboxKey
 	r.ForgotNothing = m.ForgotNothing
+	r.ForgottenTerm = m.ForgottenTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -485,6 +486,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc1
+	}
+	if m.ForgottenTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.UnsentDictionary != 0 {
 		i -= 4
@@ -876,6 +884,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.UnsentDictionary != 0 {
 		n += 6
+	}
+	if m.ForgottenTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenTerm))
 	}
 	if m.PeerIncarnation != 0 {
 		n += 10
@@ -1964,6 +1975,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnsentDictionary = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenTerm", wireType)
+			}
+			m.ForgottenTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PeerIncarnation", wireType)
@@ -3188,6 +3218,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnsentDictionary = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenTerm", wireType)
+			}
+			m.ForgottenTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PeerIncarnation", wireType)

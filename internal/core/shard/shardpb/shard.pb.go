@@ -125,6 +125,7 @@ type Command struct {
 	//	*Command_Losses
 	//	*Command_ClearLosses
 	//	*Command_EpochBumps
+	//	*Command_ForgottenTerm
 	//	*Command_SetQuota
 	//	*Command_MatchStep
 	//	*Command_Rescue
@@ -352,6 +353,15 @@ func (x *Command) GetEpochBumps() uint64 {
 	return 0
 }
 
+func (x *Command) GetForgottenTerm() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_ForgottenTerm); ok {
+			return x.ForgottenTerm
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetSetQuota() *SetQuota {
 	if x != nil {
 		if x, ok := x.Body.(*Command_SetQuota); ok {
@@ -525,6 +535,11 @@ type Command_EpochBumps struct {
 	EpochBumps uint64 `protobuf:"varint,50,opt,name=epoch_bumps,json=epochBumps,proto3,oneof"`
 }
 
+type Command_ForgottenTerm struct {
+	// See ShardState.forgotten_term.
+	ForgottenTerm uint64 `protobuf:"varint,53,opt,name=forgotten_term,json=forgottenTerm,proto3,oneof"`
+}
+
 type Command_SetQuota struct {
 	SetQuota *SetQuota `protobuf:"bytes,80,opt,name=set_quota,json=setQuota,proto3,oneof"`
 }
@@ -583,6 +598,8 @@ func (*Command_Losses) isCommand_Body() {}
 func (*Command_ClearLosses) isCommand_Body() {}
 
 func (*Command_EpochBumps) isCommand_Body() {}
+
+func (*Command_ForgottenTerm) isCommand_Body() {}
 
 func (*Command_SetQuota) isCommand_Body() {}
 
@@ -3760,7 +3777,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xc9\v\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xf2\v\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -3784,7 +3801,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06losses\x18< \x01(\v2\x16.homeport.shard.LossesH\x00R\x06losses\x12@\n" +
 	"\fclear_losses\x18= \x01(\v2\x1b.homeport.shard.ClearLossesH\x00R\vclearLosses\x12!\n" +
 	"\vepoch_bumps\x182 \x01(\x04H\x00R\n" +
-	"epochBumps\x127\n" +
+	"epochBumps\x12'\n" +
+	"\x0eforgotten_term\x185 \x01(\x04H\x00R\rforgottenTerm\x127\n" +
 	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x125\n" +
 	"\n" +
 	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x120\n" +
@@ -4271,6 +4289,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_Losses)(nil),
 		(*Command_ClearLosses)(nil),
 		(*Command_EpochBumps)(nil),
+		(*Command_ForgottenTerm)(nil),
 		(*Command_SetQuota)(nil),
 		(*Command_MatchStep)(nil),
 		(*Command_Rescue)(nil),

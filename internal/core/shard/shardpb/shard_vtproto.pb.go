@@ -225,6 +225,15 @@ func (m *Command_EpochBumps) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_ForgottenTerm) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_ForgottenTerm)(nil)
+	}
+	r := new(Command_ForgottenTerm)
+	r.ForgottenTerm = m.ForgottenTerm
+	return r
+}
+
 func (m *Command_SetQuota) CloneVT() isCommand_Body {
 	if m == nil {
 		return (*Command_SetQuota)(nil)
@@ -1804,6 +1813,20 @@ func (m *Command_EpochBumps) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x3
 	i--
 	dAtA[i] = 0x90
+	return len(dAtA) - i, nil
+}
+func (m *Command_ForgottenTerm) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ForgottenTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenTerm))
+	i--
+	dAtA[i] = 0x3
+	i--
+	dAtA[i] = 0xa8
 	return len(dAtA) - i, nil
 }
 func (m *Command_Losses) MarshalToVT(dAtA []byte) (int, error) {
@@ -5144,6 +5167,15 @@ func (m *Command_EpochBumps) SizeVT() (n int) {
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.EpochBumps))
 	return n
 }
+func (m *Command_ForgottenTerm) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenTerm))
+	return n
+}
 func (m *Command_Losses) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7111,6 +7143,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Body = &Command_EpochBumps{EpochBumps: v}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenTerm", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Command_ForgottenTerm{ForgottenTerm: v}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)
@@ -15064,6 +15116,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Body = &Command_EpochBumps{EpochBumps: v}
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenTerm", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Body = &Command_ForgottenTerm{ForgottenTerm: v}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Losses", wireType)

@@ -94,7 +94,10 @@ type FailoverTerm struct {
 	// How many terms the survivor left out, in case the other region had taken over in them.
 	Skipped uint64 `protobuf:"varint,8,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	// Tells this takeover from one of the same term that the survivor's directory has forgotten.
-	TakeoverId    uint64 `protobuf:"fixed64,9,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
+	TakeoverId uint64 `protobuf:"fixed64,9,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
+	// Set with reinstated: the attempt to which the survivor raised its lease record, and that record's incarnation.
+	NextAttempt   uint64 `protobuf:"varint,40,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +191,20 @@ func (x *FailoverTerm) GetSkipped() uint64 {
 func (x *FailoverTerm) GetTakeoverId() uint64 {
 	if x != nil {
 		return x.TakeoverId
+	}
+	return 0
+}
+
+func (x *FailoverTerm) GetNextAttempt() uint64 {
+	if x != nil {
+		return x.NextAttempt
+	}
+	return 0
+}
+
+func (x *FailoverTerm) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -1302,7 +1319,7 @@ var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescrip
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xb5\x02\n" +
+	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xfa\x02\n" +
 	"\fFailoverTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
 	"\bsurvivor\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\bsurvivor\x12\x16\n" +
@@ -1316,7 +1333,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"epochBumps\x12\x18\n" +
 	"\askipped\x18\b \x01(\x04R\askipped\x12\x1f\n" +
 	"\vtakeover_id\x18\t \x01(\x06R\n" +
-	"takeoverId\"\xc8\x03\n" +
+	"takeoverId\x12!\n" +
+	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
+	"\vincarnation\x18) \x01(\x04R\vincarnation\"\xc8\x03\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
