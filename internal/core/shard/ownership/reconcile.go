@@ -32,6 +32,7 @@ const (
 //	--------------------------------  --------------------------------------  ---------  -----------------------
 //	is undoing                        (any)                                   CarryOn    undoing
 //	is damaged (see LetDownBy)        has lost what it was counted on for     Surrender  surrendered
+//	is East's, and is blank           is blank, and surrendered to its term   TakeOver   sound, in a new round
 //	is unfit, or has given up and     has surrendered                         Surrender  surrendered
 //	  holds less
 //	has lost what it was counted on   is damaged, and has surrendered         CarryOn    unchanged
@@ -112,6 +113,8 @@ func (a *ShardState) reconcileWithSurvivor(b *ShardState) Verdict {
 
 func (a *ShardState) reconcileAfterSurrender(b *ShardState) Verdict {
 	switch {
+	case a.blank() && b.blank() && a.Region == pb.East && b.SurrenderedTo == a.Term:
+		return TakeOver // neither has anything to keep, or to send
 	case a.unfit() || a.Phase >= Phase_PHASE_SURRENDERED && !a.outranks(b):
 		// A shard that awaits a snapshot has given up too, so its old records may not replace better ones.
 		return a.surrenderTo(b)
@@ -163,6 +166,11 @@ func (a *ShardState) lacks(b *ShardState) bool {
 func (a *ShardState) outranks(b *ShardState) bool {
 	mine, theirs := a.Outbox.End+a.Inbox.End, b.Outbox.End+b.Inbox.End
 	return b.unfit() || mine > theirs || mine == theirs && a.Region == pb.East
+}
+
+// blank reports whether the shard formed from nothing, has given up, and has held nothing since.
+func (a *ShardState) blank() bool {
+	return a.Hollow && !a.Damaged && a.Phase == Phase_PHASE_SURRENDERED && a.Outbox.End == 0 && a.Inbox.End == 0
 }
 
 func (a *ShardState) reseeding() bool {
