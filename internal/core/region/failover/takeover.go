@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,6 +20,9 @@ const self = "homeport"
 // cutSurveyEvery paces surveys during a cut, which may become a takeover, and while a deposed region is away.
 const cutSurveyEvery = 2 * time.Second
 
+// leaderlessWait is how long a reinstatement waits for shards of the survivor that have no leader.
+const leaderlessWait = 30 * time.Second
+
 // reseedHint ends the detail of a takeover that cannot finish without an operator.
 const reseedHint = "; waiting for shards that the other region was re-seeding: if it will not return, see `homeport vouch disks`"
 
@@ -33,6 +37,8 @@ type watch struct {
 	surveyed  machine.Instant
 	// reinstated is the last term whose end this leader has put in the audit trail.
 	reinstated uint64
+	// reinstatable is since when only shards without a leader have held a reinstatement up, or zero.
+	reinstatable machine.Instant
 }
 
 func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*pb.Response)) {
@@ -121,6 +127,9 @@ func (l *leadership) watchTakeover() {
 	if rules {
 		l.recordTakeover(standing)
 	}
+	if !rules || !standing.LinkUp {
+		l.reinstatable = 0
+	}
 	following := l.takeover != nil && l.takeover.running()
 	expecting := !standing.LinkUp && l.m.Now().Sub(l.surveyed) >= cutSurveyEvery
 	ending := rules && standing.LinkUp
@@ -182,12 +191,20 @@ func (l *leadership) outranks(s *pb.ShardStatus, standing lease.Standing) bool {
 
 // reinstate ends a takeover once no shard has anything of it left to exchange. A region whose directory
 // is silent stays deposed, or it would be taken over again at once.
+//
+// A shard that has no leader here is not awaited for ever, since its peer shard may be the only sound copy, and a deposed region cannot take
+// over. That peer shard stays fenced by its own term: see mirror/upkeep.go. A takeover that left out terms must be checked by every shard.
 func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus) {
 	unsettled := func(s *pb.ShardStatus) bool {
 		lostTie := s.GetTerm() == standing.Term && s.GetRuler() == pb.West && l.region == pb.East // it is yet to take over
-		return s.GetTerm() < standing.Term || lostTie || !s.GetSettled()
+		return s != nil && (s.GetTerm() < standing.Term || lostTie || !s.GetSettled())
 	}
 	if !standing.OldLeaseExpired || !standing.RemoteDirectoryUp || len(shards) == 0 || slices.ContainsFunc(shards, unsettled) {
+		l.reinstatable = 0
+		return
+	}
+	l.reinstatable = cmp.Or(l.reinstatable, l.m.Now())
+	if slices.Contains(shards, nil) && (l.m.Now().Sub(l.reinstatable) < leaderlessWait || standing.Skip != lease.Skip{}) {
 		return
 	}
 	l.lease.Reinstate(standing.Term)
@@ -209,6 +226,11 @@ func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
 	}
 	if finished {
 		l.finish(j)
+		return
+	}
+	if standing := l.lease.Standing(); !standing.Deposed.Valid() && standing.Term == j.record.GetTerm() && !slices.Contains(shards, nil) {
+		j.end(stateFailed, fmt.Sprintf("some shards had no leader until %s was back, and their tenants have stayed where they were", l.region.Other().Name()))
+		l.save(j)
 		return
 	}
 	o := j.record.GetOperation()

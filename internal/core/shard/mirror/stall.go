@@ -115,6 +115,10 @@ func (mr *Mirror) Alarms() (alarms []string) {
 	for _, s := range mr.streams {
 		alarms = append(alarms, s.standInAlarms()...)
 		alarms = append(alarms, s.takeoverAlarms()...)
+		if s.leftOut() && !s.flowing() {
+			alarms = append(alarms, fmt.Sprintf("shard %d takes no writes until it hears whether its peer shard has taken it over; "+
+				"start the missing nodes of %s, or see `homeport failover --from %[2]s`", s.shard.ID, mr.region.Other().Name()))
+		}
 		if mr.m.Now().Sub(s.movedAt) >= stallAlarmAfter {
 			stalled[s.peerName()] = append(stalled[s.peerName()], s.shard.ID)
 		}

@@ -26,6 +26,8 @@ type upkeep struct {
 	grown   uint64 // bytes added to the outbox since then
 	// vouchedFor is the directory's term in which an operator said that the peer shard is gone for good.
 	vouchedFor uint64
+	// leftOutSince is since when the region's lease has not covered the shard's term, though nobody is deposed, or zero.
+	leftOutSince machine.Instant
 }
 
 // VouchDisks is an operator's word that this region's disks are all that is left. Where the region
@@ -55,7 +57,7 @@ func (k *lagProbes) noticeRestart(now machine.Instant) {
 }
 
 func (s *stream) tend(standing lease.Standing) {
-	if s.tending || s.ended {
+	if s.noteLeftOut(standing); s.tending || s.ended {
 		return
 	}
 	if s.heardWithin(aloneAfter) {
@@ -106,7 +108,7 @@ func (s *stream) routine(standing lease.Standing) {
 	switch a := s.shard.ShardState(); {
 	case a.Writable() && a.Outbox.EpochBumps < standing.EpochBumps && standing.Deposed != a.Region:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_EpochBumps{EpochBumps: standing.EpochBumps}})
-	case s.forgotTakeover(standing):
+	case s.leftOut() && s.settled():
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
 	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
 		s.tick(standing)
@@ -115,13 +117,23 @@ func (s *stream) routine(standing lease.Standing) {
 	}
 }
 
-// forgotTakeover reports whether the shard is fenced by a takeover that neither it nor its peer shard has any more, as when a cluster is
-// rebuilt and the witness remembers. Both went through that takeover before it could be ended. So if they now agree on an earlier
-// term, both have lost it, and no rejoin will ever come.
-func (s *stream) forgotTakeover(standing lease.Standing) bool {
+// noteLeftOut keeps leftOutSince.
+func (s *stream) noteLeftOut(standing lease.Standing) {
 	a, holder := s.shard.ShardState(), s.mirror.lease
-	return !standing.Deposed.Valid() && !holder.Holds(max(ownership.Term(a.Term).Tolerates(a.Region), a.ForgottenTerm)) &&
-		holder.Holds(standing.Term) && s.settled()
+	if standing.Deposed.Valid() || !holder.Holds(standing.Term) || holder.Holds(max(ownership.Term(a.Term).Tolerates(a.Region), a.ForgottenTerm)) {
+		s.leftOutSince = 0
+	} else if s.leftOutSince == 0 {
+		s.leftOutSince = s.m.Now()
+	}
+}
+
+// leftOut reports whether the shard is fenced by a takeover that is over, and that it has not been through. The peer shard had no leader
+// at the time, or both have lost it since, as when a cluster is rebuilt and the witness remembers.
+//
+// A node of the survivor may carry a takeover out for as long as it has a lease from before the reinstatement, so that is waited out.
+// If the two shards still agree on an earlier term after that, no rejoin will ever come.
+func (s *stream) leftOut() bool {
+	return s.leftOutSince != 0 && s.m.Now().Sub(s.leftOutSince) >= lease.Longest.WaitOut()+limits.PeerShardLostAfter
 }
 
 func (s *stream) takeOver(standing lease.Standing, takeover *shardpb.Takeover) {

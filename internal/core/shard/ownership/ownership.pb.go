@@ -436,7 +436,7 @@ type ShardState struct {
 	InboxKey uint64 `protobuf:"fixed64,121,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
 	// The restart that set may_have_shown was on proved disks, so the inbox lacks nothing that it once had.
 	ForgotNothing bool `protobuf:"varint,122,opt,name=forgot_nothing,json=forgotNothing,proto3" json:"forgot_nothing,omitempty"`
-	// The last failover term whose takeover was over, and forgotten by this shard and its peer shard alike.
+	// The last failover term whose takeover was over, though neither this shard nor its peer shard had it.
 	ForgottenTerm uint64 `protobuf:"varint,53,opt,name=forgotten_term,json=forgottenTerm,proto3" json:"forgotten_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
