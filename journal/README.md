@@ -197,6 +197,14 @@ what that cost and which test shows it.
 - [51. Nodes panicked](bugs/51-nodes-panicked.md)
 - [42. A stale follower called an empty ledger complete](bugs/42-a-stale-follower-called-the-ledger-complete.md)
 - [44. A log's follower was sent back to its start](bugs/44-a-logs-follower-was-sent-back.md)
+- [36. A failover was answered `done` and changed nothing](bugs/36-a-failover-was-done-and-changed-nothing.md)
+- [37. A move took the tenants of an aborted move](bugs/37-a-move-took-an-aborted-moves-tenants.md)
+- [38. A finished move ran again on old disks](bugs/38-a-finished-move-ran-again.md)
+- [39. A move's outcome was false](bugs/39-a-moves-outcome-was-false.md)
+- [40. A replaced leader of the directory answered from its old state](bugs/40-a-replaced-leader-answered-from-its-old-state.md)
+- [52. One machine that could not reach the witness got its region deposed](bugs/52-one-machine-without-the-witness-deposed-its-region.md)
+- [53. What the witness remembered left a region fenced for ever](bugs/53-what-the-witness-remembered-fenced-a-region.md)
+- [57. No true word ended two waits](bugs/57-no-true-word-ended-two-waits.md)
 
 ## Old words and new
 

@@ -1,0 +1,17 @@
+# 57. No true word ended two waits
+
+**How it showed.** A shard of West had lost two machines when West took over from a stalled East. East was never reinstated, so its sound copy could not be written, and no order helped. And when each region lost
+its disks in turn, the empty shards waited for each other's snapshots, so no backup could be restored.
+
+**Cause.** A reinstatement waited for every shard of the survivor. A shard that had formed from nothing never took over from its peer shard, even one that had nothing either.
+
+**Fix.** A reinstatement waits 30 s for shards without a leader, and then goes on (`failover/takeover.go`). East's copy stays fenced by its own term, since West's may have taken over before it stopped. An alarm says so,
+and `homeport failover` then serves it, as for any shard that has lost two machines. If West's machines return first, the two shards go on as in [bug 53](53-what-the-witness-remembered-fenced-a-region.md).
+Of two shards that have both formed from nothing and given up, East's takes over (`ownership/reconcile.go`).
+
+**What is left.** A takeover that left out terms still waits for every shard, because a shard that has not checked it could write under epochs that the other region has passed. Starting the
+missing machines, on empty disks if need be, ends that wait.
+
+**Tests.** `internal/core/no_writer_test.go`.
+
+**Cost.** A shard that misses its region's takeover in this way keeps its owners, and the takeover's operation ends as `failed`.
