@@ -4,9 +4,9 @@
 
 **Cause.** The old directory had the operation as running, and the re-seeded shard no longer remembered its order.
 
-**Fix.** An operation records the directory's last restart on unproved disks. After another it gives no further order, and fails with a detail that says why (`failover/move.go`).
+**Fix.** An order names the term in which each shard passed its dry run, and a shard carries it out in no other (`shard/handover.go`). A re-seed begins a new term, so the operation fails, and says why.
+The first attempt failed every operation after a restart on unproved disks. That also ended a move that an ordinary power loss had only interrupted.
 
 **Test.** `TestAFinishedMoveDoesNotRunAgainOnOldDisks`.
 
-**Cost.** A move or a failback that a whole region's power loss interrupts must be sent again, and some of its tenants may have moved though it has failed. So must one that is running
-when its directory is upgraded to this change, if that directory has ever restarted on unproved disks.
+**Cost.** A move fails if one of its shards is re-seeded before it has done its part. An operation that was accepted before this change names no term.

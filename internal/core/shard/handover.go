@@ -70,6 +70,10 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if order := findOrder(c.state.Orders, m); order != nil {
 		return Result{Tenants: order.Tenants, Offset: order.Offset}
 	}
+	if m.Term != 0 && m.Term != c.shardState.Term {
+		// A re-seed forgets orders. This one may have been carried out long ago, and come again from a directory on old disks.
+		return refused(pb.Errorf(pb.Code_CODE_INVALID, "it was re-seeded or taken over after the order was given; see where its tenants are, and order again"))
+	}
 	if c.shardState.ForkOpen() && m.To != c.here {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
 	}

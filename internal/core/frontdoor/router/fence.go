@@ -77,7 +77,11 @@ func (w *writer) acknowledge(j *job, result shard.Result) {
 		w.jobs.refuse(j, e)
 		return
 	}
-	w.jobs.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants})
+	var shardTerm uint64
+	if j.GetMove() != nil {
+		shardTerm = uint64(result.Term)
+	}
+	w.jobs.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants, ShardTerm: shardTerm})
 }
 
 // fence says what the region's lease allows just now. The other parts ask it too, since an answer must say when it

@@ -142,7 +142,7 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
 	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.fence.unconfirmed(),
 		"%s has lost its lease since it took over, and no witness renews it; if %s is still down and has not taken over in turn, see `homeport vouch`; "+
-			"if it may have, see `homeport failover --confirm-down`", here, other)
+			"if it may have, see `homeport failover --confirm-down`, or start it again, with empty disks if its own are gone", here, other)
 	raise(standing.Absent && !standing.Waiting && !standing.Deposed.Valid() && !standing.LinkUp,
 		"%s was down for some seconds, and takes no writes until it learns from %s or the witness that it was not taken over; "+
 			"if %[2]s is down, see `homeport failover --confirm-down`, and otherwise `homeport vouch`", here, other)

@@ -177,8 +177,6 @@ func (w *writer) mayMove(j *job, s *shard.Shard) bool {
 		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and is not yet reinstated; wait until its status is serving", move.To.Name()))
 	case !w.mirror.Linked(s.ID):
 		w.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "shard %d cannot reach %s; try again once the link is up", s.ID, move.To.Name()), standing.LinkUp)
-	case !standing.RemoteDirectoryUp:
-		w.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "the directory of %s does not answer, so that region could not write the tenants; see its status", move.To.Name()), true)
 	case report.BacklogEvents > longestMoveBacklog:
 		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s is %d events behind on shard %d; wait until the backlog has drained", move.To.Name(), report.BacklogEvents, s.ID))
 	case !w.mirror.ProvedSince(s.ID, j.began):

@@ -89,6 +89,12 @@ func (s *Service) RemoteIsLed() bool {
 	return s.pulledAt != 0 && s.m.Now().Sub(s.pulledAt) < 10*pullGap
 }
 
+// RemoteAnswers reports whether this node leads the directory, and the other region's leader has just answered it.
+func (s *Service) RemoteAnswers() bool {
+	st := s.controller
+	return st != nil && st.link.heard != 0 && s.m.Now().Sub(st.link.heard) < 2*pullGap
+}
+
 func (s *Service) receiveRemote(from machine.Sender, e *directorypb.Exchange) {
 	st := s.controller
 	if e.Pull != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/region/failover/failoverpb"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -39,10 +40,11 @@ func (l *leadership) admit(actor, kind string, to pb.Region, tenants []string, r
 		return
 	}
 	trial := &job{record: &failoverpb.Record{
-		Operation: &pb.Operation{Kind: kind}, Term: l.lease.Standing().Term, To: to, Order: l.m.Random() | 1, Restart: l.directory.Restart().Nonce,
+		Operation: &pb.Operation{Kind: kind}, Term: l.lease.Standing().Term, To: to, Order: l.m.Random() | 1,
 	}}
 	trial.tenants = l.byShard(tenants)
 	record := trial.record
+	record.ShardTerms = make([]uint64, len(l.directory.Near().Shards))
 	record.Pending = slices.Sorted(maps.Keys(trial.tenants))
 	if kind == kindFailback {
 		for shard := range l.directory.Near().Shards {
@@ -80,6 +82,8 @@ func (l *leadership) refusal(to pb.Region) *pb.Error {
 		return pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", there)
 	case to != l.region && !standing.LinkUp:
 		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s cannot be reached; wait for the link to heal", there)
+	case to != l.region && !l.remoteLed() && l.m.Now().Sub(l.began) >= firstContact:
+		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s", l.remoteUnled())
 	case !l.lease.Holds(standing.Term):
 		return pb.Errorf(pb.Code_CODE_FENCED, "%s has no lease; its status says why", here)
 	case len(l.jobs)+l.admitting >= limits.RunningOperations:
@@ -87,6 +91,15 @@ func (l *leadership) refusal(to pb.Region) *pb.Error {
 	default:
 		return nil
 	}
+}
+
+// remoteLed reports whether the other region's directory has a leader that answers. Without one that region has no lease.
+func (l *leadership) remoteLed() bool {
+	return l.lease.Standing().RemoteDirectoryUp || l.directory.RemoteAnswers()
+}
+
+func (l *leadership) remoteUnled() string {
+	return fmt.Sprintf("the directory of %s does not answer, so that region may be unable to write the tenants; see its status", l.region.Other().Name())
 }
 
 // dryRun puts the order to its shards, a window at a time, and adds up their tenants.
@@ -117,7 +130,10 @@ func (l *leadership) dryRun(j *job, done func(total uint64, err *pb.Error)) {
 		shards = shards[1:]
 		order := j.order(shard)
 		order.DryRun = true
-		l.shards.Move(shard, order, answered)
+		l.shards.Move(shard, order, func(tenants uint64, term ownership.Term, err *pb.Error) {
+			j.record.ShardTerms[shard] = uint64(term)
+			answered(tenants, err)
+		})
 	}
 	for range window {
 		next()

@@ -31,8 +31,8 @@ type Shards interface {
 	// Survey returns each shard's status, or nil where no leader reported.
 	Survey(done func([]*pb.ShardStatus))
 	// Move has a shard carry out an order, once however often it is sent. done runs when the other
-	// region has it, with the number of tenants that it concerns.
-	Move(shard uint32, order ownership.Order, done func(tenants uint64, err *pb.Error))
+	// region has it, with the number of tenants that it concerns and the shard's term.
+	Move(shard uint32, order ownership.Order, done func(tenants uint64, term ownership.Term, err *pb.Error))
 	// Do serves any request.
 	Do(actor string, r *pb.Request, reply func(*pb.Response))
 }
@@ -52,6 +52,7 @@ type Driver struct {
 type leadership struct {
 	*Driver
 	raftTerm uint64
+	began    machine.Instant
 
 	// jobs has the operations that are running, or whose end is not yet saved.
 	jobs []*job
@@ -107,7 +108,7 @@ func (d *Driver) leadership() *leadership {
 		}
 	}
 	if status.Leading && d.leading == nil && d.directory.Near() != nil {
-		d.leading = &leadership{Driver: d, raftTerm: status.RaftTerm}
+		d.leading = &leadership{Driver: d, raftTerm: status.RaftTerm, began: d.m.Now()}
 		d.leading.resume()
 	}
 	return d.leading

@@ -17,6 +17,8 @@ const (
 	// timeout is how long a shard may go on saying conflict, as it does while the other region is
 	// behind, before the operation gives it up.
 	timeout = 30 * time.Second
+	// firstContact is how long a new leader of the directory may take to hear the other region's.
+	firstContact = time.Second
 )
 
 // progress is a leader's memory of a move or failback. The next leader does without it.
@@ -34,7 +36,12 @@ type try struct {
 }
 
 func (j *job) order(shard uint32) ownership.Order {
+	var term uint64
+	if terms := j.record.GetShardTerms(); int(shard) < len(terms) {
+		term = terms[shard]
+	}
 	return ownership.Order{
+		Term:     ownership.Term(term),
 		ID:       j.record.GetOrder(),
 		To:       j.record.GetTo(),
 		Tenants:  j.tenants[shard],
@@ -54,10 +61,10 @@ func (l *leadership) advance(j *job) {
 		j.end(stateFailed, fmt.Sprintf("%s took over every tenant in term %d; nothing more will be moved",
 			standing.Survivor.Name(), standing.Term))
 	case j.record.GetOperation().GetKind() == kindFailover: // the shards do it, and watchTakeover follows
-	case len(j.record.GetPending()) > 0 && j.record.GetRestart() != l.directory.Restart().Nonce:
-		// On old disks it may have ended long ago, and its tenants have been moved again since.
-		j.end(stateFailed, fmt.Sprintf("%s restarted on disks that may be old, so nothing more will be moved; "+
-			"see which tenants have moved, and send the order again if it is still wanted", l.region.Name()))
+	case len(j.record.GetPending()) > 0 && j.record.GetTo() != l.region && standing.LinkUp && !l.remoteLed():
+		if o := j.record.GetOperation(); o.GetDetail() == "" {
+			o.Detail, j.dirty = "waiting: "+l.remoteUnled(), true
+		}
 	case len(j.record.GetPending()) > 0:
 		l.dispatch(j)
 	case j.record.GetRefusal() != "":
@@ -85,7 +92,7 @@ func (l *leadership) dispatch(j *job) {
 		}
 		j.tries[shard], t.busy = t, true
 		j.busy++
-		l.shards.Move(shard, j.order(shard), func(tenants uint64, err *pb.Error) {
+		l.shards.Move(shard, j.order(shard), func(tenants uint64, _ ownership.Term, err *pb.Error) {
 			// The answer may have come at once, in the middle of this loop.
 			l.m.Soon(func() {
 				if !l.over() && j.running() {

@@ -37,4 +37,6 @@ type Order struct {
 	Failback bool
 	// DryRun counts and checks, and changes nothing.
 	DryRun bool
+	// Term, unless zero, is the only one in which the shard may carry it out.
+	Term Term
 }

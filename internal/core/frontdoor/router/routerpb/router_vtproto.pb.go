@@ -149,6 +149,7 @@ func (m *Answer) CloneVT() *Answer {
 	r := new(Answer)
 	r.Declined = m.Declined
 	r.Tenants = m.Tenants
+	r.ShardTerm = m.ShardTerm
 	r.ReplicasBehind = m.ReplicasBehind
 	r.LeaseTerm = m.LeaseTerm
 	r.Floor = m.Floor
@@ -601,6 +602,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.ShardTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardTerm))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Replaced {
 		i--
 		if m.Replaced {
@@ -984,6 +992,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Replaced {
 		n += 3
+	}
+	if m.ShardTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardTerm))
 	}
 	if m.ReplicasBehind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicasBehind))
@@ -1993,6 +2004,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Replaced = bool(v != 0)
+		case 38:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardTerm", wireType)
+			}
+			m.ShardTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplicasBehind", wireType)

@@ -34,8 +34,8 @@ type Record struct {
 	Pending []uint32 `protobuf:"varint,5,rep,packed,name=pending,proto3" json:"pending,omitempty"`
 	// The first refusal by a shard that will never carry it out.
 	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	// Of a move or failback: the nonce of the directory's last restart on unproved disks when it was accepted.
-	Restart       uint64 `protobuf:"varint,7,opt,name=restart,proto3" json:"restart,omitempty"`
+	// Of a move or failback: by shard, the term in which its dry run passed. A shard carries the order out in no other.
+	ShardTerms    []uint64 `protobuf:"varint,7,rep,packed,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,11 +112,11 @@ func (x *Record) GetRefusal() string {
 	return ""
 }
 
-func (x *Record) GetRestart() uint64 {
+func (x *Record) GetShardTerms() []uint64 {
 	if x != nil {
-		return x.Restart
+		return x.ShardTerms
 	}
-	return 0
+	return nil
 }
 
 // Tenants is some of a move's tenants. They have documents of their own, so that progress does not
@@ -169,15 +169,16 @@ var File_internal_core_region_failover_failoverpb_failover_proto protoreflect.Fi
 
 const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xdb\x01\n" +
+	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xe2\x01\n" +
 	"\x06Record\x124\n" +
 	"\toperation\x18\x01 \x01(\v2\x16.homeport.v1.OperationR\toperation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
 	"\x02to\x18\x03 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x14\n" +
 	"\x05order\x18\x04 \x01(\x04R\x05order\x12\x18\n" +
 	"\apending\x18\x05 \x03(\rR\apending\x12\x18\n" +
-	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x18\n" +
-	"\arestart\x18\a \x01(\x04R\arestart\"\x1f\n" +
+	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x1f\n" +
+	"\vshard_terms\x18\a \x03(\x04R\n" +
+	"shardTerms\"\x1f\n" +
 	"\aTenants\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05namesB@Z>tidewell.dev/homeport/internal/core/region/failover/failoverpbb\x06proto3"
 
