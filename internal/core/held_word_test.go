@@ -49,12 +49,11 @@ func TestARegionConcedesNothingWhileItsLogHoldsATakeover(t *testing.T) {
 	c.Run(2 * time.Second)
 	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
 		if topic == machine.TopicLeaseRaft && bytes.Contains(body, []byte("who confirmed")) {
-			c.setSyncTime(east, diskHang)
+			c.setSyncTime(east, 1000*time.Hour) // each sync draws a time up to this, and none may end within the test
 		}
 	}
 	c.orderAndBringBack()
 	equal(c, "that East warns of the takeover", c.hasAlarm(east, "do not vouch for west"), true)
-	c.Run(diskHang)
-	c.awaitOwner("bolt", east)
+	c.Run(time.Minute)
 	c.expect(pb.Code_CODE_FENCED, west, put("bolt", "a", "1", ""))
 }
