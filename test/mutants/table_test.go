@@ -400,7 +400,7 @@ var mutants = []mutant{
 	},
 	{
 		"skip the lease check after the commit",
-		[]edit{{"frontdoor/router/fence.go", "(!w.lease.Holds(result.Term.Tolerates(w.region)) || ", "("}},
+		[]edit{{"frontdoor/router/fence.go", "(!w.lease.Holds(max(result.Term.Tolerates(w.region), j.forgottenTerm)) || ", "("}},
 		catcher{"internal/core", "TestAWriteThatOutlastsTheLeaseIsNotAcknowledged"},
 	},
 	{
@@ -547,6 +547,11 @@ var mutants = []mutant{
 		"take a confirmed lease record for a current list of credentials",
 		[]edit{{"region/directory/credential_lease.go", " && (vouched || !st.mayHaveForgotten())", " && (vouched || true)"}},
 		catcher{"internal/core", "TestAMomentOfLinkRevivesNoRevokedSecret"},
+	},
+	{
+		"carry an order out again after a re-seed",
+		[]edit{{"shard/handover.go", "m.Term != 0 && m.Term != c.shardState.Term", "false"}},
+		catcher{"internal/core", "TestAFinishedMoveDoesNotRunAgainOnOldDisks"},
 	},
 	{
 		"let a vouch stand in for the witness",
