@@ -21,7 +21,7 @@ type Call struct {
 	Pinned bool
 	// Once sends the request at most once, and adds no idempotency key.
 	Once bool
-	// Timeout covers all attempts. Zero means ten seconds.
+	// Timeout covers all attempts. Zero means ten seconds. The request's own timeout_ms holds too.
 	Timeout time.Duration
 	// Expiry, if it is set and comes before the timeout, is when attempts may no longer start. One that has is still waited for.
 	Expiry time.Time
@@ -93,12 +93,15 @@ func (c *Client) Send(spec Call) {
 	if commit := request.GetCommit(); commit != nil && commit.IdempotencyKey == "" && !spec.Once {
 		request = c.keyed(commit)
 	}
-	now := time.Now()
+	now, timeout := time.Now(), cmp.Or(spec.Timeout, limits.SendTimeout)
+	if spec.Request.TimeoutMs != 0 {
+		timeout = min(timeout, time.Duration(spec.Request.TimeoutMs)*time.Millisecond)
+	}
 	name := cmp.Or(c.pin, spec.Prefer, c.config.Local)
 	k := &call{
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
 		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone,
-		started: now, deadline: now.Add(cmp.Or(spec.Timeout, limits.SendTimeout)), region: c.region(name),
+		started: now, deadline: now.Add(timeout), region: c.region(name),
 	}
 	if k.expiry = k.deadline; !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
 		k.expiry = spec.Expiry

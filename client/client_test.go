@@ -349,3 +349,16 @@ func TestEveryPageOfRecordsShowsThePageBeforeAndTheClientsOwnWrites(t *testing.T
 		}
 	}
 }
+
+func TestARequestsOwnTimeoutIsNotReplacedByALongerOne(t *testing.T) {
+	east := stage(t, echo)
+	c := connect(t, east, nil)
+	request := write()
+	request.TimeoutMs = 5000
+	if _, err := c.Do(t.Context(), request); err != nil {
+		t.Fatal(err)
+	}
+	if got := seen(east...)[0].TimeoutMs; got > request.TimeoutMs+1 {
+		t.Errorf("the node was given %d ms", got)
+	}
+}

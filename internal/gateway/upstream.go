@@ -85,9 +85,6 @@ func timeoutOf(request *pb.Request) time.Duration {
 	if commit := request.GetCommit(); commit != nil {
 		timeout += limits.TimeForSize(commit.SizeVT())
 	}
-	if request.TimeoutMs != 0 {
-		return min(timeout, time.Duration(request.TimeoutMs)*time.Millisecond)
-	}
 	return timeout
 }
 

@@ -10,6 +10,7 @@ A change of quota was made again despite its `Idempotency-Key`. `"if_match": nul
 - Every route reads its body, and one that takes none accepts only `{}`. One decoder refuses a field that is unknown or repeated, at any depth outside a document (`rest/body.go`). A condition cannot be `null`.
 - A standard header that guards a request is refused by every route that would not obey it, and in gRPC's metadata (`validate/names.go`).
 - In protobuf, a change may have no unknown field, no field of a body may be sent twice, and an ETag, an idempotency key or a token may not be sent empty (`validate/decode.go`).
+- A request's `bearer` is refused on a stream that would judge it by another token. The Go client obeys a request's own `timeout_ms`, which it used to overwrite.
 
 **The tests** are in `internal/node/api/guards_test.go`. One tries every route of `/openapi.json`.
 

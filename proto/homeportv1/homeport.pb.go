@@ -152,7 +152,7 @@ type Request struct {
 	// timeout_ms counts only from the request's arrival, which a cut can delay for any time. To set this, take the last
 	// ResponseBatch.clock, and add the time from that batch's arrival to your deadline, less 2% for the clocks' drift.
 	Expiry int64 `protobuf:"fixed64,11,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	// The bearer token that this request is judged by. It counts only on a gateway's stream, which many callers share.
+	// The bearer token that this request is judged by. Only a gateway's stream, which many callers share, takes one.
 	Bearer string `protobuf:"bytes,12,opt,name=bearer,proto3" json:"bearer,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//

@@ -212,9 +212,11 @@ func (e *exchange) admit(holder *pb.Credential, encoded [][]byte) (batches []*ba
 	e.open += len(encoded)
 	e.working++ // so that the refusals leave together
 	e.mu.Unlock()
-	groups := []callerGroup{{holder, encoded}}
+	var groups []callerGroup
 	if shared := e.shared(); shared != nil {
 		groups = e.byCaller(shared, encoded)
+	} else {
+		groups = []callerGroup{{holder, slices.DeleteFunc(encoded, e.refuseBearer)}}
 	}
 	for _, group := range groups {
 		e.payFor(group.caller)

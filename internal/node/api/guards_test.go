@@ -114,3 +114,12 @@ func TestAGuardInGRPCMetadataIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestsOwnTokenIsNotIgnoredOnAnOrdinaryStream(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
+	c := dialFrames(t, s, adminToken)
+	c.send(borne(tenantToken, get(1, "other")), get(2, "other"))
+	if got := c.answers(t, 2); got[1].GetError().GetCode() != pb.Code_CODE_INVALID || got[2].GetGet() == nil {
+		t.Errorf("a request with a narrower token than its stream's, and one with none, got %v", got)
+	}
+}
