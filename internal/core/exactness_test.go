@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestAnAnsweredVouchIsAuditedThoughTheLeaderDiesAtOnce(t *testing.T) {
@@ -56,7 +57,8 @@ func TestACommitThatWritesOneRecordManyTimesReplacesItOnce(t *testing.T) {
 	c.converge()
 }
 
-func TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost(t *testing.T) {
+// withALengthLost returns a stocked cluster in which no replica has record "a", or the bytes that say how long it was.
+func withALengthLost(t *testing.T) *cluster {
 	c := stocked(t)
 	c.must(east, setQuota("acme", new(uint64(200))))
 	c.spoilEverywhere("a", east, west)
@@ -72,6 +74,20 @@ func TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost(t *testing.T)
 	}
 	c.do(east, get("acme", "a", ""))
 	c.Run(70 * time.Second)
+	return c
+}
+
+func TestTheDeletionOfARecordWhoseLengthWasLostFreesItsBytes(t *testing.T) {
+	knownissue.Expect(t, 48, "the bytes that were freed")
+	c := withALengthLost(t)
+	before := c.tenant(east, "acme").Bytes
+	c.insist(east, put("acme", "a", "", ""), "")
+	c.Run(2 * time.Minute)
+	equal(c, "the bytes that were freed", before-c.tenant(east, "acme").Bytes, uint64(len("a"+scrambled("a"))))
+}
+
+func TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost(t *testing.T) {
+	c := withALengthLost(t)
 	for _, key := range stock {
 		c.insist(east, put("acme", key, "", ""), "")
 	}

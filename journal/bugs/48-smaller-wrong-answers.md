@@ -15,4 +15,7 @@ The test is `TestACommitThatWritesOneRecordManyTimesReplacesItOnce`.
 ## An empty tenant had 121 bytes
 
 A record was lost on every replica, together with the bytes that give its length, so its deletion took too little from the tenant's size. A write that leaves a tenant with no records now leaves it with no bytes (`shard/quota.go`).
-Until then the count stays too high by that record's length, which nothing records. The test is `TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost`.
+The test is `TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost`.
+
+**Still open** while the tenant has other records: the count stays too high by that record's length. Only a scan of the whole tenant could find it, which was not tried.
+`TestTheDeletionOfARecordWhoseLengthWasLostFreesItsBytes` shows it, and is expected to fail.
