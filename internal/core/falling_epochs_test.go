@@ -81,8 +81,8 @@ func TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp(t *testing.T) {
 	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicSeed })
 	c.restartWith(east, old)
 	c.awaitOwner("acme", west)
+	c.Run(5 * time.Second) // so that West has raised its epochs for East's restart
 	before := c.epochOfAWrite(west, "acme")
-	c.Run(5 * time.Second)
 
 	c.kill(west)
 	c.eventually("East asks for the word", func() bool { return c.hasAlarm(east, "vouch disks") })
@@ -152,7 +152,6 @@ func TestATakeoverThatFollowsAFalseVouchPassesTheDeadSurvivorsEpochs(t *testing.
 
 // East returns on old disks, and lists a possible loss. A tenant's epoch and seq must still name one write.
 func TestNoTwoWritesAreAcknowledgedWithOneEpochAndSeq(t *testing.T) {
-	knownissue.Expect(t, 34, "two writes were acknowledged with epoch")
 	c := newCluster(t, manualFailover)
 	c.create("acme", east)
 	c.cut()
@@ -168,7 +167,6 @@ func TestNoTwoWritesAreAcknowledgedWithOneEpochAndSeq(t *testing.T) {
 
 // West takes over on a false word, writes under a higher epoch, and loses its disks. The regions then meet.
 func TestNoEpochFallsForGoodAfterATakeoverOnAFalseWordIsLost(t *testing.T) {
-	knownissue.Expect(t, 34, "with the regions at rest it is written under")
 	c := twoSitesWithATenantEach(t)
 	c.cut()
 	c.must(west, confirmDown(east))
@@ -237,5 +235,28 @@ func TestARepeatOfAStrandedCreationPassesTheEpochThatItUsed(t *testing.T) {
 	c.converge()
 	if epoch := c.epochOfAWrite(east, tenant); epoch < before {
 		t.Fatalf("the tenant was written under epoch %d, and is now at %d, with the ledger at %s", before, epoch, c.outline())
+	}
+}
+
+// The directory stays up here, and only the three machines of one shard come back on old disks.
+func TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack(t *testing.T) {
+	knownissue.Expect(t, 34, "two writes were acknowledged with epoch")
+	c := newClusterOf(t, 6, manualFailover)
+	tenant, machines := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.cut()
+	var old []*memfs.FS
+	for _, n := range machines {
+		old = append(old, n.synced())
+	}
+	first := c.must(east, put(tenant, "a", "1", "")).GetCommit()
+	for i, n := range machines {
+		n.kill()
+		c.startNode(east, n, old[i])
+	}
+	c.heal()
+	c.converge()
+	if second := c.must(east, put(tenant, "b", "2", "")).GetCommit(); second.Epoch == first.Epoch && second.Seq == first.Seq {
+		t.Fatalf("two writes were acknowledged with epoch %d and seq %d", first.Epoch, first.Seq)
 	}
 }

@@ -301,11 +301,11 @@ func TestATenantThatBeganAtAHighEpochIsRaisedToo(t *testing.T) {
 	c.demandHigherEpochs(east, forgotten)
 }
 
-func TestOneRegionsRestartRaisesNoEpoch(t *testing.T) {
+func TestOneRegionsPowerLossRaisesTheEpochsOnce(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
 	c.restartWith(east, c.disks(east))
-	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), 1)
+	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), 1_000_001)
 }
 
 func TestARestartOfEveryProcessRaisesNoEpoch(t *testing.T) {

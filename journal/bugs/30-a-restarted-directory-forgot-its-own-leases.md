@@ -7,6 +7,7 @@ It conceded to East within a second, and for the rest of that lease both regions
 
 **Fix.** If the other region cannot rule out a takeover, a restarted directory stays unconfirmed for the longest lease, counted from when its leader began (`forgottenLeasesOver` in `lease/amend.go`). After a `vouch` it concedes nothing
 for as long. If the other region holds a lease of its own, no takeover can be in effect, and there is no wait.
+An epoch bump can now come seconds after the link is back, so a shard is not `settled` until both regions have raised its epochs.
 
 **Test.** `TestARestartedDirectoryWaitsOutTheLeasesOfItsOwnNodes`, in `internal/core`.
 

@@ -73,9 +73,8 @@ func (t *tenant) firstAcknowledgedByEpoch() map[uint64]*write {
 		if w.line != t.trunk && w.line.fork == 0 {
 			continue
 		}
-		// After a false word the other region never stopped, so it has no cause to suspect a takeover that is then forgotten.
 		ack := w.firstAck()
-		if ack == nil || t.doubtful(w.line) && t.during(FalseWord, ack.End, ack.End) != nil {
+		if ack == nil {
 			continue
 		}
 		if began[w.epoch] == nil || ack.End < began[w.epoch].firstAck().End {

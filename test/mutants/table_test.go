@@ -495,7 +495,7 @@ var mutants = []mutant{
 	},
 	{
 		"concede while a forgotten lease may run",
-		[]edit{{"region/lease/amend.go", "return !k.needsEpochBump() ||", "return true ||"}},
+		[]edit{{"region/lease/amend.go", "return !k.remoteUnsure ||", "return true ||"}},
 		catcher{"internal/core", "TestARestartedDirectoryWaitsOutTheLeasesOfItsOwnNodes"},
 	},
 	{
@@ -512,6 +512,11 @@ var mutants = []mutant{
 		"take over unconfirmed with no word for the disks",
 		[]edit{{"region/lease/unconfirmed.go", "case !k.disksVouched:", "case false:"}},
 		catcher{"internal/core", "TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords"},
+	},
+	{
+		"raise no epoch while the other region has its lease",
+		[]edit{{"region/lease/epoch_bump.go", "k.remoteUnsure || k.remoteEstablished", "k.remoteUnsure"}},
+		catcher{"internal/core", "TestNoTwoWritesAreAcknowledgedWithOneEpochAndSeq"},
 	},
 	{
 		"take any disks for proved",
@@ -600,7 +605,7 @@ var mutants = []mutant{
 	},
 	{
 		"trust that no takeover was forgotten",
-		[]edit{{"region/lease/epoch_bump.go", "return k.remoteUnsure &&", "return false &&"}},
+		[]edit{{"region/lease/epoch_bump.go", "return k.waiting() && (k.remoteUnsure", "return false && (k.remoteUnsure"}},
 		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},
 	},
 	{
@@ -630,7 +635,7 @@ var mutants = []mutant{
 	},
 	{
 		"trust a vouch to rule out a forgotten takeover",
-		[]edit{{"region/lease/keeper.go", " || k.leaseRecord.GetVouched(),", ","}},
+		[]edit{{"region/lease/keeper.go", " || k.leaseRecord.GetVouched(),", ","}, {"region/lease/keeper.go", "Established: !k.founding", "Established: !k.founding && !k.leaseRecord.GetVouched()"}},
 		catcher{"internal/core", "TestEpochsAreRaisedWhenAForgottenTakeoverMeetsAVouchAfterAFreeze"},
 	},
 	{

@@ -44,11 +44,6 @@ func (r *run) reopen() {
 		call.Final = call.Final && call.Request.GetListLosses() == nil
 	}
 	r.history.Calls = slices.DeleteFunc(r.history.Calls, func(call *history.Call) bool { return call.Final })
-	for region, takeovers := range r.tookOver {
-		for i, t := range takeovers {
-			takeovers[i].traceless = t.traceless || r.excused(t.at) && r.truth.disksLost[region] >= t.at
-		}
-	}
 	r.lasting = nil // they have ended, and excuse nothing that follows
 }
 

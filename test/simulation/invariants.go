@@ -78,9 +78,6 @@ type takeover struct {
 type leaseExpiry struct {
 	at               time.Duration
 	term, epochBumps uint64
-	// traceless says that an earlier ordeal made it on a false word and then lost its disks. The other region never
-	// stopped, so nothing can make up for it: docs/promises.md has that exception.
-	traceless bool
 }
 
 // watch checks, again and again, that no node holds a lease that the other region has waited out.
@@ -106,7 +103,7 @@ func (r *run) watch() {
 		for _, t := range r.tookOver[other] {
 			// A takeover that was lost with its disks is made up for by an epoch bump, which raises the epochs.
 			madeUpFor := r.regionLost == other && v.Standing.EpochBumps > t.epochBumps
-			if v.HoldsLease && v.Standing.Term < t.term && !madeUpFor && !t.traceless && !r.excused(r.world.Now()) && len(r.errs) == 0 {
+			if v.HoldsLease && v.Standing.Term < t.term && !madeUpFor && !r.excused(r.world.Now()) && len(r.errs) == 0 {
 				r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.name, v.Standing.Term, other.Name(), t.term)
 			}
 		}

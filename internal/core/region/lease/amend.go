@@ -73,7 +73,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return &amendment{leaseRecord: c, what: "took a step towards agreeing an epoch bump"}
 	case k.mustPropose() && now.Sub(k.awake) >= listen:
 		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextEpochBumps()})
-		return &amendment{leaseRecord: c, what: "proposed an epoch bump, since a takeover may have been forgotten", proposes: true}
+		return &amendment{leaseRecord: c, what: "proposed an epoch bump, since a takeover or a write may have been forgotten", proposes: true}
 	case k.waiting() && k.order != nil && k.refusesUnconfirmed(k.order.word) == nil:
 		return k.takeOverUnconfirmed(now, c)
 	case k.waiting():
@@ -127,7 +127,7 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment
 // Every such lease counts from before this leadership. There is none if the other region has a lease of its own.
 // A region that knows itself for the survivor concedes nothing for as long in any case.
 func (k *keeper) forgottenLeasesOver(now machine.Instant) bool {
-	return !k.needsEpochBump() || k.share.failoverTerm.IsSurvivor(k.region) || now.Sub(k.began) >= Longest.WaitOut()
+	return !k.remoteUnsure || k.share.failoverTerm.IsSurvivor(k.region) || now.Sub(k.began) >= Longest.WaitOut()
 }
 
 // confirm ends the wait. Old disks may hold a vote or an operator's word that has ended since, so

@@ -11,8 +11,10 @@ import (
 //  2. West comes back from disks that are older than that, and East comes back too.
 //  3. Nothing anywhere records the takeover, and East writes under epoch 1 again.
 //
-// No machine can tell this from a power loss in both regions. So whenever a region restarts on disks that
-// it cannot prove current, while the other has no lease, the failover term gains an epoch bump, and each shard raises its
+// No machine can tell this from a power loss in both regions. Nor does it help if East has held its lease throughout. The takeover may have
+// rested on a false word, and West may have forgotten writes of its own, whose epochs and seqs it must not give out again.
+//
+// So whenever a region restarts on disks that it cannot prove current, the failover term gains an epoch bump, and each shard raises its
 // tenants' epochs before it writes again. No lease is granted to a region whose failover term is behind, so neither
 // region can miss an epoch bump.
 //
@@ -37,6 +39,8 @@ import (
 type epochBumping struct {
 	// remoteUnsure says that the other region has answered that it cannot rule out a takeover by this one.
 	remoteUnsure bool
+	// remoteEstablished says that it has answered that it is not new.
+	remoteEstablished bool
 	// remoteConfirmed says that the other region was not waiting when it last asked. A vouch stands until
 	// then, so that the other region is told of it before it decides whether to propose an epoch bump.
 	remoteConfirmed bool
@@ -46,12 +50,12 @@ type epochBumping struct {
 	proposedEpochBumps uint64
 }
 
-// needsEpochBump reports whether the region may have forgotten a takeover, and has heard the other's reservation.
+// needsEpochBump reports whether the region may have forgotten a takeover or a write, and has heard the other's reservation.
 func (k *keeper) needsEpochBump() bool {
 	if k.leaseRecord.GetEpochBumpOwed() {
 		return k.remoteHeard != 0
 	}
-	return k.remoteUnsure && k.waiting()
+	return k.waiting() && (k.remoteUnsure || k.remoteEstablished)
 }
 
 func (k *keeper) mustPropose() bool { return k.needsEpochBump() && k.proposedEpochBumps == 0 }

@@ -70,7 +70,7 @@ func firstLeaseRecord() *leasepb.LeaseRecord {
 
 // observe shows the keeper the lease record as the directory has applied it.
 func (k *keeper) observe(now machine.Instant, c *leasepb.LeaseRecord, incarnation uint64) {
-	if c.GetFailoverTerm().Outranks(k.leaseRecord.GetFailoverTerm()) {
+	if c.GetFailoverTerm().Follows(k.leaseRecord.GetFailoverTerm()) {
 		// The other region may have granted its own lease until just now, as the survivor or without a
 		// witness. Only a vote says otherwise.
 		if c.GetVoted() && k.votedTerm == c.GetFailoverTerm().GetTerm() {
@@ -158,8 +158,8 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	return &leasepb.RegionAnswer{
 		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: k.concedes(),
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
-		Reservation: k.leaseRecord.GetReservation(),
-		Settings:    k.leaseRecord.GetSettings(),
+		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
+		Settings: k.leaseRecord.GetSettings(),
 	}
 }
 
@@ -174,6 +174,7 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 		k.remoteSettings = a.GetSettings()
 	}
 	k.remoteHeard, k.remoteUnsure = max(k.remoteHeard, asked), k.remoteUnsure || a.GetUnsure()
+	k.remoteEstablished = k.remoteEstablished || a.GetEstablished()
 	k.remoteReservation = k.remoteReservation.Max(a.GetReservation())
 	if a.GetConcedes() {
 		k.share.extendUptime(asked, uptimeLasts)
@@ -222,13 +223,14 @@ func (k *keeper) witnessUp(now machine.Instant) bool {
 
 func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 	return &leasepb.Bulletin{
-		OldLeaseExpired: k.current() && k.isSurvivor() && now >= k.outstanding,
+		OldLeaseExpired: !k.waiting() && !k.share.failoverTerm.Follows(k.leaseRecord.GetFailoverTerm()) && k.isSurvivor() && now >= k.outstanding,
 		Waiting:         k.waiting(),
 		Vouched:         !k.waiting() && k.leaseRecord.GetVouched(),
 		WitnessUp:       k.witnessUp(now),
 		RemoteUp:        k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout,
 		Absent:          !k.share.present(now),
 		LinkCut:         k.linkCut(now),
+		EpochBumpOwed:   k.leaseRecord.GetEpochBumpOwed(),
 		Settings:        k.leaseRecord.GetSettings(),
 		WordHeldUp:      k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,
 	}

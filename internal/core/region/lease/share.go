@@ -38,11 +38,12 @@ func (s *share) learn(r *leasepb.FailoverTerm) {
 	if !r.Outranks(s.failoverTerm) {
 		return
 	}
+	another := r.Follows(s.failoverTerm)
 	s.failoverTerm, s.lastDeposedTerm = r.WithEpochBumps(s.failoverTerm.GetEpochBumps()), max(s.lastDeposedTerm, r.LastDeposedTerm(s.region))
 	if r.Deposed() == s.region {
 		s.expires = 0
 	}
-	if s.bulletin.GetOldLeaseExpired() {
+	if another && s.bulletin.GetOldLeaseExpired() {
 		s.bulletin = s.bulletin.CloneVT()
 		s.bulletin.OldLeaseExpired = false // it was said of another failover term
 	}

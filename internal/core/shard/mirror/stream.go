@@ -109,7 +109,17 @@ func (s *stream) flowing() bool {
 func (s *stream) settled() bool {
 	a := s.shard.ShardState()
 	return s.flowing() && a.Writable() && !a.ForkOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared() &&
-		s.shard.State().MatchFrom == nil
+		s.shard.State().MatchFrom == nil && s.epochsRaised()
+}
+
+// epochsRaised reports whether no epoch bump is still to change either log. A deposed region raises nothing until it is reinstated.
+func (s *stream) epochsRaised() bool {
+	a, standing := s.shard.ShardState(), s.mirror.lease.Standing()
+	raised := a.Outbox.EpochBumps
+	if !standing.Deposed.Valid() {
+		raised = min(raised, a.Inbox.EpochBumps)
+	}
+	return standing.Deposed == a.Region || !standing.EpochBumpOwed && raised >= standing.EpochBumps
 }
 
 func (s *stream) applied(appended [][]byte) {

@@ -1,7 +1,11 @@
 // Package leasepb holds the messages and the document of the right to write, and the order of failover terms.
 package leasepb
 
-import pb "tidewell.dev/homeport/proto/homeportv1"
+import (
+	"cmp"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
 
 // Outranks reports whether r supersedes other: by a higher term, then East over West, then by
 // the reinstatement, and then by more epoch bumps. A nil failover term is below all others.
@@ -18,12 +22,17 @@ func (r *FailoverTerm) Outranks(other *FailoverTerm) bool {
 	}
 }
 
+// Follows reports whether r outranks other by more than its epoch bumps, which change nothing about who may hold a lease.
+func (r *FailoverTerm) Follows(other *FailoverTerm) bool {
+	return r.Outranks(other.WithEpochBumps(r.GetEpochBumps()))
+}
+
 // WithEpochBumps returns the failover term with at least that count of epoch bumps.
 func (r *FailoverTerm) WithEpochBumps(epochBumps uint64) *FailoverTerm {
 	if epochBumps <= r.GetEpochBumps() {
 		return r
 	}
-	r = r.CloneVT()
+	r = cmp.Or(r, &FailoverTerm{}).CloneVT()
 	r.EpochBumps = epochBumps
 	return r
 }

@@ -830,8 +830,10 @@ type RegionAnswer struct {
 	// The answerer cannot rule out that the asker has taken over from it, since it has lost its lease, or has one on a vouch.
 	Unsure bool `protobuf:"varint,5,opt,name=unsure,proto3" json:"unsure,omitempty"`
 	// From the answerer's lease record.
-	Reservation   *Reservation `protobuf:"bytes,6,opt,name=reservation,proto3" json:"reservation,omitempty"`
-	Settings      *Settings    `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
+	Reservation *Reservation `protobuf:"bytes,6,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// The answerer's region is not new, so the asker's may have written and forgotten it.
+	Established   bool      `protobuf:"varint,120,opt,name=established,proto3" json:"established,omitempty"`
+	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -906,6 +908,13 @@ func (x *RegionAnswer) GetReservation() *Reservation {
 		return x.Reservation
 	}
 	return nil
+}
+
+func (x *RegionAnswer) GetEstablished() bool {
+	if x != nil {
+		return x.Established
+	}
+	return false
 }
 
 func (x *RegionAnswer) GetSettings() *Settings {
@@ -1218,6 +1227,7 @@ type Bulletin struct {
 	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	// A takeover on an operator's word has been in the directory's log for seconds, and is not yet committed.
 	WordHeldUp    bool `protobuf:"varint,41,opt,name=word_held_up,json=wordHeldUp,proto3" json:"word_held_up,omitempty"`
+	EpochBumpOwed bool `protobuf:"varint,120,opt,name=epoch_bump_owed,json=epochBumpOwed,proto3" json:"epoch_bump_owed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,6 +1325,13 @@ func (x *Bulletin) GetWordHeldUp() bool {
 	return false
 }
 
+func (x *Bulletin) GetEpochBumpOwed() bool {
+	if x != nil {
+		return x.EpochBumpOwed
+	}
+	return false
+}
+
 var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
@@ -1383,14 +1400,15 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06length\x18\n" +
 	" \x01(\x03R\x06lengthB\n" +
 	"\n" +
-	"\b_backlog\"\xc1\x02\n" +
+	"\b_backlog\"\xe3\x02\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
 	"\agranted\x18\x03 \x01(\bR\agranted\x12\x1a\n" +
 	"\bconcedes\x18\x04 \x01(\bR\bconcedes\x12\x16\n" +
 	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12=\n" +
-	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x124\n" +
+	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x12 \n" +
+	"\vestablished\x18x \x01(\bR\vestablished\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xb0\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
@@ -1420,7 +1438,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x11continuous_uptime\x18\x05 \x01(\x03R\x10continuousUptime\x12 \n" +
 	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01B\f\n" +
 	"\n" +
-	"_vouch_age\"\xb1\x02\n" +
+	"_vouch_age\"\xd9\x02\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -1432,7 +1450,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\blink_cut\x18\x0f \x01(\bR\alinkCut\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12 \n" +
 	"\fword_held_up\x18) \x01(\bR\n" +
-	"wordHeldUp*s\n" +
+	"wordHeldUp\x12&\n" +
+	"\x0fepoch_bump_owed\x18x \x01(\bR\repochBumpOwed*s\n" +
 	"\vVoteRequest\x12\x15\n" +
 	"\x11VOTE_REQUEST_NONE\x10\x00\x12\x17\n" +
 	"\x13VOTE_REQUEST_SILENT\x10\x01\x12\x18\n" +
