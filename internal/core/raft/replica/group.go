@@ -179,7 +179,7 @@ func (g *Group) tend() bool {
 	g.snapshotter.tendIncoming()
 	switch {
 	case g.lead != nil:
-		return g.replicator.tendLeadership()
+		return g.replicator.tendLeadership() || g.snapshotter.incoming != nil // which holds one of the node's few places until it times out
 	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0 && !g.eraser.abandoned() && len(g.host.unfiled[g.id]) == 0:
 		g.eraser.eraseKeysToo("it is placed elsewhere", nil)
 		return false
