@@ -83,6 +83,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAWriteThatAStartCouldNotReadIsRescuedWhenTheDiskRecovers"},
 	},
 	{
+		"repair: take damage before the last write for a tear",
+		[]edit{{"raft/replica/torn.go", " && !w.spoiled", ""}},
+		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverAWriteThatAnotherFollowed"},
+	},
+	{
 		"repair: overlook that a log's oldest file is missing",
 		[]edit{{"raft/replica/replay.go", "numbers[0] > r.retired+1", "false"}},
 		catcher{"internal/core/raft/replica", "TestALogWhoseOldestFileIsGoneIsNotCurrent"},

@@ -235,7 +235,7 @@ func (lm *logMender) fillGap() {
 				lm.receiveGap(node, f, reply)
 			}
 		})
-	case len(others) == 0 && (len(s.lacking) > 0 || lm.placement != nil) || h.Vouched() || lm.verifier.unplaced():
+	case len(others) == 0 && (len(s.lacking) > 0 || lm.placement != nil) || h.Vouched() || lm.verifier.unplaced() || lm.mayDropTorn(f):
 		lm.dropFragment(f)
 	}
 }

@@ -51,6 +51,8 @@ type logStore struct {
 	written  location   // every record before it can be read from its file
 	replayed location   // where the log ended when it was opened
 	lastGap  uint32     // the last segment in which a gap was found then, or zero
+	tears    []location // where the gaps begin that are only torn writes (torn.go)
+	damaged  bool       // some other gap was found
 	fresh    int        // bytes appended since segments were last retired
 	appended int64      // bytes, since it was opened
 
@@ -71,7 +73,7 @@ const (
 	// recordRetired has, in place of a group, the number of the last segment that is no longer needed.
 	recordRetired = 6
 	recordKept    = 7 // an entry that is no part of the log; see kept.go
-	recordPadding = 8
+	recordPadding = 8 // zeros, or the end of a write; see torn.go
 )
 
 const (
@@ -176,8 +178,13 @@ func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) l
 		s.waiting = append(s.waiting, write{segment: last, offset: last.size, data: s.buffer})
 		s.buffer = nil
 	}
-	w := &s.waiting[len(s.waiting)-1]
-	start := len(w.data)
+	at := s.appendRecord(&s.waiting[len(s.waiting)-1], kind, id, fields)
+	s.fresh += int(at.size)
+	return at
+}
+
+func (s *logStore) appendRecord(w *write, kind uint64, id GroupID, fields func([]byte) []byte) location {
+	last, start := w.segment, len(w.data)
 	w.data = fields(appendNumbers(append(w.data, make([]byte, recordHeader)...), kind, uint64(id)))
 
 	record := w.data[start:]
@@ -185,7 +192,6 @@ func (s *logStore) record(kind uint64, id GroupID, fields func([]byte) []byte) l
 	binary.LittleEndian.PutUint64(record, xxh3.HashSeed(record[8:], last.seedAt(last.size)))
 	at := location{last.number, last.size, uint32(len(record))}
 	last.size += at.size
-	s.fresh += len(record)
 	s.appended += int64(len(record))
 	return at
 }
@@ -195,7 +201,7 @@ func (s *logStore) startSegment(number uint32, after *segment) *segment {
 	next := &segment{number: number, salt: saltOf(s.secret, number)}
 	s.segments = append(s.segments, next)
 	s.record(recordStart, 0, func(b []byte) []byte {
-		return appendNumbers(b, uint64(after.size), s.secret, uint64(number-after.number))
+		return appendNumbers(b, uint64(after.size), s.secret, uint64(number-after.number), s.tornAt(after.number))
 	})
 	return next
 }
@@ -231,6 +237,9 @@ func (s *logStore) readEntry(at location) *raftpb.Entry {
 // seal returns the work that makes all that has been appended durable, and what to do on the loop
 // afterwards. Only one may be under way.
 func (s *logStore) seal() (work func() error, done func()) {
+	if n := len(s.waiting); n > 0 { // Those before it have ended their segments.
+		s.endWrite(&s.waiting[n-1])
+	}
 	writes, last, lastGap, held := s.waiting, s.segments[len(s.segments)-1], s.lastGap, s.held
 	end := location{segment: last.number, offset: last.size}
 	var free []*segment

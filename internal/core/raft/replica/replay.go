@@ -32,6 +32,9 @@ type replay struct {
 	logger *slog.Logger
 	groups map[GroupID]*replayed
 	gaps   int
+	// watch is for the segment that is being read. marksWrites says that the log is not from before writes were given ends.
+	watch       tearWatch
+	marksWrites bool
 	// retired is the last segment that the log says it can do without.
 	retired uint32
 	// cutOff has the entries that lie past the end of a segment. See readCutOff.
@@ -56,12 +59,15 @@ type replayed struct {
 	// commit is from the last head before any gap. A later head may speak of entries that were lost in the gap, and
 	// that had replaced others which are still here.
 	commit uint64
+	// caughtUp is from that head too, unless a later one denies it.
+	caughtUp bool
 }
 
 // segmentStart is what a segment's first record says.
 type segmentStart struct {
 	before location // where the log ended
 	secret uint64
+	tornAt uint64 // see logStore.tornAt
 }
 
 // openLogStore reads every record that is intact. Bad bytes with nothing intact after them are the torn end of
@@ -112,7 +118,7 @@ func (p *replayed) log(id GroupID, s *logStore) *raftLog {
 	l := newRaftLog(id, s)
 	l.head, l.state = p.head, p.state
 	if s.lastGap != 0 {
-		l.head.Commit, l.head.CaughtUp = max(l.head.BaseIndex, p.commit), false
+		l.head.Commit, l.head.CaughtUp = max(l.head.BaseIndex, p.commit), p.caughtUp && !s.damaged
 		l.fragments = slices.DeleteFunc(p.fragments, func(f *fragment) bool { return len(f.slots) == 0 })
 	} else if len(p.fragments) > 0 && p.fragments[0].first == l.head.BaseIndex+1 {
 		l.slots = p.fragments[0].slots
@@ -141,7 +147,7 @@ func (r *replay) readSegments() error {
 		return err
 	}
 	numbers = s.setRetiredAside(numbers)
-	starts, ends := map[uint32]*segmentStart{}, map[uint32]uint32{}
+	starts, ends, tornAt := map[uint32]*segmentStart{}, map[uint32]uint32{}, map[uint32]uint64{}
 	for number := numbers[0]; number <= numbers[len(numbers)-1]; number++ {
 		file, err := s.fs.OpenReadWrite(s.path(number)) // one that is missing is all gap
 		if err != nil {
@@ -151,6 +157,7 @@ func (r *replay) readSegments() error {
 		if starts[number] = readStart(file, number); starts[number] != nil {
 			before := starts[number].before
 			s.secret, ends[before.segment] = starts[number].secret, before.offset
+			tornAt[before.segment] = starts[number].tornAt
 			for empty := max(before.segment+1, numbers[0]); empty < number; empty++ {
 				ends[empty] = 0
 			}
@@ -161,13 +168,14 @@ func (r *replay) readSegments() error {
 			seg.salt = saltOf(starts[seg.number].secret, seg.number)
 		}
 		end, known := ends[seg.number]
-		if err := r.readSegment(seg, end, known); err != nil {
+		if err := r.readSegment(seg, end, known, tornAt[seg.number]); err != nil {
 			return err
 		}
 	}
 	// Nothing in the segments that are left need show that the oldest is missing. The watermark would prove the disk current without it.
 	if len(s.segments) > 0 && numbers[0] > r.retired+1 {
 		r.noteGap(&segment{number: numbers[0]})
+		r.judgeGaps(false)
 	}
 	return nil
 }
@@ -246,11 +254,11 @@ func readStart(file vfs.File, number uint32) *segmentStart {
 	if d.bad || kind != recordStart {
 		return nil
 	}
-	return &segmentStart{location{segment: number - uint32(back), offset: uint32(sizeBefore)}, secret}
+	return &segmentStart{location{segment: number - uint32(back), offset: uint32(sizeBefore)}, secret, d.number()} // An older log lacks the last.
 }
 
-// readSegment replays a segment. Its end is known if the start of a later one could be read.
-func (r *replay) readSegment(seg *segment, end uint32, known bool) error {
+// readSegment replays a segment. Its end is known if the start of a later one could be read, and that also says where it was torn.
+func (r *replay) readSegment(seg *segment, end uint32, known bool, tornAt uint64) error {
 	// A gap is deleted once the node has caught up. So a file of which nothing could be read stops the start, and the other
 	// replicas wait for it if they have a gap too. Otherwise an error that passes would cost an entry's only sound copy.
 	data, whole, err := readSectors(seg.file)
@@ -282,6 +290,7 @@ func (r *replay) readSegment(seg *segment, end uint32, known bool) error {
 		if !r.apply(body, at) {
 			return fmt.Errorf("%w: %s at byte %d", errSenseless, r.store.path(seg.number), at.offset)
 		}
+		r.see(body)
 		seg.size += at.size
 	}
 	if known {
@@ -292,7 +301,10 @@ func (r *replay) readSegment(seg *segment, end uint32, known bool) error {
 	if err != nil || !known && !whole || known && seg.size < end {
 		r.noteGap(seg)
 		r.noteUnread(seg, len(all)-int(seg.size), whole)
+		r.watch.spoiled = true
 	}
+	first := r.watch.first
+	r.judgeGaps(whole && (seg == r.store.segments[len(r.store.segments)-1] || first != nil && tornAt == uint64(first.offset)+1))
 	return nil
 }
 
@@ -333,6 +345,7 @@ var errSenseless = errors.New("a record of the log passes its checksum and makes
 
 func (r *replay) noteGap(seg *segment) {
 	r.gaps, r.store.lastGap = r.gaps+1, max(r.store.lastGap, seg.number)
+	r.watch.first = cmp.Or(r.watch.first, &location{segment: seg.number, offset: seg.size})
 	for id := range r.cutOff {
 		r.overtake(id) // any log may have changed in the gap
 	}
@@ -405,6 +418,7 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 	case recordHead:
 		p.head = &replicapb.Head{}
 		d.require(p.head.UnmarshalVT(d.rest) == nil)
+		p.caughtUp = p.head.CaughtUp && (p.caughtUp || r.gaps == 0)
 		if p.state, p.head.State = cmp.Or(p.head.State, p.state), nil; r.gaps == 0 {
 			p.commit = p.head.Commit
 			for _, f := range p.fragments {

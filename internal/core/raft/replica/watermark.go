@@ -44,7 +44,7 @@ func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 	if w.armed() && reaches && !slices.ContainsFunc(replicas, func(c storedReplica) bool { return c.shortened }) {
 		return true
 	}
-	if !w.blank() || h.logs.lastGap != 0 { // the disk is not merely unproved but known to lack something, which no standing word covers
+	if !w.blank() || h.logs.damaged { // the disk is not merely unproved but known to lack something, which no standing word covers
 		for _, c := range replicas {
 			c.log.noteForgotten()
 		}

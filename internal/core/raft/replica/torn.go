@@ -1,0 +1,67 @@
+package replica
+
+import "time"
+
+// A disk may keep any of the sectors of a write that the power failed in. That leaves intact records after bad bytes, as damage does,
+// though nothing in that write was acknowledged. Taking it for damage would void the standing word (absent.go) in the very event that it is for.
+//
+// So each write ends with a record that says where it began, and the next is made only once it is synced. A gap is torn if it lies in the
+// last write of the log. Damage to that write after its sync looks the same, so a torn gap is filled like any other if it can be, and
+// never lets the disk pass for proved. It differs only in that the standing word covers it.
+//
+// The next segment's first record repeats the verdict. Later damage to a write that a start has once seen whole is no tear.
+
+// endWrite appends the record that ends a write.
+func (s *logStore) endWrite(w *write) {
+	s.appendRecord(w, recordPadding, 0, func(b []byte) []byte { return appendNumbers(b, uint64(w.offset)+1) })
+}
+
+// tearWatch judges the gaps of one segment, as it is replayed.
+type tearWatch struct {
+	first *location // where its first gap begins
+	// ended says that a write has ended since the first gap, and spoiled that some gap is known to lie before the last write.
+	ended, spoiled bool
+}
+
+// see is given each intact record. Padding that ends no write is all zeros.
+func (r *replay) see(body []byte) {
+	d, w := decoder{rest: body}, &r.watch
+	kind, _ := d.number(), d.number()
+	w.spoiled = w.spoiled || w.ended
+	if began := d.number(); kind == recordPadding && began != 0 {
+		r.marksWrites = true
+		if w.first != nil {
+			w.ended, w.spoiled = true, w.spoiled || began-1 > uint64(w.first.offset)
+		}
+	}
+}
+
+// judgeGaps follows the replay of a segment. mayBeTorn says that the disk returned it all, and that it is the last or was found torn before.
+func (r *replay) judgeGaps(mayBeTorn bool) {
+	switch w := r.watch; {
+	case w.first == nil:
+	case mayBeTorn && r.marksWrites && !w.spoiled:
+		r.store.tears = append(r.store.tears, *w.first)
+	default:
+		r.store.damaged = true
+	}
+	r.watch = tearWatch{}
+}
+
+// tornAt returns where a segment's torn gap begins, plus one, or zero if it has none.
+func (s *logStore) tornAt(segment uint32) uint64 {
+	for _, t := range s.tears {
+		if t.segment == segment {
+			return uint64(t.offset) + 1
+		}
+	}
+	return 0
+}
+
+// mayDropTorn reports whether the standing word lets a replica stop waiting for silent nodes to fill a gap. That is so if the fragment
+// beyond it was all in a torn write, and the nodes have been waited for as long as a comparison of logs would.
+func (lm *logMender) mayDropTorn(f *fragment) bool {
+	last, after := f.slots[len(f.slots)-1].at, lm.host.config.VouchAfter
+	at := lm.host.logs.tornAt(last.segment)
+	return at != 0 && uint64(last.offset) >= at && lm.log.head.CaughtUp && after > 0 && time.Duration(lm.host.now-lm.verifier.suspectSince)*tick >= after
+}

@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+// spoilAWriteOfB has only a and b log some values, cuts the power, and damages b's last write of an entry. It is the last write of b's log
+// unless more follow. It returns once b and c are back.
+func spoilAWriteOfB(t *testing.T, more bool) (c *cluster, a, b, third *node) {
+	c, a, b, third = armed(t, 2*time.Second)
+	c.Run(time.Second)
+	c.isolate(third)
+	store, log := b.host.logs, b.lists[0].group.log
+	last := log.last().index
+	c.burst(0, 1)
+	c.await("b to log the value", time.Second, func() bool { return log.last().index > last && store.readable(log.slot(last+1).at) })
+	at := log.slot(last + 1).at
+	if more {
+		c.write(2)
+	}
+	c.kill(c.nodes...)
+	c.heal()
+	b.file(t, store.path(at.segment))[at.offset+at.size-1] ^= 1
+	c.start(b, third)
+	if b.host.logs.lastGap == 0 {
+		t.Fatal("b was to find a gap")
+	}
+	return c, a, b, third
+}
+
+func TestAStandingWordCoversATornWriteThroughFurtherRestarts(t *testing.T) {
+	c, _, b, third := spoilAWriteOfB(t, false)
+	c.mayForget = true
+	c.Run(time.Second)
+	c.kill(b, third)
+	c.start(b, third)
+	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
+}
+
+func TestAStandingWordDoesNotCoverAWriteThatAnotherFollowed(t *testing.T) {
+	c, a, b, third := spoilAWriteOfB(t, true)
+	c.wantWaiting(b, third)
+	c.start(a)
+	c.write(1)
+	c.settle()
+}
