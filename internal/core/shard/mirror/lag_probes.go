@@ -35,6 +35,8 @@ type lagProbes struct {
 	// seeder is the shard state of the last peer shard that greeted this node and could send a snapshot, and seederHeard is when.
 	seeder      *ownership.ShardState
 	seederHeard machine.Instant
+	// greeter is the remote node that last greeted this one for the shard.
+	greeter string
 }
 
 func (k *lagProbes) receive(m lagProbe) { k.received.add(m, k.shard.ShardState().Inbox) }

@@ -18,7 +18,6 @@ import (
 	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/raft/admission"
-	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -70,7 +69,7 @@ type Mirror struct {
 	readers        readers
 	draining       bool // it waits for a turn of spare capacity
 	// failedUntil has the shards that have lately stalled while this node led them.
-	failedUntil map[replica.GroupID]machine.Instant
+	failedUntil map[pairing]machine.Instant
 	bodies      bodies
 	forecast    forecast
 	remote      *call.Line[mirrorpb.RemoteWrite, mirrorpb.RemoteAnswer, *mirrorpb.RemoteWrite, *mirrorpb.RemoteAnswer]
@@ -83,7 +82,7 @@ type Mirror struct {
 func New(m machine.Machine, geography directory.Geography, holder *lease.Service, control *admission.Control, config Config) *Mirror {
 	mr := &Mirror{
 		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
-		replicas: map[uint32]*lagProbes{}, failedUntil: map[replica.GroupID]machine.Instant{}, readers: readers{m: m},
+		replicas: map[uint32]*lagProbes{}, failedUntil: map[pairing]machine.Instant{}, readers: readers{m: m},
 	}
 	mr.near = call.NewLine(m, machine.TopicLagProbes, mr.showLagProbes)
 	mr.remote = call.NewLine(m, machine.TopicRemoteWrite, mr.receiveRemoteWrite)

@@ -41,6 +41,8 @@ type peer struct {
 	heard     machine.Instant
 	// poured is when the latest envelope with a full batch's worth of bytes came from it.
 	poured machine.Instant
+	// seeded is when it last answered a question of a re-seed.
+	seeded machine.Instant
 	// catchingUp is what the node last said of itself.
 	catchingUp bool
 	// newest is the clock of the newest envelope from it.
@@ -171,8 +173,10 @@ func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
 		if h.ShardState.GetRegion() != mr.region.Other() || h.ShardState.Outbox == nil || h.ShardState.Inbox == nil {
 			continue
 		}
-		if k := mr.replicas[h.Shard]; k != nil && !h.CannotSeed {
-			k.seeder, k.seederHeard = h.ShardState, mr.m.Now()
+		if k := mr.replicas[h.Shard]; k != nil {
+			if k.greeter = p.name; !h.CannotSeed {
+				k.seeder, k.seederHeard = h.ShardState, mr.m.Now()
+			}
 		}
 		if r := mr.refer(h.Shard); r != nil {
 			referrals = append(referrals, r)

@@ -17,6 +17,8 @@ import (
 
 const (
 	seedTimeout = 10 * time.Second
+	// A question is asked again once the survivor's node has answered none for a while, which is between these two. See ask.
+	shortestSeedWait, longestSeedWait = 5 * time.Second, 5 * time.Minute
 	// seekBytes of lost values are asked for at a time, so that a replica's answer fits in a message.
 	seekBytes = 1 << 20
 	// keysPerWrite of a snapshot cost about as much as one write.
@@ -26,8 +28,8 @@ const (
 	stagedShare, leastStaged = 8, 2
 )
 
-// seeding is both ends of a re-seed. The shard that needs one drives it, a question at a time, and
-// starts over if anything goes wrong.
+// seeding is both ends of a re-seed. The shard that needs one drives it, a question at a time. It repeats
+// a question that is not answered, and starts over if anything else goes wrong.
 type seeding struct {
 	// reseeding says that a question or a proposal is out, and pulling that it is for a piece of the snapshot.
 	reseeding, pulling bool
@@ -41,9 +43,12 @@ type seeding struct {
 	// inDoubt are such values that a replica of this region may yet supply. No attempt begins until that is settled.
 	inDoubt     []*shardpb.LostValue
 	seekAgainAt machine.Instant
+	// answerTook is how long the last question was waited for.
+	answerTook time.Duration
 
 	// At the survivor.
 	snapshot *shard.Snapshot
+	served   *shardpb.Seed // the last piece, in case it does not arrive
 	reading  bool
 	asked    machine.Instant
 }
@@ -82,7 +87,8 @@ func (mr *Mirror) summarized(summary []byte) *ownership.ShardState {
 
 // reseed takes the next step of a re-seed, if the shard needs one and no step is under way.
 func (s *stream) reseed() {
-	if s.snapshot != nil && s.m.Now().Sub(s.asked) > seedTimeout {
+	// A piece may be on its way for long, as long as the peer shard is there to take it.
+	if idle := s.m.Now().Sub(s.asked); idle > seedTimeout && (idle > 2*longestSeedWait || !s.heardWithin(limits.PeerShardLostAfter) || !s.shard.ShardState().ForkOpen()) {
 		s.closeSnapshot()
 	}
 	if s.reseeding {
@@ -109,7 +115,7 @@ func (s *stream) reseed() {
 	case !s.shard.DiskFull() && (a.Hollow || s.mirror.mayStageAnother()):
 		// If this attempt fails, the next begins with the salvage, and meanwhile a waiting shard gets the turn.
 		s.pulling, s.salvagedIn = true, 0
-		s.pull(a.Term, 0)
+		s.pull(a.Term, 0, 0)
 	}
 }
 
@@ -182,8 +188,8 @@ func (s *stream) salvageWithout(lost shard.LostValues, term uint64, origin pb.Re
 	})
 }
 
-func (s *stream) pull(term, snapshot uint64) {
-	s.ask(&mirrorpb.SeedQuestion{Term: term, Snapshot: snapshot}, func(piece *shardpb.Seed) {
+func (s *stream) pull(term, snapshot, next uint64) {
+	s.ask(&mirrorpb.SeedQuestion{Term: term, Snapshot: snapshot, Piece: next}, func(piece *shardpb.Seed) {
 		propose := func() {
 			cost := admission.CostOf(len(piece.GetKeys())/keysPerWrite, piece.SizeVT())
 			s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Seed{Seed: piece}}, func(r shard.Result) {
@@ -191,7 +197,7 @@ func (s *stream) pull(term, snapshot uint64) {
 					s.reseeding = false
 					return
 				}
-				s.pull(term, piece.GetSnapshot())
+				s.pull(term, piece.GetSnapshot(), next+1)
 			})
 		}
 		s.fillIn(piece, func() {
@@ -261,13 +267,31 @@ func (s *stream) await(lost []*shardpb.LostValue) {
 }
 
 // ask calls next with the survivor's answer, or ends this attempt at a re-seed.
+//
+// Nobody knows how long an answer should take: all shards share the link, and one piece may have a megabyte or thirty. So only
+// silence counts, from when that node last answered any shard. The wait is twice what the last answer took, and so doubles with each repeat.
 func (s *stream) ask(q *mirrorpb.SeedQuestion, next func(*shardpb.Seed)) {
 	wanted := func() bool { return s.needsSeed() && s.shard.ShardState().Term == q.Term }
 	if s.reseeding = wanted(); !s.reseeding {
 		return
 	}
 	q.Shard = s.shard.ID
-	s.mirror.seeds.Ask(s.peer.address, q, s.m.Now().Add(seedTimeout/2), func(a *mirrorpb.SeedAnswer) {
+	to, raftTerm, asked := s.peer, s.peerShardRaftTerm, s.m.Now()
+	wait := max(2*s.answerTook, shortestSeedWait) + limits.TimeForSize(q.SizeVT())
+	reachable := func() bool { return wanted() && s.peer == to && s.peerShardRaftTerm == raftTerm }
+	until := func() machine.Instant {
+		if !reachable() {
+			return 0
+		}
+		return min(max(asked, to.seeded).Add(wait), asked.Add(longestSeedWait), s.m.Now().Add(time.Second))
+	}
+	s.mirror.seeds.AskUntil(to.address, q, until, func(a *mirrorpb.SeedAnswer) {
+		if s.answerTook = s.m.Now().Sub(asked); a != nil {
+			to.seeded = s.m.Now()
+		} else if reachable() {
+			s.ask(q, next)
+			return
+		}
 		if s.reseeding = a != nil && !a.Refused && (q.Salvage != nil || a.Piece != nil) && wanted(); s.reseeding {
 			next(a.Piece)
 		}
@@ -284,6 +308,9 @@ func (mr *Mirror) serveSeed(_ machine.Sender, q *mirrorpb.SeedQuestion, answer f
 		s.proposeSpare(cost, &shardpb.Command{Body: &shardpb.Command_Salvage{Salvage: q.Salvage}}, func(r shard.Result) {
 			answer(&mirrorpb.SeedAnswer{Refused: r.Response != nil})
 		})
+	case s.served != nil && s.served.Snapshot == q.Snapshot && s.served.Piece == q.Piece:
+		s.asked = s.m.Now()
+		answer(&mirrorpb.SeedAnswer{Piece: s.served})
 	case s.reading || q.Snapshot != 0 && (s.snapshot == nil || s.snapshot.ID != q.Snapshot):
 		answer(&mirrorpb.SeedAnswer{Refused: true})
 	default:
@@ -303,8 +330,14 @@ func (s *stream) servePiece(answer func(*mirrorpb.SeedAnswer)) {
 	s.mirror.readers.read(func() { piece, ok = snapshot.Next() }, func() {
 		s.reading = false
 		answer(&mirrorpb.SeedAnswer{Refused: !ok, Piece: piece})
-		if (!ok || piece.State != nil) && s.snapshot == snapshot {
+		if s.snapshot != snapshot {
+			return
+		}
+		if !ok || piece.State != nil {
 			s.closeSnapshot()
+		}
+		if ok {
+			s.served = piece
 		}
 	})
 }
@@ -317,7 +350,7 @@ func (mr *Mirror) Close() {
 }
 
 func (s *stream) closeSnapshot() {
-	if s.snapshot != nil {
+	if s.served = nil; s.snapshot != nil {
 		s.snapshot.Close()
 		s.snapshot = nil
 	}

@@ -19,6 +19,9 @@ import (
 // stalled while the link between the regions is up, its node raises an alarm and takes a handicap
 // for that shard, and leadership moves to a replica that has yet to fail. Once all have failed their
 // handicaps are equal again, so leadership comes to rest and the alarm stays.
+//
+// Perhaps only one of the nine pairs of leaders can exchange entries. So in East a failure counts only against the
+// remote leader that it was with: each time that West moves, East's replicas are all tried again.
 
 const (
 	// stallAlarmAfter is longer than probes need to move a leader.
@@ -32,6 +35,20 @@ const (
 	// starvedAfter is how long entries must be owed, with none arriving, before the sender is told.
 	starvedAfter = time.Second
 )
+
+// pairing is a shard, and in East the node that leads its peer shard.
+type pairing struct {
+	shard      replica.GroupID
+	peerLeader string
+}
+
+// pairingOf goes by the last greeting. A new leader greets every replica of its peer shard.
+func (mr *Mirror) pairingOf(id replica.GroupID) pairing {
+	if k := mr.replicas[uint32(id)]; k != nil && mr.region == pb.East {
+		return pairing{id, k.greeter}
+	}
+	return pairing{shard: id}
+}
 
 // stall is what a stream knows of being stuck on a link that is up.
 type stall struct {
@@ -73,9 +90,9 @@ func (s *stream) watchStall(linkUp bool) {
 	if s.mirror.region == pb.West {
 		timeout = westGivesWayAfter
 	}
-	if id := replica.GroupID(s.shard.ID); now.Sub(s.movedAt) >= timeout {
+	if id := s.mirror.pairingOf(replica.GroupID(s.shard.ID)); now.Sub(s.movedAt) >= timeout {
 		if now >= s.mirror.failedUntil[id] {
-			s.m.Log().Warn("the shard is stalled on a link that is up; offering its lead to another node", "shard", id, "peer", s.peerName())
+			s.m.Log().Warn("the shard is stalled on a link that is up; offering its lead to another node", "shard", id.shard, "peer", s.peerName())
 		}
 		s.mirror.failedUntil[id] = now.Add(failureLasts)
 	}
@@ -102,7 +119,7 @@ func (mr *Mirror) refer(id uint32) *mirrorpb.Referral {
 // Handicap counts this node's troubles in reaching the other region for a group. What follows from
 // them is decided in replica/succession.go.
 func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
-	if mr.m.Now() < mr.failedUntil[id] {
+	if mr.m.Now() < mr.failedUntil[mr.pairingOf(id)] {
 		return mr.unreached(id) + 1
 	}
 	return mr.unreached(id)

@@ -366,6 +366,7 @@ func (m *SeedQuestion) CloneVT() *SeedQuestion {
 	r.Shard = m.Shard
 	r.Term = m.Term
 	r.Snapshot = m.Snapshot
+	r.Piece = m.Piece
 	if rhs := m.Salvage; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *shardpb.Salvage }); ok {
 			r.Salvage = vtpb.CloneVT()
@@ -1386,6 +1387,11 @@ func (m *SeedQuestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Piece != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Piece))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Snapshot != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Snapshot))
@@ -1886,6 +1892,9 @@ func (m *SeedQuestion) SizeVT() (n int) {
 	}
 	if m.Snapshot != 0 {
 		n += 9
+	}
+	if m.Piece != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Piece))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4058,6 +4067,25 @@ func (m *SeedQuestion) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Snapshot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Piece", wireType)
+			}
+			m.Piece = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Piece |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6351,6 +6379,25 @@ func (m *SeedQuestion) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Snapshot = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Piece", wireType)
+			}
+			m.Piece = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Piece |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
