@@ -43,6 +43,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 func (s *source) describeOps(described *pb.StrandedWrite, item *shardpb.Item) {
 	s.loadParts(item)
 	w, room := item.Write, limits.StrandedContextBytes
+	described.Incomplete = described.Incomplete || w.Incomplete
 	column := func(document func(op int) []byte) (documents [][]byte, omitted bool) {
 		documents = make([][]byte, len(w.Ops))
 		left := room

@@ -39,9 +39,12 @@ func (l *ledger) storeNewItem(c *change, name []byte, item *shardpb.Item) {
 }
 
 // loadOps gives a stored item its operations, if it lacks them. It must not be stored again afterwards.
+// If a re-seed has gone without that part (lacking.go), the item is left with none, and is marked as incomplete.
 func (s *source) loadOps(item *shardpb.Item) {
 	if len(item.Write.Ops) == 0 && !isCreation(item) {
-		s.load(s.itemPart(nameOf(item), partOps), item.Write) // decoding adds to what a message has
+		if !s.load(s.itemPart(nameOf(item), partOps), item.Write) { // decoding adds to what a message has
+			item.Write.Incomplete = true
+		}
 	}
 }
 
@@ -54,3 +57,13 @@ func (s *source) loadParts(item *shardpb.Item) {
 }
 
 func nameOf(item *shardpb.Item) []byte { return itemName(itemPosition(item), item.Write) }
+
+// reopened returns a stored item as it was before anything was decided about it.
+func reopened(stored []byte) []byte {
+	item := &shardpb.Item{}
+	if item.UnmarshalVT(stored) != nil {
+		return nil
+	}
+	item.State, item.ResolvedBy, item.ResolvedUnixMs = open, "", 0
+	return codec.Encode(item)
+}

@@ -29,6 +29,12 @@ func Recall(id replica.GroupID, store storage.Reader, key []byte, size int) iter
 				!isRun(portable) && !yield(src.get(bank.local(portable))) {
 				return
 			}
+			// The owner may have closed an item since, and a replica that has lost it cannot follow until it has the item as it was.
+			if _, forRemains := store.(*storage.Remains); !forRemains && table(portable[0]) == tableLedger {
+				if stored := src.get(bank.local(portable)); stored != nil && !yield(reopened(stored)) {
+					return
+				}
+			}
 			// A stand-in must be repaired before it can give way to its record, and the record is enough to make it again.
 			if _, forRemains := store.(*storage.Remains); !forRemains && table(portable[0]) == tableRecords {
 				if stored := src.get(bank.local(portable)); stored != nil && !yield(standInOfSize(size, engine.ChecksumOf(stored))) {

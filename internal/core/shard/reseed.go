@@ -68,7 +68,14 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 			if e.Undo == nil && origin == s.region && e.Kind == shardpb.Kind_KIND_WRITE && !salvage.Incomplete {
 				e.Undo = undos.undoOf(p.Offset, e, p.Offset)
 			}
-			stamp(e, p)
+			// A rejoin undoes the newest first. If it broke off, a write may refer to one that it never came to file.
+			switch stamp(e, p); {
+			case r.hasReferred(e):
+			case origin == s.region:
+				e.Undo = undos.follow(e.Undo, e, p.Offset)
+			default:
+				e.Undo = nil
+			}
 			if r.loosen(e); r.err != nil && !isDamage(r.err) && r.view.Damaged { // its dictionary lay in a hole
 				e, r.err, salvage.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, nil, true
 				stamp(e, p)
@@ -77,6 +84,15 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 				return
 			}
 		}
+	})
+}
+
+// hasReferred reports whether the ledger has every write that an entry's undo refers to.
+func (s *source) hasReferred(e *shardpb.Entry) bool {
+	return !slices.ContainsFunc(e.Undo.GetBefore(), func(stored []byte) bool {
+		before, refers := reference(stored)
+		p := ownership.Position{Incarnation: e.Incarnation, Offset: before.offset}
+		return refers && s.get(s.item(itemName(p, &shardpb.Entry{Tenant: e.Tenant, Epoch: before.epoch, Seq: before.seq}))) == nil
 	})
 }
 

@@ -106,7 +106,9 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 		rs.replayCreation(c, name, item, r.Actor)
 		return nil
 	}
-	c.loadOps(item)
+	if c.loadOps(item); len(w.Ops) == 0 {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write's documents were lost before the other region sent the shard; try again once the alarm has ended, or discard it")
+	}
 	for _, op := range w.Ops {
 		op.IfMatch, op.IfAbsent = "", false // a rescued item has them still
 	}

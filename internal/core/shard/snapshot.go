@@ -85,7 +85,7 @@ func (k keys) dispensable(key []byte) bool {
 	start, end := k.otherBank().span()
 	within := func(t table) bool { return bytes.HasPrefix(key, k.start(t, 0)) }
 	return engine.Range{Start: start, End: end}.Contains(key) ||
-		slices.ContainsFunc([]table{tableRecords, tableEastLog, tableWestLog, tableUndo, tableLedger}, within)
+		slices.ContainsFunc([]table{tableRecords, tableEastLog, tableWestLog, tableUndo, tableLedger, tableItemParts}, within)
 }
 
 // doWithout returns the portable key and the value that go in a lost value's place.

@@ -76,6 +76,11 @@ func (r *undoReader) undoOf(offset uint64, write *shardpb.Entry, firstStranded u
 	if r.check(undo.UnmarshalVTUnsafe(r.itemAt(&r.undo, offset))); len(undo.Before) != len(write.Ops) {
 		return nil
 	}
+	return r.follow(undo, write, firstStranded)
+}
+
+// follow gives an undo the documents that it refers to in entries before an offset, and returns it, or nil if one is gone.
+func (r *undoReader) follow(undo *shardpb.Undo, write *shardpb.Entry, firstStranded uint64) *shardpb.Undo {
 	for i, stored := range undo.Before {
 		if before, refers := reference(stored); refers && before.offset < firstStranded {
 			if before.compressed = r.written(before.offset, write.Ops[i].Key); before.compressed == nil {
