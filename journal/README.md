@@ -205,6 +205,11 @@ what that cost and which test shows it.
 - [52. One machine that could not reach the witness got its region deposed](bugs/52-one-machine-without-the-witness-deposed-its-region.md)
 - [53. What the witness remembered left a region fenced for ever](bugs/53-what-the-witness-remembered-fenced-a-region.md)
 - [57. No true word ended two waits](bugs/57-no-true-word-ended-two-waits.md)
+- [55. A torn write that was never synced counted as damage, and voided `vouch-after`](bugs/55-a-torn-write-counted-as-damage.md)
+- [56. A re-seed never ended on a slow link](bugs/56-a-reseed-never-ended-on-a-slow-link.md)
+- [60. Damage to one thing stopped a whole shard, or a rejoin, for ever](bugs/60-damage-to-one-thing-stopped-a-shard.md)
+- [61. A shard stayed stalled although a pair of its replicas could exchange entries](bugs/61-a-stalled-shard-missed-the-pair-that-works.md)
+- [71. An idle leader kept a half-received snapshot for ever, and its node then took no other](bugs/71-an-idle-leader-kept-a-snapshot-for-ever.md)
 
 ## Old words and new
 

@@ -167,7 +167,7 @@ In 60 random stories with one bad page on each replica, in a cut and with one re
     It now does so in both, and a loss of disks takes back the flips whose last sound copy it removes. One such document was still in the log of a node that had saved it, and was written over within 70 ms of the loss of disks, with its damage still unrepaired.
     So that node's log no longer counts as a sound copy.
     That excuses more than we would like. Some documents of 1061001791 went within 30 ms, before any damage had been read, and no design could have kept those.
-    But the one that we followed to a lost value stayed in two logs for half a second or more after both replicas knew of some damage. A replica writes over its retired files even then, and does not check the rest of its store first. That is not mended.
+    But the one that we followed to a lost value stayed in two logs for half a second or more after both replicas knew of some damage. A replica writes over its retired files even then, and does not check the rest of its store first. That has [since been mended](../bugs/18-the-log-was-reused-before-the-store-was-checked.md).
   - In 1061003835 the fault was wrong too. One old disk had 41 entries of a shard and the others had 8, and the faults ruined the first one's index and both its manifests. The shard stopped and kept all that it had, as it should.
     A ruined store is now never copied to an old disk without its neighbours, and while a region is catching up from old disks of different moments, only the oldest may be ruined.
     That has a price: the kept seeds reached a reassembly by that broken promise, and the stories in `internal/core` remain its tests.
@@ -207,10 +207,8 @@ Any change gives a seed another course, so we put each mend on the commit at whi
   and a node whose disk has no room for it stops until it is given some.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
 - A shard stays without a quorum if its third node is down, and its second refuses a snapshot because it has the record of a stand-in. The leader needs a quorum to store that record.
-- An item of the ledger that a re-seed went without leaves no stand-in, so nothing seeks it later, and a replaced node that returns with it erases it.
 - A stand-in has an alarm, but no metric counts it. The digests differ until its record is found or written again.
-- A run of a log that the sender of a re-seed has lost is not looked for at the receiver, whose log then begins after it. A lost item of the ledger is kept only if the receiver has it in the same state.
-- A lost dictionary, or a lost part of a large item of the ledger, still holds up a re-seed. A lost item of the ledger stops the link for its shard when the other region resolves it.
+- A lost dictionary still holds up a re-seed.
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.
 - Each search for a value that stays lost reads all the log's files twice, on every replica of the shard. The pause between searches grows to a minute. We have not timed one at full size.
 - The simulator counts a copy in a retired log file as intact unless that node's store has the record damaged, although the log may write over it before any node knows of the damage. It goes by a tag in the document,

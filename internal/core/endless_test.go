@@ -1,0 +1,229 @@
+package core_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
+)
+
+// Each of these stories once ended in a stop that nothing could end.
+
+// Both regions lose power while a node of East is writing to its Raft log, and another machine of East never returns.
+// The sector in the middle of that write has not reached the disk. No synced byte is lost, so the standing word is true.
+func TestAStandingWordOutlastsAWriteThatThePowerTore(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.VouchAfter, config.MemoryBytes = 30*time.Second, 64<<20 })
+	c.create("acme", east)
+	c.create("zenith", west)
+	token := c.must(east, put("acme", "a", "1", "")).GetCommit().Token
+
+	document, n, inFlight := noise(1, 1500), c.nodes[east][1], ""
+	middle := []byte(document[1200:1232])
+	n.fault = func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+			if data, _ := n.disk.UnsafeGetFileDataBuffer(op.Path); bytes.Contains(data, middle) {
+				inFlight = op.Path
+			}
+		}
+		return nil
+	}
+	n.crash()
+	c.startNode(east, n, n.disk)
+	c.converge()
+	c.Run(5 * time.Second)
+	c.nodes[east][0].core.Submit("test", []*pb.Request{put("acme", "b", document, "")}, func(*pb.Response) {})
+	equal(c, "that the write began", c.RunUntil(time.Second, func() bool { return inFlight != "" }), true)
+	c.kill(east)
+	c.kill(west)
+	n.fault = nil
+	if err := n.disk.Spoil(inFlight, func(data []byte) { clear(data[bytes.Index(data, middle)&^511:][:512]) }); err != nil {
+		t.Fatal(err)
+	}
+
+	c.start(west)
+	for _, n := range c.nodes[east][1:] {
+		c.startNode(east, n, n.disk)
+	}
+	c.Run(2 * time.Minute)
+	for _, request := range []*pb.Request{get("acme", "a", token), put("acme", "c", "1", ""), put("zenith", "c", "1", "")} {
+		c.must(east, request)
+		c.must(west, request)
+	}
+}
+
+// fourMegabytes is a commit that compresses to half of that.
+func fourMegabytes(seed int) *pb.Request {
+	request := &pb.CommitRequest{Tenant: "acme"}
+	for i := range 4 {
+		request.Ops = append(request.Ops, &pb.Op{Key: fmt.Sprint("catalogue-", i), Value: []byte(noise(seed+i, 500<<10))})
+	}
+	return &pb.Request{Body: &pb.Request_Commit{Commit: request}}
+}
+
+// The link carries 4 Mbit/s. The salvage is one message that takes longer than a small one may, and so is a piece of the snapshot.
+func TestAReseedCarriesALargeCommitOverASlowLink(t *testing.T) {
+	c := newCluster(t, tinyBudget, func(config *core.Config) { config.Shards, config.LogBudgetBytes = 1, 1000 })
+	c.create("acme", east)
+	c.must(east, fourMegabytes(0))
+	c.converge()
+	c.strand("acme", fourMegabytes(10))
+	c.overspend(west, "acme")
+	c.heal()
+	c.narrowLink(512 << 10)
+	c.start(east)
+	for end := c.Now() + 5*time.Minute; !c.atRest(east) || !c.atRest(west); c.Run(time.Second) {
+		if c.Now() > end {
+			t.Fatalf("five minutes after its return East is %s", c.status(east).State)
+		}
+	}
+	c.converge()
+}
+
+// All the shards ask for a piece at once, and the link takes six seconds for those.
+func TestEveryShardOfAnEmptyRegionIsReseededOverASlowLink(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) {
+		config.Shards, config.LogRetention, config.MemoryBytes = limits.DefaultShards, 2*time.Second, 64<<20
+	})
+	filled := map[uint32]bool{}
+	for i := 0; len(filled) < limits.DefaultShards; i++ {
+		if name := fmt.Sprint("shop", i); !filled[pb.ShardOf(name, limits.DefaultShards)] {
+			filled[pb.ShardOf(name, limits.DefaultShards)] = true
+			c.must(west, creation(name, west))
+			for record := range 32 {
+				c.must(west, put(name, fmt.Sprint(record), noise(record, 20<<10), ""))
+			}
+		}
+	}
+	c.converge()
+	c.Run(5 * time.Second)
+	c.narrowLink(16e6 / 8)
+	c.restartWith(east, nil)
+	c.Run(time.Minute) // The link could carry it all four times.
+	equal(c, "that East is at rest", c.atRest(east), true)
+	c.converge()
+}
+
+// Every fifth answer of the survivor's is lost, and the snapshot has dozens of pieces.
+func TestAReseedResumesAfterALostPiece(t *testing.T) {
+	c := newCluster(t, func(c *core.Config) { c.Shards, c.LogRetention, c.SnapshotPieceBytes = 1, time.Second, 100 })
+	c.create("acme", east)
+	for i := range 30 {
+		c.must(east, put("acme", fmt.Sprint("k", i), noise(i, 200), ""))
+	}
+	c.checkpoint()
+	answers := 0
+	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool {
+		if topic == machine.TopicSeed {
+			answers++
+		}
+		return topic == machine.TopicSeed && answers%5 == 0
+	})
+	c.restartWith(east, nil)
+	c.Run(2 * time.Minute)
+	equal(c, "that East is at rest", c.atRest(east), true)
+	c.converge()
+}
+
+// The rejoin completes a step before it meets the lost undo. The oldest write that it has undone then refers to one that it has not filed.
+func TestARejoinThatMeetsALostUndoAfterSomeStepsBecomesAReseed(t *testing.T) {
+	const writes = 4000
+	c := stocked(t)
+	c.cut()
+	c.must(east, put("acme", "a", `"stranded"`, ""))
+	c.checkpoint()
+	for i := range writes {
+		c.must(east, put("acme", fmt.Sprint("cart", i%100), fmt.Sprint(i), ""))
+	}
+	c.checkpoint()
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	c.must(west, put("acme", "a", `"newer"`, ""))
+	c.checkpoint()
+	c.spoilEverywhere("a", east)
+	c.spoilLogs("a", west)
+	c.heal()
+	c.Run(10 * time.Second)
+	equal(c, "the open items of the ledger", c.status(west).StrandedOpen, writes+1)
+	c.converge()
+}
+
+// An item is damaged on East's three replicas. West discards it, and so no longer has the bytes that East lacks.
+func TestAnItemThatOneRegionHasLostCanBeDiscardedInTheOther(t *testing.T) {
+	c := stocked(t)
+	c.strand("acme", put("acme", "x", scrambled("x"), ""))
+	c.bringBack(east)
+	c.putFiller(west, 100)
+	c.checkpoint()
+	id := c.ledger(west)[0].Id
+	c.cut()
+	c.spoilEverywhere("x", east)
+	c.restartInTurn(east)
+	c.must(west, resolve(id, true))
+	c.putFiller(west, 100)
+	c.checkpoint()
+	c.heal()
+	c.converge()
+	c.eventually("no damage is left", c.undamaged)
+}
+
+// An item of over 4 KiB is stored in parts. West's three replicas lose the part with its document, and East loses its disks.
+func TestAReseedGoesOnWithoutALostPartOfAnItem(t *testing.T) {
+	c := stocked(t)
+	c.strand("acme", put("acme", "x", "["+scrambled("x")+","+noise(1, 5000)+"]", ""))
+	c.bringBack(east)
+	c.putFiller(west, 100)
+	c.checkpoint()
+	c.spoilEverywhere("x", west)
+	c.restartWith(east, nil)
+	c.Run(3 * time.Minute)
+	status := c.status(east)
+	equal(c, "that East serves", status.State == "serving" && status.Shards[0].Settled, true)
+
+	item := c.ledger(east)[0]
+	equal(c, "that the item is marked as incomplete", item.Incomplete, true)
+	c.must(west, failback(east))
+	c.awaitOwner("acme", east)
+	replay := resolve(item.Id, false)
+	replay.GetResolve().Force = true
+	c.expect(pb.Code_CODE_UNAVAILABLE, east, replay)
+}
+
+// East's three replicas lose their manifests. Every segment is intact, and West is whole but for one write that was not sent.
+func TestAShardThatHasLostItsManifestsHandsOverAnUnsentWrite(t *testing.T) {
+	knownissue.Expect(t, 60, "never: both regions at rest")
+	c := stocked(t)
+	c.cut()
+	c.must(east, put("acme", "x", scrambled("x"), ""))
+	c.pushOutOfTheRaftLog()
+	c.spoilManifests()
+	c.start(east)
+	c.heal()
+	c.Run(3 * time.Minute)
+	c.converge()
+	inForce := string(c.do(west, get("acme", "x", "")).GetGet().GetValue())
+	equal(c, "that West has the write", inForce == scrambled("x") || c.filed()["x"] == scrambled("x"), true)
+}
+
+// Every path between the regions loses large packets, but for the one between two replicas.
+func TestAStalledShardTriesEveryPairOfLeaders(t *testing.T) {
+	t.Parallel()
+	for pair := range 9 {
+		t.Run(fmt.Sprintf("east-%d and west-%d", pair/3, pair%3), func(t *testing.T) {
+			c := newSteadyCluster(t)
+			e, w := c.nodes[east][pair/3].peer, c.nodes[west][pair%3].peer
+			c.loseLarge(func(from, to machine.Peer) bool { return (from != e || to != w) && (from != w || to != e) })
+			c.must(east, put("east", "a", noise(1, 4<<10), ""))
+			c.Run(2 * time.Minute)
+			equal(c, "East's backlog", c.status(east).Link.BacklogEvents, 0)
+		})
+	}
+}
