@@ -167,12 +167,13 @@ func TestAnItemThatOneRegionHasLostCanBeDiscardedInTheOther(t *testing.T) {
 	c.cut()
 	c.spoilEverywhere("x", east)
 	c.restartInTurn(east)
-	c.must(west, resolve(id, true))
+	c.do(west, resolve(id, true)) // It is saved, though in a cut it cannot be confirmed.
 	c.putFiller(west, 100)
 	c.checkpoint()
 	c.heal()
 	c.converge()
 	c.eventually("no damage is left", c.undamaged)
+	equal(c, "the open items in East", c.status(east).StrandedOpen, 0)
 }
 
 // An item of over 4 KiB is stored in parts. West's three replicas lose the part with its document, and East loses its disks.

@@ -177,3 +177,16 @@ func TestAnItemThatComesAfterItsReseedIsGivenWhatWasDecidedMeanwhile(t *testing.
 		t.Fatalf("East's item is %v, and it counts %d as open", item.State, east.State().StrandedOpen)
 	}
 }
+
+// This fails if an item gets a field that its resolution sets, and that reopened does not know of.
+func TestAClosedItemGivesTheBytesThatItHadWhileOpen(t *testing.T) {
+	for _, discard := range []bool{true, false} {
+		east, west := awaitingSeed(t)
+		east.salvageTo(west)
+		key, whileOpen := lose(west.pieces(), tableLedger)
+		west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id, Discard: discard, Force: !discard})
+		if closed := west.source(west.group.Store()).get(west.keys.local(key)); slices.Equal(closed, whileOpen) || !slices.Equal(reopened(closed), whileOpen) {
+			t.Errorf("the item was %x, is %x, and is reopened as %x", whileOpen, closed, reopened(closed))
+		}
+	}
+}
