@@ -38,6 +38,7 @@ func TestDamageInOneShardHasTheOthersScrubbedBeforeTheLogIsReused(t *testing.T) 
 		c.spoil(n, stock[i])
 		c.doAt(n, get(other, stock[i], ""))
 	}
+	c.Run(30 * time.Second) // by when that damage is repaired, and no longer holds the log
 	c.putFiller(east, 100)
 	c.heal()
 	c.Run(3 * time.Minute)

@@ -224,7 +224,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: give way to a region that cannot send a snapshot",
-		[]edit{{"shard/mirror/peer.go", " && !h.CannotSeed", ""}},
+		[]edit{{"shard/mirror/peer.go", "!h.CannotSeed", "true"}},
 		catcher{"internal/core", "TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan"},
 	},
 	{

@@ -928,7 +928,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a standing word cover a disk that is known to be old",
-		[]edit{{"raft/replica/watermark.go", "if !w.blank() || h.logs.lastGap != 0 {", "if false {"}},
+		[]edit{{"raft/replica/watermark.go", "if !w.blank() || h.logs.damaged {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld"},
 	},
 	{
