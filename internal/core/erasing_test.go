@@ -384,3 +384,34 @@ func TestAStrandedWriteThatOnlyAReplacedNodeHasReachesTheLedger(t *testing.T) {
 		})
 	}
 }
+
+func TestTheCommandOfALostEntryReachesTheLedgerFromAnyOneRaftLog(t *testing.T) {
+	for holder := range 3 {
+		t.Run(fmt.Sprint(holder), func(t *testing.T) {
+			c := stocked(t)
+			key := c.loseADelete()
+			c.kill(east)
+			for _, n := range slices.Delete(slices.Clone(c.nodes[east]), holder, holder+1) {
+				names, _ := n.disk.List(logFolder)
+				for _, name := range names {
+					_ = n.disk.Spoil(logFolder+name, func(data []byte) { copy(data, bytes.ReplaceAll(data, []byte(key), make([]byte, len(key)))) })
+				}
+			}
+			c.awaitOwner("acme", west)
+			c.start(east)
+			c.healsItself()
+			c.wantLedger(key + ":open")
+		})
+	}
+}
+
+func TestTheRecordOfAWriteWhoseEntryIsDamagedOnAReturningDiskReachesTheLedger(t *testing.T) {
+	c, disks := reseededWithoutItsDisks(t)
+	n := c.nodes[east][0]
+	n.kill()
+	n.disk = disks[0]
+	c.spoilText(n, "x\x12z"+scrambled("x")) // as an operation of an entry
+	c.putBack(n, disks[0])
+	c.Run(time.Minute)
+	c.wantInForceOrFiled(west, "acme", "x")
+}

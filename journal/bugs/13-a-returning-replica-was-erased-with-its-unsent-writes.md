@@ -8,7 +8,7 @@ Keys were deleted in three places, and none of them asked what the keys held.
 
 **The fix.** One function, `destroy` in `replica/erase.go`, deletes keys: for a snapshot, a merge, a move or a new founding. The leader's offer or report says which places of the two logs it has.
 The replica applies the rest of its old Raft log in memory, so that every write has a place, and copies to a file each write whose place the leader lacks: those in its outbox and its inbox, and the items of its ledger.
-If its logs were trimmed of such places, it copies the records that they left, and the commands that it still has. Only then are the keys replaced. If the file cannot be written, or the disk refuses a read, the keys stay and an alarm says so.
+If its logs have trimmed or lost such entries, it copies the records that they left, and the commands that it still has. Only then are the keys replaced. If the file cannot be written, or the disk refuses a read, the keys stay and an alarm says so.
 The node hands the file to the leader, starts over after a restart, and deletes it last. Until then an alarm names the node, and the ledger is not called complete.
 
 We did not keep the keys themselves until the writes were filed. The leader may need this very replica to commit them, and the replica may need the snapshot before it can take an entry.

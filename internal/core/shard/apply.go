@@ -204,6 +204,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		return ap.recovery.salvage(c, body.Salvage)
 	case *shardpb.Command_PreserveLog:
 		c.preserveLog()
+	case *shardpb.Command_LostEntries:
+		c.noteLostEntries(body.LostEntries)
 	case *shardpb.Command_Rescue:
 		return ap.resolver.rescue(c, body.Rescue)
 	case *shardpb.Command_Seed:

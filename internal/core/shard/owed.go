@@ -3,8 +3,6 @@ package shard
 import (
 	"bytes"
 	"errors"
-	"iter"
-	"math"
 	"slices"
 	"strings"
 
@@ -57,13 +55,15 @@ type audit struct {
 	own, group *ownership.ShardState
 	decompress func(*shardpb.Item)
 	yield      func(write []byte)
+	// unreadable has the places that the group lacks, and whose entries are damaged here.
+	unreadable map[ownership.Position]bool
 	// partial says that some write may have been missed, and failure that trying again may find it.
 	partial bool
 	failure error
 }
 
 func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(write []byte)) (whole bool, _ error) {
-	a := &audit{group: s.decodeState(holdings), yield: yield}
+	a := &audit{group: s.decodeState(holdings), yield: yield, unreadable: map[ownership.Position]bool{}}
 	a.source = source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
 	// A command has no place until it has been applied.
 	loaded := old.Entries != nil && a.survives(s.Load()) && s.work.holes == nil
@@ -79,8 +79,10 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(write []by
 		a.auditLog(origin)
 		trimmed = trimmed || a.firstOwed(origin) <= a.own.Log(origin).Trimmed
 	}
-	if trimmed {
+	if trimmed || len(a.unreadable) > 0 {
 		a.auditRecords()
+	}
+	if trimmed {
 		a.auditCommands(old.Proposals)
 	}
 	a.auditLedger()
@@ -150,7 +152,7 @@ func (a *audit) auditLog(origin pb.Region) {
 		}
 		e, raw := &shardpb.Entry{}, a.itemAt(entries, offset)
 		if a.check(e.UnmarshalVT(raw)); !a.checked() || raw == nil {
-			a.partial = true
+			a.partial, a.unreadable[p] = true, true
 			continue
 		}
 		if e.Kind == shardpb.Kind_KIND_CREATION {
@@ -165,15 +167,18 @@ func (a *audit) auditLog(origin pb.Region) {
 	}
 }
 
-// auditRecords is for keys whose logs have been trimmed of entries that the group lacks. Each record that one of those wrote is all
+// auditRecords is for keys whose logs have trimmed or lost entries that the group lacks. The records that one of those wrote are all
 // that is left of it.
 func (a *audit) auditRecords() {
 	a.scanPastDamage(tableRecords, func(key, value []byte) {
 		r := parseRecord(value)
-		if !r.origin.Valid() || r.offset > a.own.Log(r.origin).Trimmed || !a.owes(a.own.Position(r.origin, r.offset)) {
-			return
+		if !r.origin.Valid() {
+			return // It is a stand-in.
 		}
 		p := a.own.Position(r.origin, r.offset)
+		if r.offset > a.own.Log(r.origin).Trimmed && !a.unreadable[p] || !a.owes(p) {
+			return
+		}
 		tenant, name, _ := strings.Cut(string(a.rest(key)), "\x00")
 		item := placedItem(p, &shardpb.Entry{
 			Tenant: tenant, Epoch: r.epoch, Seq: r.seq, Ops: []*pb.Op{{Key: name, Value: bytes.Clone(r.compressed)}},
@@ -184,7 +189,7 @@ func (a *audit) auditRecords() {
 	})
 }
 
-// auditCommands is for the same keys, since no record tells of a delete. A command that made no entry which the outbox still has is given the
+// auditCommands is for keys whose logs have trimmed such entries, since no record tells of a delete. A command that made no entry which the outbox still has is given the
 // place of the last that was trimmed. If the group turns out to have that, it has them all. Otherwise it may have any of them.
 func (a *audit) auditCommands(proposals []replica.Proposal) {
 	here, retained := a.own.Region, map[uint64]bool{}
@@ -252,70 +257,4 @@ func placedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 		Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: p.Offset, Term: uint64(p.Term), Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Handovers: e.Handovers,
 		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete,
 	}}
-}
-
-// SetAsideCommands must come before a salvage that goes without some entries. Their commands may be intact in the Raft log, where they lie
-// between those of the writes on either side. Nothing says which of the commands there were accepted, so all are set aside for the
-// ledger, but for those that the salvage has or whose idempotency records tell.
-func (s *Shard) SetAsideCommands(salvage *shardpb.Salvage, lost LostValues, done func(error)) {
-	if !salvage.Incomplete || salvage.Origin != s.region || !slices.ContainsFunc(salvage.Entries, lacksCommand) {
-		done(nil)
-		return
-	}
-	proposals, crossed, last := s.group.PlacedProposals(), s.state.CommonRequest, s.ShardState().Outbox.LastRequest
-	s.group.SetAside(func(yield func([]byte)) error {
-		if !s.look(func(r *reading) {
-			r.from = storage.Omitting{Reader: r.from, Omits: lost.has}
-			r.commandsOf(salvage, proposals, crossed, last, yield)
-		}) {
-			return errors.New("the replica cannot be read")
-		}
-		return nil
-	}, done)
-}
-
-// lacksCommand is for an entry that was made up. Only its command has a time.
-func lacksCommand(e *shardpb.Entry) bool { return e.UnixMs == 0 }
-
-// commandsOf is given the requests that made the last write which crossed the link, and the last of all.
-func (r *reading) commandsOf(salvage *shardpb.Salvage, proposals iter.Seq[replica.Proposal], crossed, last uint64, yield func([]byte)) {
-	offsets := map[uint64]uint64{crossed: 0} // of writes, by request
-	r.writesIn(r.shard.region, r.view.Outbox.Trimmed+1, func(offset uint64, e *shardpb.Entry) { offsets[requestOf(e)] = offset })
-	missing := offsetRange{first: math.MaxUint64}
-	for i, e := range salvage.Entries {
-		if offset := salvage.First + uint64(i); lacksCommand(e) {
-			missing = offsetRange{min(missing.first, offset), offset}
-		} else {
-			offsets[requestOf(e)] = offset
-		}
-	}
-	x := extraction{}
-	commits := func(visit func(order uint64, item *shardpb.Item)) {
-		for p := range proposals {
-			var command shardpb.Command
-			if command.UnmarshalVTUnsafe(p.Data) == nil && command.GetCommit() != nil {
-				visit(p.Order, x.itemsOf(p, r.shard.region)[0])
-			}
-		}
-	}
-	after, through := uint64(0), uint64(math.MaxUint64)
-	commits(func(order uint64, item *shardpb.Item) {
-		switch offset, known := offsets[requestOf(item.Write)]; {
-		case known && offset < missing.first:
-			after = max(after, order)
-		case known && offset > missing.last, requestOf(item.Write) == last:
-			through = min(through, order)
-		}
-	})
-	decompress, p := r.decompressor(r.storedDictionary), r.view.Position(salvage.Origin, missing.first)
-	commits(func(order uint64, item *shardpb.Item) {
-		w := item.Write
-		if _, known := offsets[requestOf(w)]; known || order <= after || order > through || r.findIdempotencyRecord(w.Tenant, w.IdempotencyKey) != nil {
-			return
-		}
-		offsets[requestOf(w)] = missing.first // The log may have it twice.
-		item.LogIncarnation, item.LogOffset, item.MayBeInForce = p.Incarnation, p.Offset, after == 0
-		decompress(item)
-		yield(codec.Encode(item))
-	})
 }

@@ -59,6 +59,9 @@ func (s *Shard) Load() error {
 	if c.err == nil && c.state.PreservedLog != "" {
 		c.check(s.group.PreserveLog(c.state.PreservedLog))
 	}
+	for _, lost := range c.state.LostEntries {
+		c.setAsideCommands(lost)
+	}
 	if c.err != nil {
 		return fmt.Errorf("loading shard %d: %w", s.ID, c.err)
 	}

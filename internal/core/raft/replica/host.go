@@ -101,8 +101,9 @@ type Host struct {
 	gaps      *call.Line[replicapb.GapRequest, replicapb.GapReply, *replicapb.GapRequest, *replicapb.GapReply]
 	repaired  uint64
 
-	unfiled     map[GroupID][]string // the files of writes that were set aside, oldest first
-	lastUnfiled uint64
+	unfiled      map[GroupID][]string // the files of writes that were set aside, oldest first
+	lastUnfiled  atomic.Uint64
+	newlyUnfiled newlyUnfiled
 
 	now          ticks
 	vouchedUntil ticks
@@ -256,6 +257,7 @@ func (h *Host) tick() {
 
 	h.syncer.watch()
 	h.watchWorkers()
+	h.newlyUnfiled.run()
 	h.saveLargest()
 	h.armWatermark()
 	h.watchSpeed()

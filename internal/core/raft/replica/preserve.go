@@ -18,11 +18,13 @@ func (g *Group) PreserveLog(name string) error {
 	if _, err := fs.Stat(path); err == nil {
 		return durable.SyncFolder(fs, filepath.Dir(path)) // An earlier process may have died just after the rename.
 	}
-	logs, file := g.host.logs, &fieldFile{fs: fs, path: path}
-	files := &logStore{fs: logs.fs, dir: logs.dir, secret: logs.secret} // The list of segments belongs to the loop.
+	file := &fieldFile{fs: fs, path: path}
 	file.create()
-	for proposal := range files.everyProposal(g.id) {
+	for proposal := range g.host.logs.files().everyProposal(g.id) {
 		file.add(proposal)
 	}
 	return file.finish(nil)
 }
+
+// files returns a reader of the log's files alone. Unlike reader it is safe from any goroutine, since the list of segments belongs to the loop.
+func (s *logStore) files() *logStore { return &logStore{fs: s.fs, dir: s.dir, secret: s.secret} }

@@ -52,15 +52,16 @@ func fillIn(values [][]byte, search func() [][]byte) {
 // EveryProposal returns each proposal of the group that is intact anywhere in the log's files, committed or not. Ranging over it blocks.
 func (g *Group) EveryProposal() iter.Seq[[]byte] { return g.host.logs.reader().everyProposal(g.id) }
 
-// PlacedProposals is like EveryProposal, but leaves out what earlier uses of the files have left, and says where each lay in the log.
-func (g *Group) PlacedProposals() iter.Seq[Proposal] {
-	files := g.host.logs.reader()
+// ProposalsThrough is like EveryProposal, but leaves out what earlier uses of the files have left, and says where each lay in the log.
+// It stops at an index, and is safe from any goroutine.
+func (g *Group) ProposalsThrough(index uint64) iter.Seq[Proposal] {
+	files := g.host.logs.files()
 	return func(yield func(Proposal) bool) {
 		numbers, _ := files.list() // PreserveLog has had its chance too
 		for _, number := range numbers {
 			data, salt, _ := files.readFile(number)
 			for _, p := range searchProposals(data, salt) {
-				if p.group == g.id && !yield(Proposal{p.entry.index<<placeBits | p.place, p.data}) {
+				if p.group == g.id && p.entry.index <= index && !yield(Proposal{p.entry.index<<placeBits | p.place, p.data}) {
 					return
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -32,6 +33,8 @@ import (
 const (
 	// unfiledFolder has those files. Each is named for its group, and has a checksum before each write.
 	unfiledFolder = "copies/unfiled"
+	// searchedFolder has an empty file for each name that SetAsideOnce is done with.
+	searchedFolder = "copies/searched"
 	// keepFor is how long a replica that could not set its writes aside waits before it tries again.
 	keepFor = 10 * second
 )
@@ -169,20 +172,45 @@ func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) i
 	}
 }
 
-// SetAside makes the writes that fill yields durable, to be handed to the group's leader. fill runs off the loop.
-func (g *Group) SetAside(fill func(yield func(write []byte)) error, done func(error)) {
-	file := g.host.newUnfiled(g.id)
-	g.host.offLoop(func() error { return file.finish(fill(file.addChecked)) }, func(err error) {
-		if err == nil {
-			g.host.noteUnfiled(g.id, file)
-		}
-		done(err)
-	})
+// SetAsideOnce makes the writes that fill yields durable, to be handed to the group's leader. It does nothing if this node has done so
+// under that name. It is for StateMachine.Load and Apply, and blocks.
+func (g *Group) SetAsideOnce(name string, fill func(yield func(write []byte))) error {
+	h := g.host
+	mark := &fieldFile{fs: h.folder.fs, path: h.folder.path(fmt.Sprintf("%s/%d-%s", searchedFolder, g.id, name))}
+	if _, err := h.folder.fs.Stat(mark.path); err == nil {
+		return nil
+	}
+	file := h.newUnfiled(g.id)
+	fill(file.addChecked)
+	if err := file.finish(nil); err != nil {
+		return err
+	}
+	h.newlyUnfiled.Lock()
+	h.newlyUnfiled.notes = append(h.newlyUnfiled.notes, func() { h.noteUnfiled(g.id, file) })
+	h.newlyUnfiled.Unlock()
+	mark.create()
+	return mark.finish(nil)
 }
 
+// newlyUnfiled tells the loop of the files that workers have written.
+type newlyUnfiled struct {
+	sync.Mutex
+	notes []func()
+}
+
+// run runs once a tick.
+func (n *newlyUnfiled) run() {
+	n.Lock()
+	defer n.Unlock()
+	for _, note := range n.notes {
+		note()
+	}
+	n.notes = nil
+}
+
+// newUnfiled is safe from any goroutine.
 func (h *Host) newUnfiled(id GroupID) *fieldFile {
-	h.lastUnfiled++
-	return &fieldFile{fs: h.folder.fs, path: h.unfiledPath(id, h.lastUnfiled)}
+	return &fieldFile{fs: h.folder.fs, path: h.unfiledPath(id, h.lastUnfiled.Add(1))}
 }
 
 func (h *Host) unfiledPath(id GroupID, number uint64) string {
@@ -207,9 +235,10 @@ func (h *Host) findUnfiled() error {
 		var number uint64
 		path := filepath.Join(folder, name)
 		if _, bad := fmt.Sscanf(name, "%d-%d", &id, &number); bad == nil && path == h.unfiledPath(id, number) {
-			h.unfiled[id], h.lastUnfiled = append(h.unfiled[id], path), max(h.lastUnfiled, number)
+			h.unfiled[id] = append(h.unfiled[id], path)
+			h.lastUnfiled.Store(max(h.lastUnfiled.Load(), number))
 		} else if filepath.Ext(name) == unfinished {
-			err = errors.Join(err, h.folder.fs.Remove(path)) // Its keys are still there.
+			err = errors.Join(err, h.folder.fs.Remove(path)) // Its writes are still where they were.
 		}
 	}
 	return err

@@ -164,8 +164,13 @@ func (s *stream) salvage(term uint64, origin pb.Region, first uint64) {
 func (s *stream) salvageWithout(lost shard.LostValues, term uint64, origin pb.Region, first uint64) {
 	var salvage *shardpb.Salvage
 	var ok bool
-	proposals := s.shard.Proposals()
-	s.m.Go(func() { salvage, ok = s.shard.ReadSalvage(origin, first, lost, proposals) }, func() {
+	var lostEntries *shardpb.Command
+	proposals, lostEntriesOf := s.shard.Proposals(), s.shard.LostEntriesOf(lost)
+	s.m.Go(func() {
+		if salvage, ok = s.shard.ReadSalvage(origin, first, lost, proposals); ok {
+			lostEntries, ok = lostEntriesOf(salvage)
+		}
+	}, func() {
 		if !ok || len(salvage.Entries) == 0 {
 			s.reseeding = false
 			return
@@ -175,15 +180,19 @@ func (s *stream) salvageWithout(lost shard.LostValues, term uint64, origin pb.Re
 			s.shard.Propose(&shardpb.Command{Body: preserve}, func(shard.Result) { s.reseeding = false })
 			return
 		}
-		s.shard.SetAsideCommands(salvage, lost, func(err error) {
-			if err != nil {
-				s.m.Log().Error("could not set aside the commands of entries that are lost; the re-seed waits", "shard", s.shard.ID, "error", err)
-				s.reseeding = false
-				return
-			}
+		send := func() {
 			s.ask(&mirrorpb.SeedQuestion{Term: term, Salvage: salvage}, func(*shardpb.Seed) {
 				s.salvage(term, origin, first+uint64(len(salvage.Entries)))
 			})
+		}
+		if lostEntries == nil {
+			send()
+			return
+		}
+		s.shard.Propose(lostEntries, func(r shard.Result) {
+			if s.reseeding = r.Response == nil; s.reseeding {
+				send()
+			}
 		})
 	})
 }

@@ -130,6 +130,7 @@ type Command struct {
 	//	*Command_MatchStep
 	//	*Command_Rescue
 	//	*Command_PreserveLog
+	//	*Command_LostEntries
 	//	*Command_Restore
 	//	*Command_PeerRestart
 	Body isCommand_Body `protobuf_oneof:"body"`
@@ -398,6 +399,15 @@ func (x *Command) GetPreserveLog() *Step {
 	return nil
 }
 
+func (x *Command) GetLostEntries() *LostEntries {
+	if x != nil {
+		if x, ok := x.Body.(*Command_LostEntries); ok {
+			return x.LostEntries
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRestore() *Restore {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Restore); ok {
@@ -557,6 +567,10 @@ type Command_PreserveLog struct {
 	PreserveLog *Step `protobuf:"bytes,96,opt,name=preserve_log,json=preserveLog,proto3,oneof"`
 }
 
+type Command_LostEntries struct {
+	LostEntries *LostEntries `protobuf:"bytes,110,opt,name=lost_entries,json=lostEntries,proto3,oneof"`
+}
+
 type Command_Restore struct {
 	Restore *Restore `protobuf:"bytes,97,opt,name=restore,proto3,oneof"`
 }
@@ -608,6 +622,8 @@ func (*Command_MatchStep) isCommand_Body() {}
 func (*Command_Rescue) isCommand_Body() {}
 
 func (*Command_PreserveLog) isCommand_Body() {}
+
+func (*Command_LostEntries) isCommand_Body() {}
 
 func (*Command_Restore) isCommand_Body() {}
 
@@ -1649,6 +1665,103 @@ func (x *Salvage) GetIncomplete() bool {
 	return false
 }
 
+// LostEntries has each replica set aside the commands that may have made some entries of the outbox. See lost_entries.go.
+type LostEntries struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The place of the first.
+	Incarnation uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	First       uint64 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	// The requests that made some writes before them, among them and after them.
+	Before []uint64 `protobuf:"fixed64,3,rep,packed,name=before,proto3" json:"before,omitempty"`
+	Among  []uint64 `protobuf:"fixed64,4,rep,packed,name=among,proto3" json:"among,omitempty"`
+	After  []uint64 `protobuf:"fixed64,5,rep,packed,name=after,proto3" json:"after,omitempty"`
+	// The request that made the outbox's last write, which may be one of them.
+	LastRequest uint64 `protobuf:"fixed64,6,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
+	// The commands lie no further into the Raft log than this.
+	ThroughIndex  uint64 `protobuf:"varint,7,opt,name=through_index,json=throughIndex,proto3" json:"through_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostEntries) Reset() {
+	*x = LostEntries{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostEntries) ProtoMessage() {}
+
+func (x *LostEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostEntries.ProtoReflect.Descriptor instead.
+func (*LostEntries) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LostEntries) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LostEntries) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *LostEntries) GetBefore() []uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return nil
+}
+
+func (x *LostEntries) GetAmong() []uint64 {
+	if x != nil {
+		return x.Among
+	}
+	return nil
+}
+
+func (x *LostEntries) GetAfter() []uint64 {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *LostEntries) GetLastRequest() uint64 {
+	if x != nil {
+		return x.LastRequest
+	}
+	return 0
+}
+
+func (x *LostEntries) GetThroughIndex() uint64 {
+	if x != nil {
+		return x.ThroughIndex
+	}
+	return 0
+}
+
 // Rescue is clients' requests that the Raft log has given up, oldest first. See rescue.go.
 type Rescue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1659,7 +1772,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1784,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1797,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Rescue) GetItems() []*Item {
@@ -1716,7 +1829,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1841,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1854,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -1814,7 +1927,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1939,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1952,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Restore) GetKeys() [][]byte {
@@ -1877,7 +1990,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2002,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2015,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lacking) GetSize() uint32 {
@@ -1945,7 +2058,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1957,7 +2070,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1970,7 +2083,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -2044,7 +2157,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2169,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2182,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -2283,7 +2396,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2408,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2421,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -2348,7 +2461,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2473,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2486,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Handover) GetTenant() string {
@@ -2441,7 +2554,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2566,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2579,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -2534,7 +2647,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2659,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2672,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -2676,7 +2789,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2688,7 +2801,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2701,7 +2814,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -2749,7 +2862,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2761,7 +2874,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2774,7 +2887,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -2825,7 +2938,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2950,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2963,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -2884,7 +2997,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2896,7 +3009,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2909,7 +3022,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -2979,6 +3092,8 @@ type State struct {
 	OldBankKept bool `protobuf:"varint,117,opt,name=old_bank_kept,json=oldBankKept,proto3" json:"old_bank_kept,omitempty"`
 	// While it is re-seeded: the request that made the last write which the survivor had of its outbox, if that is known.
 	CommonRequest uint64 `protobuf:"fixed64,110,opt,name=common_request,json=commonRequest,proto3" json:"common_request,omitempty"`
+	// The latest that a salvage went without.
+	LostEntries []*LostEntries `protobuf:"bytes,111,rep,name=lost_entries,json=lostEntries,proto3" json:"lost_entries,omitempty"`
 	// What the leader compresses with, and the last few that the outbox has carried.
 	Dictionary       uint32   `protobuf:"fixed32,30,opt,name=dictionary,proto3" json:"dictionary,omitempty"`
 	SentDictionaries []uint32 `protobuf:"fixed32,31,rep,packed,name=sent_dictionaries,json=sentDictionaries,proto3" json:"sent_dictionaries,omitempty"`
@@ -2988,7 +3103,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3000,7 +3115,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3013,7 +3128,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -3247,6 +3362,13 @@ func (x *State) GetCommonRequest() uint64 {
 	return 0
 }
 
+func (x *State) GetLostEntries() []*LostEntries {
+	if x != nil {
+		return x.LostEntries
+	}
+	return nil
+}
+
 func (x *State) GetDictionary() uint32 {
 	if x != nil {
 		return x.Dictionary
@@ -3276,7 +3398,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3288,7 +3410,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3301,7 +3423,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -3337,7 +3459,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3349,7 +3471,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3362,7 +3484,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -3399,7 +3521,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3411,7 +3533,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3424,7 +3546,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -3477,7 +3599,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +3611,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +3624,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -3563,7 +3685,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3697,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3710,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -3644,7 +3766,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3656,7 +3778,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3669,7 +3791,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -3695,7 +3817,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3707,7 +3829,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3720,7 +3842,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -3740,7 +3862,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3752,7 +3874,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3765,7 +3887,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -3786,7 +3908,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xf2\v\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xb4\f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -3816,7 +3938,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x120\n" +
 	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x129\n" +
-	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x123\n" +
+	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x12@\n" +
+	"\flost_entries\x18n \x01(\v2\x1b.homeport.shard.LostEntriesH\x00R\vlostEntries\x123\n" +
 	"\arestore\x18a \x01(\v2\x17.homeport.shard.RestoreH\x00R\arestore\x12@\n" +
 	"\fpeer_restart\x18x \x01(\v2\x1b.homeport.shard.PeerRestartH\x00R\vpeerRestart\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
@@ -3913,7 +4036,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10follows_in_force\x18\a \x01(\bR\x0efollowsInForce\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\b \x01(\bR\n" +
-	"incomplete\"4\n" +
+	"incomplete\"\xd1\x01\n" +
+	"\vLostEntries\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\x12\x16\n" +
+	"\x06before\x18\x03 \x03(\x06R\x06before\x12\x14\n" +
+	"\x05among\x18\x04 \x03(\x06R\x05among\x12\x14\n" +
+	"\x05after\x18\x05 \x03(\x06R\x05after\x12!\n" +
+	"\flast_request\x18\x06 \x01(\x06R\vlastRequest\x12#\n" +
+	"\rthrough_index\x18\a \x01(\x04R\fthroughIndex\"4\n" +
 	"\x06Rescue\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\"\xf4\x01\n" +
 	"\x04Seed\x12\x12\n" +
@@ -4035,7 +4166,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xb6\v\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xf6\v\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -4077,7 +4208,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rpreserved_log\x18` \x01(\tR\fpreservedLog\x12+\n" +
 	"\x12may_have_stand_ins\x18a \x01(\bR\x0fmayHaveStandIns\x12\"\n" +
 	"\rold_bank_kept\x18u \x01(\bR\voldBankKept\x12%\n" +
-	"\x0ecommon_request\x18n \x01(\x06R\rcommonRequest\x12\x1e\n" +
+	"\x0ecommon_request\x18n \x01(\x06R\rcommonRequest\x12>\n" +
+	"\flost_entries\x18o \x03(\v2\x1b.homeport.shard.LostEntriesR\vlostEntries\x12\x1e\n" +
 	"\n" +
 	"dictionary\x18\x1e \x01(\aR\n" +
 	"dictionary\x12+\n" +
@@ -4154,7 +4286,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -4172,41 +4304,42 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Takeover)(nil),                   // 13: homeport.shard.Takeover
 	(*Step)(nil),                       // 14: homeport.shard.Step
 	(*Salvage)(nil),                    // 15: homeport.shard.Salvage
-	(*Rescue)(nil),                     // 16: homeport.shard.Rescue
-	(*Seed)(nil),                       // 17: homeport.shard.Seed
-	(*Restore)(nil),                    // 18: homeport.shard.Restore
-	(*Lacking)(nil),                    // 19: homeport.shard.Lacking
-	(*LostValue)(nil),                  // 20: homeport.shard.LostValue
-	(*Entry)(nil),                      // 21: homeport.shard.Entry
-	(*Undo)(nil),                       // 22: homeport.shard.Undo
-	(*Handover)(nil),                   // 23: homeport.shard.Handover
-	(*Resolution)(nil),                 // 24: homeport.shard.Resolution
-	(*Item)(nil),                       // 25: homeport.shard.Item
-	(*Watch)(nil),                      // 26: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 27: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 28: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 29: homeport.shard.Namesakes
-	(*State)(nil),                      // 30: homeport.shard.State
-	(*Replay)(nil),                     // 31: homeport.shard.Replay
-	(*HeldGenerations)(nil),            // 32: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 33: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 34: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 35: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 36: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 37: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 38: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 39: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 40: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 41: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 42: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 43: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 44: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 45: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 46: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 47: homeport.v1.Loss
+	(*LostEntries)(nil),                // 16: homeport.shard.LostEntries
+	(*Rescue)(nil),                     // 17: homeport.shard.Rescue
+	(*Seed)(nil),                       // 18: homeport.shard.Seed
+	(*Restore)(nil),                    // 19: homeport.shard.Restore
+	(*Lacking)(nil),                    // 20: homeport.shard.Lacking
+	(*LostValue)(nil),                  // 21: homeport.shard.LostValue
+	(*Entry)(nil),                      // 22: homeport.shard.Entry
+	(*Undo)(nil),                       // 23: homeport.shard.Undo
+	(*Handover)(nil),                   // 24: homeport.shard.Handover
+	(*Resolution)(nil),                 // 25: homeport.shard.Resolution
+	(*Item)(nil),                       // 26: homeport.shard.Item
+	(*Watch)(nil),                      // 27: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 28: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 29: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 30: homeport.shard.Namesakes
+	(*State)(nil),                      // 31: homeport.shard.State
+	(*Replay)(nil),                     // 32: homeport.shard.Replay
+	(*HeldGenerations)(nil),            // 33: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 34: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 35: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 36: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 37: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 38: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 39: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 40: homeport.v1.CommitRequest
+	(homeportv1.Region)(0),             // 41: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 42: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 43: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 44: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 45: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 46: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 47: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 48: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	39, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	40, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -4217,63 +4350,65 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	13, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
 	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	17, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	37, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	38, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	18, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	38, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	39, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	16, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	17, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
 	14, // 17: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	18, // 18: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	9,  // 19: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	3,  // 20: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,  // 21: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	40, // 22: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	41, // 23: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	40, // 24: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	42, // 25: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	40, // 26: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	43, // 27: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	21, // 28: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	40, // 29: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	25, // 30: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	30, // 31: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	20, // 32: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	24, // 33: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,  // 34: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	44, // 35: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	22, // 36: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	23, // 37: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	24, // 38: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	45, // 39: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	25, // 40: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	40, // 41: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	40, // 42: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	40, // 43: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	40, // 44: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	40, // 45: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	46, // 46: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	21, // 47: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	40, // 48: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	46, // 49: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	27, // 50: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	28, // 51: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	43, // 52: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	33, // 53: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	34, // 54: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	36, // 55: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	35, // 56: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	32, // 57: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	45, // 58: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	31, // 59: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	45, // 60: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	47, // 61: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	36, // 62: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	63, // [63:63] is the sub-list for method output_type
-	63, // [63:63] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	16, // 18: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	19, // 19: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	9,  // 20: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	3,  // 21: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,  // 22: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	41, // 23: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	42, // 24: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	41, // 25: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	43, // 26: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	41, // 27: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	44, // 28: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	22, // 29: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	41, // 30: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	26, // 31: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	31, // 32: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	21, // 33: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	25, // 34: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,  // 35: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	45, // 36: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	23, // 37: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	24, // 38: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	25, // 39: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	46, // 40: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	26, // 41: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	41, // 42: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	41, // 43: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	41, // 44: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	41, // 45: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	41, // 46: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	47, // 47: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	22, // 48: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	41, // 49: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	47, // 50: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	28, // 51: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	29, // 52: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	44, // 53: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	34, // 54: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	35, // 55: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	37, // 56: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	36, // 57: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	33, // 58: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	46, // 59: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	32, // 60: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 61: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	46, // 62: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	48, // 63: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	37, // 64: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -4304,19 +4439,20 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_MatchStep)(nil),
 		(*Command_Rescue)(nil),
 		(*Command_PreserveLog)(nil),
+		(*Command_LostEntries)(nil),
 		(*Command_Restore)(nil),
 		(*Command_PeerRestart)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[20].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
