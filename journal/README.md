@@ -165,6 +165,7 @@ what that cost and which test shows it.
 - [65. A revoked secret was honoured](bugs/65-a-revoked-secret-was-honoured.md)
 - [01. Two tenants could alter a third's records](bugs/01-dictionaries-of-one-name.md)
 - [49. Clients' own requests filled the disks and stopped the nodes](bugs/49-requests-filled-the-disks.md)
+- [58. An idle node refused honest requests for ever](bugs/58-an-idle-node-refused-for-ever.md)
 - [63. A tenant could learn a neighbour's values](bugs/63-a-shared-dictionary-showed-a-neighbours-data.md)
 - [66. Strangers locked everybody out](bugs/66-strangers-locked-out-new-connections.md)
 - [20. A region on old disks took over, and stranded writes that both regions had](bugs/20-a-takeover-stranded-writes-that-both-regions-had.md)
@@ -210,6 +211,9 @@ what that cost and which test shows it.
 - [60. Damage to one thing stopped a whole shard, or a rejoin, for ever](bugs/60-damage-to-one-thing-stopped-a-shard.md)
 - [61. A shard stayed stalled although a pair of its replicas could exchange entries](bugs/61-a-stalled-shard-missed-the-pair-that-works.md)
 - [71. An idle leader kept a half-received snapshot for ever, and its node then took no other](bugs/71-an-idle-leader-kept-a-snapshot-for-ever.md)
+- [67. Answers were kept though there was no room for them](bugs/67-answers-were-made-without-room.md)
+- [68. A quota did not bound a tenant's disk during a cut](bugs/68-a-quota-did-not-bound-a-cut.md)
+- [69. One caller could have a neighbour refused](bugs/69-one-caller-had-a-neighbour-refused.md)
 
 ## Old words and new
 

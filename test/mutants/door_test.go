@@ -12,6 +12,11 @@ var doorMutants = []mutant{
 		[]edit{{"raft/replica/room.go", "int64(p.DiskFree)-owed,", "int64(p.DiskFree),"}},
 		catcher{"internal/core", "TestWritesThatAreNotYetOnTheDiskCountAsUsed"},
 	},
+	{
+		"door: forget what a tenant has written that the other region lacks",
+		[]edit{{"shard/undelivered.go", "u.bytes += int64(result.WrittenBytes)", ""}},
+		catcher{"internal/core", "TestATenantWithAQuotaCannotFillTheDisksDuringACut"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -93,7 +94,7 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb
 			fetched := r.fetched
 			described := r.describeListed(r.rest(key), item)
 			work.bytes -= r.fetched - fetched
-			if size := described.SizeVT(); len(list.Items) > 0 && size > room.bytes {
+			if size := described.SizeVT() + limits.DecodedItemBytes*len(described.Ops); len(list.Items) > 0 && size > room.bytes {
 				list.Next = described.Id
 			} else {
 				room.take(size)

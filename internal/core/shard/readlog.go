@@ -3,6 +3,7 @@ package shard
 import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -101,7 +102,7 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		for _, op := range e.Ops {
 			op.Value = r.decompress(op.Value)
 		}
-		if !room.take(e.SizeVT()) {
+		if !room.take(e.SizeVT() + limits.DecodedItemBytes*(len(e.Ops)+len(e.Handovers))) {
 			break
 		}
 		by, _ := log.StrandedBy(offset)

@@ -50,6 +50,8 @@ type Shard struct {
 	library      *compression.Library
 	dictionaries *dictionaries // of the bank in use
 
+	undelivered undeliveredWrites
+
 	pending      map[uint64]func(Result)
 	proposer     uint64 // random, and the high bits of the ID of each of this replica's proposals
 	lastProposal uint64
@@ -98,7 +100,7 @@ func New(m machine.Machine, group *replica.Group, observer Observer, library *co
 	}
 	s.library, s.dictionaries, s.idempotencyRecords = library, &dictionaries{library: library}, &bloomFilter{partial: true}
 	s.state = &shardpb.State{ShardState: ownership.NewShardState(s.region)}
-	s.keys = s.bank(s.state)
+	s.keys, s.undelivered.byTenant = s.bank(s.state), map[string]undelivered{}
 	s.tenants.Store(newTenantCache(s.keys, memory, 0))
 	memory.shards.Add(1)
 	s.ahead.Store(&view{})

@@ -30,9 +30,11 @@ type pass struct {
 // In an overload most answers are refusals, so these are made once. Nothing may change them.
 var (
 	errNoMemory = pb.Errorf(pb.Code_CODE_OVERLOADED, "this node holds as much for this tenant and token as it can; read your answers, wait a second and send less")
-	errNoTime   = pb.Errorf(pb.Code_CODE_OVERLOADED, "this node has more work for this tenant and token than it can do; wait a second and send less")
-	errGone     = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its work began")
-	errFrozen   = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; open a new stream")
+	// A replay or a discard that is repeated writes nothing, and gets the same answer.
+	errNoMemoryForItem = pb.Unknownf(pb.Code_CODE_OVERLOADED, "this node has no room for the item in its answer; read your answers, wait a second and repeat the request")
+	errNoTime          = pb.Errorf(pb.Code_CODE_OVERLOADED, "this node has more work for this tenant and token than it can do; wait a second and send less")
+	errGone            = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its work began")
+	errFrozen          = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; open a new stream")
 )
 
 // now is read for every request, so it is Go's clock and not that of the leases, which costs a system call on some processors.
@@ -97,9 +99,13 @@ func (s *Server) memoryOf(p *pass) *quota.Memory {
 
 // passFor returns what is known of a request before it is admitted.
 func (s *Server) passFor(caller *pb.Credential, request *pb.Request, encoded int) pass {
+	account := accountOf(caller, request)
+	if request.Writes() {
+		account = account.ForWrite(encoded)
+	}
 	return pass{
 		request: request, id: request.Id, tally: s.meter.tallyOf(request), operator: fromOperator(caller, request),
-		held:   quota.Holding{Account: accountOf(caller, request), Bytes: quota.Weight(request, encoded)},
+		held:   quota.Holding{Account: account, Bytes: quota.Weight(request, encoded)},
 		writes: request.Writes(), both: request.GetCommit().GetBoth(), hasToken: request.GetGet().GetAfter() != "",
 		long: request.GetList().GetLimit() > limits.DefaultPageItems,
 	}
@@ -180,9 +186,12 @@ func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
 	}
 	a, answered := s.ask(ctx, l, p)
 	if answered && a.lacked > 0 && s.awaitRoom(ctx.Done(), quota.Holding{Account: p.held.Account, Bytes: a.lacked}) {
-		p.request, p.held.Bytes = p.request.CloneVT(), p.held.Bytes+a.lacked // Only a read is dropped, so it can be made again.
+		p.request, p.held.Bytes = p.request.CloneVT(), p.held.Bytes+a.lacked // Only what can be repeated has its answer dropped.
 		l.from.begin(l.turn)
-		a, answered = s.ask(ctx, l, p)
+		dropped := a.Response
+		if a, answered = s.ask(ctx, l, p); p.writes && a.GetError() != nil {
+			a.Response = dropped // The first attempt was applied, whatever the second says.
+		}
 	}
 	defer s.memory.Release(a.held)
 	if !answered || !l.from.begin(l.turn) {

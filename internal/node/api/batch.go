@@ -126,7 +126,7 @@ func (b *batch) refuse(p *pass, refusal *pb.Error) {
 }
 
 const (
-	// smallAnswer is sent whatever its quota account holds.
+	// A smallAnswer fits in a new parcel.
 	smallAnswer = 4 << 10
 	// A bulkyAnswer holds up the small ones behind it, in a turn and then on the wire.
 	bulkyAnswer = 64 << 10
@@ -145,7 +145,8 @@ func (b *batch) answerSized(response *pb.Response) int {
 	response.Id = p.id
 	a := answer{Response: response, size: response.SizeVT(), held: p.held, toWrite: p.writes}
 	size := a.size
-	switch more := (quota.Holding{Account: p.held.Account, Bytes: b.copies*a.size - p.held.Bytes}); {
+	weight := min(b.copies*size+quota.DecodedWeight(response), max(size, s.memory.MostForAnAnswer()))
+	switch more := (quota.Holding{Account: p.held.Account, Bytes: weight - p.held.Bytes}); {
 	case p.operator:
 		s.operatorMemory.Release(p.held)
 		a.held.Bytes = 0
@@ -153,7 +154,7 @@ func (b *batch) answerSized(response *pb.Response) int {
 		a.held.Bytes = 0
 		s.releaseLater(p.held)
 	case more.Bytes <= 0:
-	case a.size <= smallAnswer || p.writes:
+	case a.GetError() != nil || p.writes && a.GetResolved() == nil: // These have no documents, and are hardly larger than their reservation.
 		s.memory.Charge(more)
 		a.held.Bytes += more.Bytes
 	case s.memory.Reserve(more):
@@ -161,7 +162,11 @@ func (b *batch) answerSized(response *pb.Response) int {
 	default:
 		s.holdInPlaceOf(more)
 		a.lacked = more.Bytes
-		a.Response = &pb.Response{Id: p.id, Body: &pb.Response_Error{Error: errNoMemory}}
+		refusal := errNoMemory
+		if p.writes {
+			refusal = errNoMemoryForItem
+		}
+		a.Response = &pb.Response{Id: p.id, Body: &pb.Response_Error{Error: refusal}}
 		a.size = a.SizeVT()
 	}
 	p.tally.observe(a.GetError().GetCode(), journeyOf(p, a.Response, s.config.Region), now.Sub(b.arrived))

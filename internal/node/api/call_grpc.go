@@ -24,16 +24,23 @@ const (
 // That is longer than its handler runs. gRPC has the headers before it starts a goroutine, it refuses some calls without
 // any handler, and it keeps a call that has ended until the last frame has been sent, which is when the caller likes. So the
 // charge begins before gRPC reads the next frame, and ends when the handler has returned and the stream has ended on the wire.
+//
+// Its messages are charged to it too, in both directions. When a call ends early gRPC drops them and tells nobody, so they would
+// otherwise stay on the connection's charge for good.
 type grpcCall struct {
 	from *grpcConnection
 	// claim leaves it to the handler to call served. It reports false if the call has ended without one.
 	claim func() bool
 
 	// These are guarded by the connection's lock.
-	bytes    int
-	accepted bool // it passed the screen
-	serving  bool // its handler may be running
-	onWire   bool
+	bytes  int // its own, and those of its answers that gRPC has yet to send
+	unread int
+	// tinyFrames is how many may be among the unread bytes. Nothing says which message they were in, so it falls only
+	// when fewer bytes than that are unread.
+	tinyFrames int
+	accepted   bool // it passed the screen
+	serving    bool // its handler may be running
+	onWire     bool
 }
 
 // frameHeader is the start of a frame of HTTP/2.
@@ -127,6 +134,20 @@ func callOf(ctx context.Context) *grpcCall { return ctx.Value(callKey{}).(*grpcC
 
 func (call *grpcCall) served() { call.update(func() { call.serving = false }) }
 
+// consumed notes that a handler has finished with a message of so many bytes.
+func (call *grpcCall) consumed(message int) {
+	call.update(func() {
+		call.unread = max(0, call.unread-message-messageHeaderBytes)
+		call.tinyFrames = min(call.tinyFrames, call.unread)
+	})
+}
+
+// unreadBytes is called with the connection's lock held.
+func (call *grpcCall) unreadBytes() int { return call.unread + call.tinyFrames*frameOverheadBytes }
+
+// hold adds to the call's charge, or takes from it. It does nothing once the call has ended.
+func (call *grpcCall) hold(bytes int) { call.update(func() { call.bytes += bytes }) }
+
 func (call *grpcCall) isHeld() bool { return call.serving || call.onWire }
 
 // update makes a change to the call, and the same to its connection's charge. It returns how many calls the connection then has.
@@ -137,18 +158,15 @@ func (call *grpcCall) update(change func()) (calls int) {
 		defer c.mu.Unlock()
 		return c.calls
 	}
-	before, dropped := call.bytes, 0
+	before, unreadBefore := call.bytes, call.unreadBytes()
 	if change(); !call.isHeld() {
-		call.bytes = 0
-		if c.calls--; c.calls == 0 {
-			// What was sent to a call that ended early is dropped by gRPC unseen, and would be counted for ever.
-			dropped, c.unread, c.tinyFrames = c.unreadBytes(), 0, 0
-		}
+		call.bytes, call.unread, call.tinyFrames = 0, 0, 0
+		c.calls--
 	}
-	calls, more := c.calls, call.bytes-before
+	calls, more, arrived := c.calls, call.bytes-before, call.unreadBytes()-unreadBefore
 	c.mu.Unlock()
-	if dropped > 0 {
-		c.raw.arrived(-dropped)
+	if arrived != 0 {
+		c.raw.arrived(arrived)
 	}
 	if more != 0 {
 		c.raw.hold(more)

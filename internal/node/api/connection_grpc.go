@@ -89,13 +89,9 @@ type grpcConnection struct {
 	sentHeader             frameHeader
 	sentOfHeader, sentLeft int
 
-	mu     sync.Mutex
-	unread int
-	// tinyFrames is how many may be among the unread bytes. Nothing says which message they were in, so it falls only
-	// when fewer bytes than that are unread.
-	tinyFrames int
-	calls      int                  // that are charged for
-	streams    map[uint32]*grpcCall // those of them that have not ended on the wire
+	mu      sync.Mutex
+	calls   int                  // that are charged for
+	streams map[uint32]*grpcCall // those of them that have not ended on the wire
 }
 
 // countingCredentials puts a grpcConnection above each handshake, or serves the connection itself if it speaks plain frames.
@@ -185,10 +181,8 @@ func (c *grpcConnection) beginFrame() error {
 	length, kind := min(header.length(), largestFrame), header.kind()
 	c.frameLeft = len(header) + length
 	switch {
-	case kind == http2.FrameData && length < tinyFrameBytes:
-		c.change(length, min(length, 1))
 	case kind == http2.FrameData:
-		c.change(length, 0)
+		c.noteData(header.stream(), length)
 	case kind == http2.FrameSettings && length > largestSettings:
 		return errSettings
 	default:
@@ -209,18 +203,17 @@ func (c *grpcConnection) beginFrame() error {
 	return err
 }
 
-// consumed notes that a handler has finished with a message of so many bytes.
-func (c *grpcConnection) consumed(message int) { c.change(-message-messageHeaderBytes, 0) }
-
-func (c *grpcConnection) change(unread, tinyFrames int) {
+// noteData charges a frame to its call. gRPC drops one that has no call.
+func (c *grpcConnection) noteData(stream uint32, length int) {
 	c.mu.Lock()
-	before := c.unreadBytes()
-	c.unread = max(0, c.unread+unread)
-	c.tinyFrames = min(c.tinyFrames+tinyFrames, c.unread)
-	more := c.unreadBytes() - before
+	call := c.streams[stream]
 	c.mu.Unlock()
-	c.raw.arrived(more)
+	if call == nil {
+		return
+	}
+	call.update(func() {
+		if call.unread += length; 0 < length && length < tinyFrameBytes {
+			call.tinyFrames++
+		}
+	})
 }
-
-// unreadBytes is called with the lock held.
-func (c *grpcConnection) unreadBytes() int { return c.unread + c.tinyFrames*frameOverheadBytes }

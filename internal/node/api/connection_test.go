@@ -35,12 +35,14 @@ func TestDataIsCountedHoweverItsFramesArrive(t *testing.T) {
 	for size := 1; size < 100; size++ {
 		_, open := opener()
 		c := &grpcConnection{securedConnection: &securedConnection{raw: open("", "shop", 0)}, frameLeft: len(http2.ClientPreface)}
+		call := &grpcCall{from: c, onWire: true}
+		c.streams = map[uint32]*grpcCall{1: call, 3: call}
 		rest := bytes.NewReader(wire.Bytes())
 		c.reader = bufio.NewReader(readerFunc(func(p []byte) (int, error) { return rest.Read(p[:min(size, len(p))]) }))
 		if !bytes.Equal(must(io.ReadAll(c)), wire.Bytes()) {
 			t.Errorf("in pieces of %d, gRPC was given other bytes", size)
 		}
-		data, tinyFrames := c.unread, c.tinyFrames
+		data, tinyFrames := call.unread, call.tinyFrames
 		if data != 17_007 || tinyFrames != 1 {
 			t.Errorf("in pieces of %d, %d bytes and %d tiny frames were counted", size, data, tinyFrames)
 		}

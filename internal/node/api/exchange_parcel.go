@@ -23,8 +23,11 @@ type parcel struct {
 	held []quota.Holding
 	// unpaid is what the connection is charged: at first for refusals, which have no quota account, and then for it all.
 	unpaid int
-	to     *connection
+	to     holder
 }
+
+// holder is a connection, or one of its calls.
+type holder interface{ hold(bytes int) }
 
 var spareParcels = sync.Pool{New: func() any { return &parcel{encoded: make([]byte, 0, smallAnswer)} }}
 
@@ -85,8 +88,11 @@ func (p *parcel) handOver(memory *quota.Memory) *parcel {
 	return p
 }
 
-// buffer returns the message for gRPC, which has a header of its own.
-func (p *parcel) buffer() mem.Buffer {
+// buffer returns the message for gRPC, which has a header of its own. gRPC does not call Put if the call ends first, so the charge moves to the call.
+func (p *parcel) buffer(call *grpcCall) mem.Buffer {
+	p.to.hold(-p.unpaid)
+	p.to = call
+	p.to.hold(p.unpaid)
 	p.body = p.encoded[frames.HeaderBytes:]
 	return mem.NewBuffer(&p.body, p)
 }

@@ -135,7 +135,7 @@ func (s *Server) caller(ctx context.Context) (*pb.Credential, *pb.Error) {
 
 func (s *Server) exchangeOverGRPC(_ any, stream grpc.ServerStream) error {
 	from := connectionOf(stream.Context())
-	err := s.exchange(stream.Context(), grpcWire{stream, from}, from.raw, from.raw.newTurn())
+	err := s.exchange(stream.Context(), grpcWire{stream, callOf(stream.Context())}, from.raw, from.raw.newTurn())
 	if refusal, ours := errors.AsType[*pb.Error](err); ours {
 		return statusOf(refusal)
 	}
@@ -145,11 +145,11 @@ func (s *Server) exchangeOverGRPC(_ any, stream grpc.ServerStream) error {
 // grpcWire is an Exchange stream as a wire.
 type grpcWire struct {
 	stream grpc.ServerStream
-	*grpcConnection
+	*grpcCall
 }
 
 func (w grpcWire) receive(batch *codec.Frame) error { return w.stream.RecvMsg(batch) }
-func (w grpcWire) send(p *parcel) error             { return w.stream.SendMsg(p.buffer()) }
+func (w grpcWire) send(p *parcel) error             { return w.stream.SendMsg(p.buffer(w.grpcCall)) }
 
 func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 	return func(_ any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (answer any, err error) {
@@ -168,7 +168,7 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 			return nil, statusOf(errGone)
 		}
 		defer turn.End()
-		from.consumed(size)
+		call.consumed(size)
 		caller, refusal := s.caller(ctx)
 		if refusal != nil {
 			return nil, statusOf(refusal)
@@ -199,5 +199,5 @@ func (s *Server) unaryAnswer(ctx context.Context, response *pb.Response) (any, e
 	}
 	p := newParcel(to)
 	p.encode(body, size)
-	return p.handOver(s.memory).buffer(), nil
+	return p.handOver(s.memory).buffer(callOf(ctx)), nil
 }

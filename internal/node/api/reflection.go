@@ -64,7 +64,7 @@ func (s guardedStream) RecvMsg(question any) error {
 	if !s.from.raw.begin(s.turn) {
 		return statusOf(errGone)
 	}
-	s.from.consumed(len(frame))
+	callOf(s.Context()).consumed(len(frame))
 	return proto.Unmarshal(frame, question.(proto.Message))
 }
 

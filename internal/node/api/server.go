@@ -28,6 +28,7 @@ import (
 	"errors"
 	"iter"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"runtime"
@@ -44,6 +45,9 @@ import (
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
+
+// Without a secret, a caller could search for a name that is charged to the same cells as a neighbour.
+func init() { quota.SetSecret(rand.Uint64()) }
 
 // Backend serves requests. It is safe from any goroutine.
 type Backend interface {

@@ -184,7 +184,7 @@ func TestATenantThatWaitsForMemoryHoldsUpNobodyOnItsStream(t *testing.T) {
 		op := &pb.Op{Key: "k", Value: []byte(`"` + strings.Repeat("x", 1_000_000) + `"`)}
 		return &pb.Request{Id: id, Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: tenant, Ops: []*pb.Op{op}}}}
 	}
-	hoard := quota.Holding{Account: quota.AccountOf(auth.Bootstrap, "hog"), Bytes: memoryBytes / 2}
+	hoard := quota.Holding{Account: quota.AccountOf(auth.Bootstrap, "hog").ForWrite(1_000_000), Bytes: memoryBytes / 2}
 	s.memory.Charge(hoard)
 	c := dialFrames(t, s, adminToken)
 	c.send(large(1, "hog"), large(2, "acme"))

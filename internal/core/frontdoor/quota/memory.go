@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"sync"
 
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // Memory shares some bytes between quota accounts. It is safe from any goroutine.
 //
-// The more a quota account holds, the more it must leave free. So one tenant alone gets half of the bytes, and one
+// The more a quota account holds, the more it must leave free. So one account alone gets half of the bytes, and one
 // credential three quarters, however many tenants it names. Ten that flood get a little under a tenth
 // each, and what they cannot have is there for the next who asks. Nobody needs to know how many there are.
 type Memory struct {
@@ -70,6 +71,12 @@ func (m *Memory) Release(holdings ...Holding) {
 	}
 }
 
+// MostForAnAnswer is what one answer is charged at most. An account can reserve that while the others hold under a quarter.
+//
+// The largest item of the ledger has 12 MiB, and is copied on its way out. If it were charged in full, a small node could never serve it.
+// There is room for only one such answer at a time, so what goes uncharged is bounded.
+func (m *Memory) MostForAnAnswer() int { return m.limit * 3 / 8 }
+
 // Held returns the bytes that all quota accounts hold.
 func (m *Memory) Held() int {
 	m.mu.Lock()
@@ -98,7 +105,6 @@ func (m *Memory) add(p Account, bytes int) {
 // What a request takes beyond its own bytes, from its arrival until its answer.
 const (
 	requestBytes = 1 << 10  // its decoded form, its job and its timers
-	itemBytes    = 256      // an operation of a commit, which can be five bytes on the wire
 	nameBytes    = 32       // a tenant of a move, or any other string in a list
 	listBytes    = 15 << 10 // a usual page
 	// A question that is put to every shard, or to every node, holds their answers until the last has come.
@@ -109,7 +115,22 @@ const (
 )
 
 // ListWeight returns what so many items of lists take once they are decoded, beyond their own bytes.
-func ListWeight(messages, strings int) int { return itemBytes*messages + nameBytes*strings }
+func ListWeight(messages, strings int) int {
+	return limits.DecodedItemBytes*messages + nameBytes*strings
+}
+
+// DecodedWeight returns what the lists in an answer take once they are decoded, beyond their own bytes. A page of a log or of the ledger
+// can have thousands of operations for each item.
+func DecodedWeight(response *pb.Response) int {
+	messages := len(response.GetResolved().GetOps())
+	for _, entry := range response.GetReadLog().GetItems() {
+		messages += len(entry.Ops) + len(entry.Tenants)
+	}
+	for _, item := range response.GetListStranded().GetItems() {
+		messages += len(item.Ops)
+	}
+	return ListWeight(messages, 0)
+}
 
 // Weight returns the bytes to reserve for a request that had so many on the wire. They count three times, since
 // a write is also encoded, and then put in a packet or a log.

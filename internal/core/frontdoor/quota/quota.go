@@ -11,7 +11,8 @@
 //
 // Memory and Usage keep nothing for each account, so a caller who names a million tenants costs them nothing.
 // They count in a fixed table, where an account has two cells and is judged by the lesser. An account is taken
-// for another only if it shares both cells with it, which happens to one pair in sixteen million.
+// for another only if it shares both cells with it, which happens to one pair in sixteen million. Nobody can choose
+// such a pair, since the cells depend on a secret of the process ([SetSecret]).
 //
 // Nothing here bears on what is right, only on whether and when it happens.
 package quota
@@ -22,15 +23,22 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // Account is whoever is charged for some work.
 type Account struct{ credential, tenant uint64 }
 
+// secret stays zero in a simulation, which must take the same course every time.
+var secret uint64
+
+// SetSecret must be called before any account is made. An account means nothing to another process.
+func SetSecret(random uint64) { secret = random }
+
 // AccountOf returns the quota account for a tenant's work under a credential. The tenant may be empty.
 func AccountOf(credential, tenant string) Account {
-	hash := xxh3.HashString(credential)
+	hash := xxh3.HashStringSeed(credential, secret)
 	return Account{hash, xxh3.HashStringSeed(tenant, hash)}
 }
 
@@ -49,6 +57,18 @@ func AccountFor(credential string, request *pb.Request) Account {
 func (p Account) Part(number uint64) Account {
 	const odd = 0x9e3779b97f4a7c15 // spreads consecutive numbers over both halves of the hash
 	return Account{p.credential, p.tenant + (number+1)*odd}
+}
+
+// ForWrite returns the account that holds memory for a write of so many bytes. Large writes have one of their own.
+//
+// A share shrinks as others take what is free. So a tenant with two large commits under way can be over its share because
+// a neighbour has begun to flood, and its small writes would be refused as if it were the one.
+func (p Account) ForWrite(bytes int) Account {
+	const largeWrites = 1 << 62 // far from the number of any connection
+	if bytes > limits.SmallWriteBytes {
+		return p.Part(largeWrites)
+	}
+	return p
 }
 
 const cells = 4096

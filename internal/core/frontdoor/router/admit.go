@@ -49,8 +49,11 @@ func (c *candidate) Admit(pass admission.Pass) {
 	}
 	w.m.Observe(machine.StageAdmission, w.m.Now().Sub(j.began))
 	tookRoom := w.takeRoom(j.GetRequest(), c.mayRead)
+	commit := j.GetRequest().GetCommit()
 	w.propose(j, c.shard, func(result shard.Result) {
-		tookRoom(result)
+		if tookRoom(result); commit != nil {
+			c.shard.NoteWritten(commit.Tenant, result)
+		}
 		w.usage.Charge(j.account, result.Took)
 		if result.WrittenBytes > 0 { // A repeat has the offset of the first attempt, and adds nothing.
 			w.mirror.Committed(c.shard.ID, result.Offset, pass)

@@ -47,7 +47,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 	switch {
 	case !w.fence.leaseCovers(s, standing) || s.ShardState().Outbox.EpochBumps < standing.EpochBumps:
 		w.hesitate(j, w.fence.errFenced(), standing.Deposed != w.region)
-	case !w.hasRoom(j):
+	case !w.hasRoom(j) || !w.withinBacklog(j, s):
 	case needsLink && !w.mirror.Linked(s.ID) && !j.lookedForRepeat && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		// A repeat writes nothing, and both regions may have the first already.
 		w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func(repeats bool) {

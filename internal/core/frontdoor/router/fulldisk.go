@@ -44,6 +44,15 @@ func (w *writer) hasRoom(j *job) bool {
 	return false
 }
 
+// withinBacklog reports whether a commit's tenant may add to the outbox. If it says no, it has refused the job.
+func (w *writer) withinBacklog(j *job, s *shard.Shard) bool {
+	refusal := s.TooMuchUndelivered(j.GetRequest().GetCommit().GetTenant())
+	if refusal != nil {
+		w.jobs.refuse(j, refusal)
+	}
+	return refusal == nil
+}
+
 // takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The
 // function that it returns corrects that, once the write has been applied.
 func (w *writer) takeRoom(request *pb.Request, mayReplace int) (applied func(shard.Result)) {

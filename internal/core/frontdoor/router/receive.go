@@ -25,7 +25,11 @@ func (d *dispatcher) receive(j *job) {
 		d.advance(j)
 		return
 	}
-	held := quota.Holding{Account: j.account, Bytes: quota.Weight(request, request.SizeVT())}
+	size := request.SizeVT()
+	held := quota.Holding{Account: j.account, Bytes: quota.Weight(request, size)}
+	if request.Writes() {
+		held.Account = j.account.ForWrite(size)
+	}
 	if request.MayAskEveryShard() {
 		held.Bytes = 0 // The node where it entered holds memory for all the shards' answers.
 	}

@@ -1,0 +1,139 @@
+package core_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A leader lets two large commits in, and then a flood of reads takes all that it may, which leaves their tenant over its share.
+func TestALeaderServesASmallWriteBesideLargeOnesAndANeighboursFlood(t *testing.T) {
+	c := newClusterOf(t, 4)
+	c.create("acme", east)
+	shard := pb.ShardOf("acme", c.config.Shards)
+	leader, others := c.leaderOf(east, "acme")
+	routes := c.must(east, &pb.Request{Body: &pb.Request_Routes{Routes: &pb.RoutesRequest{}}}).GetRoutes()
+	door := others[slices.IndexFunc(others, func(n *node) bool { // the node that has no replica
+		return !slices.ContainsFunc(routes.Shards[shard].Copies, func(i uint32) bool { return routes.Nodes[i].Name == n.name })
+	})]
+	c.doAt(door, put("acme", "first", "1", ""))
+	usual := c.Delay
+	c.Delay = func(from, to machine.Peer) time.Duration { // A round of Raft takes a tenth of a second.
+		if from == leader.peer && to != from && to != door.peer && to.Site == from.Site {
+			return 100 * time.Millisecond
+		}
+		return usual(from, to)
+	}
+
+	for range 2 {
+		large := &pb.CommitRequest{Tenant: "acme"}
+		for _, key := range []string{"a", "b", "c", "d"} {
+			large.Ops = append(large.Ops, &pb.Op{Key: key, Value: []byte(`"` + strings.Repeat("x", 1_000_000) + `"`)})
+		}
+		door.core.Submit("neighbour", []*pb.Request{{Body: &pb.Request_Commit{Commit: large}}}, func(*pb.Response) {})
+	}
+	c.Run(10 * time.Millisecond)
+	for range 4096 {
+		wait := &pb.ReadLogRequest{Origin: east, Shard: shard, After: new(uint64(1000)), WaitMs: 2000}
+		door.core.Submit("hog", []*pb.Request{{Body: &pb.Request_ReadLog{ReadLog: wait}}}, func(*pb.Response) {})
+	}
+	c.Run(40 * time.Millisecond)
+
+	var answer *pb.Response
+	door.core.Submit("neighbour", []*pb.Request{put("acme", "small", "1", "")}, func(r *pb.Response) { answer = r.CloneVT() })
+	c.RunUntil(time.Minute, func() bool { return answer != nil })
+	if answer.GetCommit() == nil {
+		t.Errorf("the neighbour's small write got %v", answer)
+	}
+}
+
+func TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded(t *testing.T) {
+	const commits = 50
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	request := put("acme", "a", "", "")
+	for commit := request.GetCommit(); len(commit.Ops) < limits.CommitOps; {
+		commit.Ops = append(commit.Ops, commit.Ops[0])
+	}
+	for range commits {
+		c.must(east, request.CloneVT())
+	}
+	c.converge()
+	read := &pb.ReadLogRequest{Origin: east, Limit: limits.PageItems}
+	for total := 0; total < commits*limits.CommitOps; {
+		page, ops := c.must(east, &pb.Request{Body: &pb.Request_ReadLog{ReadLog: read.CloneVT()}}).GetReadLog(), 0
+		for _, entry := range page.Items {
+			ops += len(entry.Ops)
+		}
+		if ops == 0 || ops > 20_000 {
+			t.Fatalf("after %d deletes, a page has %d", total, ops)
+		}
+		read.Mark, total = page.Mark, total+ops
+	}
+}
+
+// overwrite puts one record until that is refused, and returns how often it was not.
+func (c *cluster) overwrite(tenant, document string, most int, pause time.Duration) (accepted int) {
+	c.Helper()
+	for ; accepted < most; accepted++ {
+		if e := c.do(east, put(tenant, "k", document, "")).GetError(); e != nil {
+			if e.Code != pb.Code_CODE_OVERLOADED || e.OutcomeUnknown {
+				c.Fatal(e)
+			}
+			break
+		}
+		c.Run(pause)
+	}
+	return accepted
+}
+
+func TestATenantWithAQuotaCannotFillTheDisksDuringACut(t *testing.T) {
+	const recordBytes = 700_000
+	for name, story := range map[string]struct {
+		room  int
+		pause time.Duration
+	}{
+		"quickly, on a large disk":        {4 << 30, 0},
+		"slowly, on one with little room": {16 << 20, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+			c.create("mallory", east)
+			c.create("shop", east)
+			c.must(east, setQuota("mallory", new(uint64(1_100_000))))
+			c.leaveRoom(east, uint64(8<<30/16+story.room))
+			c.cut()
+			c.Run(3 * time.Second)
+			document, most := c.noise(recordBytes), min(story.room, limits.UndeliveredBytes)/recordBytes
+			if accepted := c.overwrite("mallory", document, most, story.pause); accepted == most {
+				t.Fatalf("a tenant with a quota of 1.1 MB has put %d MB in the outbox", accepted*recordBytes>>20)
+			}
+			c.must(east, put("shop", "k", "1", ""))
+
+			c.heal()
+			c.converge()
+			c.Run(3 * time.Second)
+			equal(c, "the writes that are accepted after the cut", c.overwrite("mallory", document, 2, story.pause), 2)
+		})
+	}
+}
+
+// The tenant writes 1.4 MB a second, and in all more than it may at once.
+func TestABusyTenantWithAQuotaWritesThroughACut(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("shop", east)
+	c.must(east, setQuota("shop", new(uint64(1_100_000))))
+	c.cut()
+	c.Run(3 * time.Second)
+	document := c.noise(700_000)
+	for range 60 {
+		c.must(east, put("shop", "k", document, ""))
+		c.Run(500 * time.Millisecond)
+	}
+}

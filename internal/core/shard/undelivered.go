@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"maps"
+	"time"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A quota bounds a tenant's records. But each write also stays in the outbox until the other region has it, so during a cut a tenant
+// could fill the disks by overwriting one record. So a leader counts what each tenant with a quota has written since the
+// oldest write that it knows to be undelivered, and refuses a tenant that is over a bound.
+//
+// The bound cannot be a multiple of the quota: the busiest shop of the benchmark holds under 1 MB, and writes a gigabyte in a
+// cut of 20 minutes. It grows with time instead, for as long as the disk has room for the others too.
+//
+// The count is not replicated, and a new leader starts its own. That leader has less room, and so allows less.
+
+// undelivered is what a tenant has written from an offset of the outbox on.
+type undelivered struct {
+	first uint64
+	since machine.Instant
+	bytes int64
+}
+
+// undeliveredWrites belongs to the loop.
+type undeliveredWrites struct {
+	byTenant map[string]undelivered
+	// sweepAt is how many tenants there must be before those whose writes were delivered are dropped.
+	sweepAt int
+}
+
+// stillUndelivered is false too if a rejoin has taken the entry out of the outbox.
+func (s *Shard) stillUndelivered(u undelivered) bool {
+	a := s.ShardState()
+	return a.UndoFloor < u.first && u.first <= a.Outbox.End
+}
+
+// quotaFor returns no quota for a tenant that is not cached. One that is being written is.
+func (s *Shard) quotaFor(tenant string) quota {
+	if _, t := s.tenants.Load().cached(tenant); t != nil {
+		return t.quota.orDefault(s.DefaultMaxBytes)
+	}
+	return 0
+}
+
+// NoteWritten counts a client's commit that this replica proposed.
+func (s *Shard) NoteWritten(tenant string, result Result) {
+	if result.WrittenBytes == 0 || s.quotaFor(tenant) == 0 {
+		return
+	}
+	w := &s.undelivered
+	u := w.byTenant[tenant]
+	if !s.stillUndelivered(u) {
+		u = undelivered{first: result.Offset, since: s.m.Now()}
+	}
+	u.bytes += int64(result.WrittenBytes)
+	if len(w.byTenant) >= w.sweepAt {
+		maps.DeleteFunc(w.byTenant, func(_ string, u undelivered) bool { return !s.stillUndelivered(u) })
+		w.sweepAt = 2*len(w.byTenant) + 64
+	}
+	w.byTenant[tenant] = u
+}
+
+// TooMuchUndelivered returns the refusal of a tenant's next commit, or nil if it may write.
+func (s *Shard) TooMuchUndelivered(tenant string) *pb.Error {
+	u := s.undelivered.byTenant[tenant]
+	if !s.stillUndelivered(u) {
+		return nil
+	}
+	// However full the disk is, a tenant may write as much as its quota, and so may delete what it has.
+	if q := s.quotaFor(tenant); q == 0 || quota(u.bytes) < q {
+		return nil
+	}
+	earned := limits.UndeliveredBytes + limits.UndeliveredBytesPerSecond*int64(s.m.Now().Sub(u.since)/time.Second)
+	if u.bytes < earned && u.bytes/2 < s.Room().Writes {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant has a quota, and has written %d MiB that %s may not have yet; wait a second and send less",
+		u.bytes>>20, s.region.Other().Name())
+}

@@ -1,0 +1,137 @@
+package api
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"tidewell.dev/homeport/internal/core/frontdoor/quota"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Under the hash without a secret, these two accounts have the same two cells.
+func TestNobodyCanNameATenantThatIsTakenForANeighbour(t *testing.T) {
+	s, _ := start(t, &script{})
+	s.memory.Charge(quota.Holding{Account: quota.AccountOf("app", "t21501517"), Bytes: memoryBytes * 5 / 8})
+	if !s.memory.Fits(quota.Holding{Account: quota.AccountOf("shop", "shop"), Bytes: 1 << 20}) {
+		t.Error("the neighbour is charged for what the application holds")
+	}
+}
+
+func commitOf(id uint64, documents, size int) *pb.Request {
+	commit := &pb.CommitRequest{Tenant: "acme"}
+	for i := range documents {
+		commit.Ops = append(commit.Ops, &pb.Op{Key: string(rune('a' + i)), Value: bytes.Repeat([]byte("1"), size)})
+	}
+	return &pb.Request{Id: id, Body: &pb.Request_Commit{Commit: commit}}
+}
+
+// Two large commits are let in, and then a flood takes all that it may, which leaves their tenant over its share.
+func TestASmallWriteIsServedBesideLargeOnesAndANeighboursFlood(t *testing.T) {
+	backend := &script{serve: func(request *pb.Request, reply func(*pb.Response)) {
+		if request.SizeVT() < 1000 {
+			reply(&pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{}}})
+		}
+	}}
+	s, _ := start(t, backend)
+	caller := dialFrames(t, s, tenantToken)
+	caller.send(commitOf(1, 4, 1_000_000))
+	caller.send(commitOf(2, 4, 1_000_000))
+	await(func() bool { return backend.submitted.Load() == 2 })
+	for s.memory.Reserve(quota.Holding{Account: quota.AccountOf("hog", "hog"), Bytes: 16 << 10}) {
+	}
+	caller.send(commitOf(3, 1, 1))
+	if refusal := caller.answers(t, 1)[3].GetError(); refusal != nil {
+		t.Errorf("the small write got %v", refusal)
+	}
+}
+
+// largestItem has as many documents as an item of the ledger can show.
+func largestItem() *pb.StrandedWrite {
+	item, document := &pb.StrandedWrite{Id: "id", Tenant: "acme", State: pb.StrandedState_STRANDED_STATE_OPEN}, bytes.Repeat([]byte("1"), limits.RecordBytes)
+	for range limits.CommitBytes / limits.RecordBytes {
+		item.Ops = append(item.Ops, &pb.StrandedOp{Key: "k", Before: document, Value: document, Current: document})
+	}
+	return item
+}
+
+func TestTheSmallestNodeListsTheLargestItemOfTheLedger(t *testing.T) {
+	s, _ := start(t, answering(func(*pb.Request) *pb.Response {
+		return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: &pb.ListStrandedResponse{Items: []*pb.StrandedWrite{largestItem()}}}}
+	}))
+	s.memory = quota.NewMemory(32 << 20)
+	if answer := serveHTTPFor(tenantToken, s, httptest.NewRequest(http.MethodGet, "/v1/stranded?tenant=acme&limit=1", nil)); answer.Code != http.StatusOK {
+		t.Errorf("an idle node answered %s", answer.Body)
+	}
+}
+
+// Each request reserves less than its answer takes, and no answer leaves.
+func TestUnreadAnswersStayWithinTheirTenantsShare(t *testing.T) {
+	discard := &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: "id", Discard: true}}}
+	for name, c := range map[string]struct {
+		request  *pb.Request
+		response *pb.Response
+		count    int
+	}{
+		"small records": {get(0, "acme"), record(make([]byte, 3900)), 20_000},
+		"discards":      {discard, &pb.Response{Body: &pb.Response_Resolved{Resolved: largestItem()}}, 20},
+	} {
+		s, _ := start(t, &script{})
+		caller, passes := &pb.Credential{Name: "shop", Tenant: "acme"}, make([]pass, c.count)
+		for i := range passes {
+			passes[i] = s.passFor(caller, c.request, c.request.SizeVT())
+			s.memory.Charge(passes[i].held)
+		}
+		b := s.newBatch(nil, caller, passes, 1, func(a answer) {
+			if refusal := a.GetError(); refusal != nil && refusal.OutcomeUnknown != c.request.Writes() {
+				t.Fatalf("%s: in place of an answer came %v", name, refusal)
+			}
+		})
+		for i := range passes {
+			c.response.Id = uint64(i)
+			b.answer(c.response)
+		}
+		if held := s.memory.Held(); held > memoryBytes/2 {
+			t.Errorf("%s: one tenant holds %d of %d bytes", name, held, memoryBytes)
+		}
+	}
+}
+
+// The caller has a stream open throughout, so its connection is never without a call.
+func TestCallsThatAreResetLeaveNothingOnTheirConnection(t *testing.T) {
+	s, _ := start(t, &script{})
+	c := newRawCaller(t, s)
+	c.begin(pb.Homeport_Exchange_FullMethodName)
+	c.settle()
+	quiet := s.connections.known.held.Load()
+	expectQuiet := func(what string) {
+		const headers = 4 << 10
+		for end := time.Now().Add(30 * time.Second); s.connections.known.held.Load() > quiet+headers; time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				t.Fatalf("%s left %d bytes on the connection", what, s.connections.known.held.Load()-quiet)
+			}
+		}
+	}
+
+	upload := c.begin(pb.Homeport_Commit_FullMethodName)
+	must(0, c.WriteData(upload, false, []byte("\x00\x00\x10\x00\x00"+strings.Repeat("x", 16_000))))
+	must(0, c.WriteRSTStream(upload, http2.ErrCodeCancel))
+	must(0, c.WriteData(upload, false, make([]byte, 16_000)))
+	c.settle()
+	expectQuiet("an upload")
+
+	// gRPC frees an answer that is waiting when its call is reset, but not one that it is handed just after.
+	call := &grpcCall{from: &grpcConnection{securedConnection: &securedConnection{raw: onlyConnection(s).Value()}}, serving: true}
+	p := newParcel(call.from.raw)
+	response := record(make([]byte, 200_000))
+	p.encode(response, response.SizeVT())
+	p.handOver(s.memory).buffer(call)
+	call.served()
+	expectQuiet("an answer")
+}

@@ -1,0 +1,18 @@
+# 67. Answers were kept though there was no room for them
+
+**How it showed.** A megabyte of gets whose answers nobody read had every neighbour refused. Two hundred discards of one large item doubled a node's memory. Pages of a log
+of deletes took nodes past their budget, and the lease lapsed.
+
+**The cause.** An answer of up to 4 KiB, and any answer to a write, was charged without a check, though the answer to a replay or a discard has up to 12 MiB. And a page was
+bounded and charged by its encoded size, where a delete has five bytes. Decoded, it has over a hundred.
+
+**The fix.** Every answer with a document must fit its account's share, or is replaced by a refusal (`api/batch.go`). For a replay or a discard that is `overloaded` with an unknown outcome. A repeat writes
+nothing and gets the answer, and over HTTP or a unary call the node repeats it by itself once there is room. In a page of a log or of the ledger, each operation counts for 256 bytes more, both toward the
+end of the page and in its charge.
+
+An answer is still made before it is weighed, since its size is not known until then. The gate's slots bound how many reads are made at once, and admission lets a credential have two replays or discards
+under way at a leader. We did not reserve 12 MiB for each of those beforehand, since a small node could then serve only one at a time, however small its item.
+
+**The tests.** `TestUnreadAnswersStayWithinTheirTenantsShare` in `internal/node/api`, and `TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded` in `internal/core`.
+
+**What it cost.** A page of a log has about 16,000 operations at most.
