@@ -214,6 +214,7 @@ what that cost and which test shows it.
 - [67. Answers were kept though there was no room for them](bugs/67-answers-were-made-without-room.md)
 - [68. A quota did not bound a tenant's disk during a cut](bugs/68-a-quota-did-not-bound-a-cut.md)
 - [69. One caller could have a neighbour refused](bugs/69-one-caller-had-a-neighbour-refused.md)
+- [64. A name that was created again mixed two clients](bugs/64-a-name-mixed-two-tenants.md)
 
 ## Old words and new
 

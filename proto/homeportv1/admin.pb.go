@@ -3310,8 +3310,11 @@ type Credential struct {
 	SecretHash    []byte `protobuf:"bytes,4,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
 	Revoked       bool   `protobuf:"varint,5,opt,name=revoked,proto3" json:"revoked,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The home that its tenant was created with, if that existed when the secret was made. The node sets it. If a
+	// takeover undoes the tenant, and its name is created again with another home, the secret is no good for that one.
+	TenantFirstHome Region `protobuf:"varint,120,opt,name=tenant_first_home,json=tenantFirstHome,proto3,enum=homeport.v1.Region" json:"tenant_first_home,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Credential) Reset() {
@@ -3384,6 +3387,13 @@ func (x *Credential) GetCreatedUnixMs() int64 {
 		return x.CreatedUnixMs
 	}
 	return 0
+}
+
+func (x *Credential) GetTenantFirstHome() Region {
+	if x != nil {
+		return x.TenantFirstHome
+	}
+	return Region_REGION_UNSPECIFIED
 }
 
 // WhoAmIRequest asks whose token it was sent with. Every role may ask.
@@ -4040,7 +4050,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x11ChangeNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06change\x18\x02 \x01(\tR\x06change\x12\x12\n" +
-	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xaf\x01\n" +
+	"\x04peer\x18\x03 \x01(\tR\x04peer\"\xf0\x01\n" +
 	"\n" +
 	"Credential\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -4049,7 +4059,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\vsecret_hash\x18\x04 \x01(\fR\n" +
 	"secretHash\x12\x18\n" +
 	"\arevoked\x18\x05 \x01(\bR\arevoked\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\"\x0f\n" +
+	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\x12?\n" +
+	"\x11tenant_first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\x0ftenantFirstHome\"\x0f\n" +
 	"\rWhoAmIRequest\"O\n" +
 	"\x14PutCredentialRequest\x127\n" +
 	"\n" +
@@ -4184,14 +4195,15 @@ var file_proto_homeportv1_admin_proto_depIdxs = []int32{
 	50, // 26: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
 	36, // 27: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
 	39, // 28: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	41, // 29: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	41, // 30: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	49, // 31: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	50, // 29: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	41, // 30: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	41, // 31: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	49, // 32: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }

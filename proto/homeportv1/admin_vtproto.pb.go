@@ -999,6 +999,7 @@ func (m *Credential) CloneVT() *Credential {
 	r.Tenant = m.Tenant
 	r.Revoked = m.Revoked
 	r.CreatedUnixMs = m.CreatedUnixMs
+	r.TenantFirstHome = m.TenantFirstHome
 	if rhs := m.SecretHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4026,6 +4027,13 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TenantFirstHome != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TenantFirstHome))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CreatedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedUnixMs))
 		i--
@@ -5589,6 +5597,9 @@ func (m *Credential) SizeVT() (n int) {
 	}
 	if m.CreatedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedUnixMs))
+	}
+	if m.TenantFirstHome != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TenantFirstHome))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12881,6 +12892,25 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CreatedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantFirstHome", wireType)
+			}
+			m.TenantFirstHome = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantFirstHome |= Region(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21066,6 +21096,25 @@ func (m *Credential) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CreatedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantFirstHome", wireType)
+			}
+			m.TenantFirstHome = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TenantFirstHome |= Region(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

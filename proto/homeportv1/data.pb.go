@@ -306,8 +306,10 @@ type Tenant struct {
 	Records uint64 `protobuf:"varint,7,opt,name=records,proto3" json:"records,omitempty"`
 	Bytes   uint64 `protobuf:"varint,8,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The quota in force: its own, or else the answering node's default. Unset if there is neither.
-	MaxBytes      *uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
-	Shard         uint32  `protobuf:"varint,10,opt,name=shard,proto3" json:"shard,omitempty"`
+	MaxBytes *uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	Shard    uint32  `protobuf:"varint,10,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The home that it was created with. It tells the tenant from another of its name that a takeover has undone.
+	FirstHome     Region `protobuf:"varint,120,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *Tenant) GetShard() uint32 {
 		return x.Shard
 	}
 	return 0
+}
+
+func (x *Tenant) GetFirstHome() Region {
+	if x != nil {
+		return x.FirstHome
+	}
+	return Region_REGION_UNSPECIFIED
 }
 
 // SetQuotaRequest is answered with the Tenant.
@@ -1851,7 +1860,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x10\n" +
 	"\x03seq\x18\a \x01(\x04R\x03seq\x12 \n" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x19\n" +
-	"\blink_cut\x18\t \x01(\bR\alinkCut\"\xc2\x02\n" +
+	"\blink_cut\x18\t \x01(\bR\alinkCut\"\xf6\x02\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -1863,7 +1872,9 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05bytes\x18\b \x01(\x04R\x05bytes\x12 \n" +
 	"\tmax_bytes\x18\t \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12\x14\n" +
 	"\x05shard\x18\n" +
-	" \x01(\rR\x05shardB\f\n" +
+	" \x01(\rR\x05shard\x122\n" +
+	"\n" +
+	"first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHomeB\f\n" +
 	"\n" +
 	"_max_bytes\"Y\n" +
 	"\x0fSetQuotaRequest\x12\x16\n" +
@@ -2051,23 +2062,24 @@ var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	0,  // 2: homeport.v1.Tenant.home:type_name -> homeport.v1.Region
 	0,  // 3: homeport.v1.Tenant.owner:type_name -> homeport.v1.Region
 	5,  // 4: homeport.v1.Tenant.history:type_name -> homeport.v1.EpochChange
-	0,  // 5: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
-	0,  // 6: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
-	3,  // 7: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
-	9,  // 8: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	15, // 9: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 10: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	19, // 11: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	9,  // 12: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	3,  // 13: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 14: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	22, // 15: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	23, // 16: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	0,  // 5: homeport.v1.Tenant.first_home:type_name -> homeport.v1.Region
+	0,  // 6: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
+	0,  // 7: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
+	3,  // 8: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
+	9,  // 9: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
+	15, // 10: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 11: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	19, // 12: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	9,  // 13: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	3,  // 14: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 15: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	22, // 16: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	23, // 17: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_data_proto_init() }

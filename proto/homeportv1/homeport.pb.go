@@ -154,6 +154,8 @@ type Request struct {
 	Expiry int64 `protobuf:"fixed64,11,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// The bearer token that this request is judged by. Only a gateway's stream, which many callers share, takes one.
 	Bearer string `protobuf:"bytes,12,opt,name=bearer,proto3" json:"bearer,omitempty"`
+	// Set by the node that admits a request of a tenant's own token, whatever the caller sent.
+	Scope *TenantScope `protobuf:"bytes,120,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Request_Commit
@@ -254,6 +256,13 @@ func (x *Request) GetBearer() string {
 		return x.Bearer
 	}
 	return ""
+}
+
+func (x *Request) GetScope() *TenantScope {
+	if x != nil {
+		return x.Scope
+	}
+	return nil
 }
 
 func (x *Request) GetBody() isRequest_Body {
@@ -1169,6 +1178,52 @@ func (*Response_ListAudit) isResponse_Body() {}
 
 func (*Response_Caller) isResponse_Body() {}
 
+// TenantScope says which tenant of its name a token is for.
+type TenantScope struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in the Credential.
+	FirstHome     Region `protobuf:"varint,1,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TenantScope) Reset() {
+	*x = TenantScope{}
+	mi := &file_proto_homeportv1_homeport_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TenantScope) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TenantScope) ProtoMessage() {}
+
+func (x *TenantScope) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_homeport_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TenantScope.ProtoReflect.Descriptor instead.
+func (*TenantScope) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_homeport_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TenantScope) GetFirstHome() Region {
+	if x != nil {
+		return x.FirstHome
+	}
+	return Region_REGION_UNSPECIFIED
+}
+
 var File_proto_homeportv1_homeport_proto protoreflect.FileDescriptor
 
 const file_proto_homeportv1_homeport_proto_rawDesc = "" +
@@ -1180,14 +1235,15 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
-	"\x05clock\x18\x04 \x01(\x10R\x05clock\"\x81\x10\n" +
+	"\x05clock\x18\x04 \x01(\x10R\x05clock\"\xb1\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\r \x01(\rR\ttimeoutMs\x12\x16\n" +
 	"\x06expiry\x18\v \x01(\x10R\x06expiry\x12\x16\n" +
-	"\x06bearer\x18\f \x01(\tR\x06bearer\x124\n" +
+	"\x06bearer\x18\f \x01(\tR\x06bearer\x12.\n" +
+	"\x05scope\x18x \x01(\v2\x18.homeport.v1.TenantScopeR\x05scope\x124\n" +
 	"\x06commit\x18\x02 \x01(\v2\x1a.homeport.v1.CommitRequestH\x00R\x06commit\x12+\n" +
 	"\x03get\x18\x03 \x01(\v2\x17.homeport.v1.GetRequestH\x00R\x03get\x12.\n" +
 	"\x04list\x18\x04 \x01(\v2\x18.homeport.v1.ListRequestH\x00R\x04list\x12G\n" +
@@ -1255,7 +1311,10 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"list_audit\x185 \x01(\v2\x1e.homeport.v1.ListAuditResponseH\x00R\tlistAudit\x121\n" +
 	"\x06caller\x186 \x01(\v2\x17.homeport.v1.CredentialH\x00R\x06callerB\x06\n" +
-	"\x04body2\xaa\x04\n" +
+	"\x04body\"A\n" +
+	"\vTenantScope\x122\n" +
+	"\n" +
+	"first_home\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome2\xaa\x04\n" +
 	"\bHomeport\x12S\n" +
 	"\fCreateTenant\x12 .homeport.v1.CreateTenantRequest\x1a!.homeport.v1.CreateTenantResponse\x12?\n" +
 	"\tGetTenant\x12\x1d.homeport.v1.GetTenantRequest\x1a\x13.homeport.v1.Tenant\x12A\n" +
@@ -1278,145 +1337,148 @@ func file_proto_homeportv1_homeport_proto_rawDescGZIP() []byte {
 	return file_proto_homeportv1_homeport_proto_rawDescData
 }
 
-var file_proto_homeportv1_homeport_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_proto_homeportv1_homeport_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*RequestBatch)(nil),            // 0: homeport.v1.RequestBatch
 	(*ResponseBatch)(nil),           // 1: homeport.v1.ResponseBatch
 	(*Request)(nil),                 // 2: homeport.v1.Request
 	(*Response)(nil),                // 3: homeport.v1.Response
-	(*CommitRequest)(nil),           // 4: homeport.v1.CommitRequest
-	(*GetRequest)(nil),              // 5: homeport.v1.GetRequest
-	(*ListRequest)(nil),             // 6: homeport.v1.ListRequest
-	(*CreateTenantRequest)(nil),     // 7: homeport.v1.CreateTenantRequest
-	(*GetTenantRequest)(nil),        // 8: homeport.v1.GetTenantRequest
-	(*ResolveRequest)(nil),          // 9: homeport.v1.ResolveRequest
-	(*SetQuotaRequest)(nil),         // 10: homeport.v1.SetQuotaRequest
-	(*RoutesRequest)(nil),           // 11: homeport.v1.RoutesRequest
-	(*ReadLogRequest)(nil),          // 12: homeport.v1.ReadLogRequest
-	(*ListTenantsRequest)(nil),      // 13: homeport.v1.ListTenantsRequest
-	(*ListStrandedRequest)(nil),     // 14: homeport.v1.ListStrandedRequest
-	(*ListTakeoversRequest)(nil),    // 15: homeport.v1.ListTakeoversRequest
-	(*StatusRequest)(nil),           // 16: homeport.v1.StatusRequest
-	(*DigestRequest)(nil),           // 17: homeport.v1.DigestRequest
-	(*ListLossesRequest)(nil),       // 18: homeport.v1.ListLossesRequest
-	(*ClearLossesRequest)(nil),      // 19: homeport.v1.ClearLossesRequest
-	(*MoveRequest)(nil),             // 20: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 21: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),         // 22: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 23: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 24: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 25: homeport.v1.ListOperationsRequest
-	(*ListNodesRequest)(nil),        // 26: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),       // 27: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),    // 28: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 29: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 30: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),        // 31: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),           // 32: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),    // 33: homeport.v1.FinishUpgradeRequest
-	(Region)(0),                     // 34: homeport.v1.Region
-	(*Error)(nil),                   // 35: homeport.v1.Error
-	(*CommitResponse)(nil),          // 36: homeport.v1.CommitResponse
-	(*GetResponse)(nil),             // 37: homeport.v1.GetResponse
-	(*ListResponse)(nil),            // 38: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),    // 39: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 40: homeport.v1.Tenant
-	(*StrandedWrite)(nil),           // 41: homeport.v1.StrandedWrite
-	(*RoutesResponse)(nil),          // 42: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),         // 43: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),     // 44: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),    // 45: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),   // 46: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),          // 47: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),          // 48: homeport.v1.DigestResponse
-	(*ListLossesResponse)(nil),      // 49: homeport.v1.ListLossesResponse
-	(*Operation)(nil),               // 50: homeport.v1.Operation
-	(*FailoverPlan)(nil),            // 51: homeport.v1.FailoverPlan
-	(*Done)(nil),                    // 52: homeport.v1.Done
-	(*ListOperationsResponse)(nil),  // 53: homeport.v1.ListOperationsResponse
-	(*ListNodesResponse)(nil),       // 54: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil), // 55: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),       // 56: homeport.v1.ListAuditResponse
-	(*Credential)(nil),              // 57: homeport.v1.Credential
+	(*TenantScope)(nil),             // 4: homeport.v1.TenantScope
+	(*CommitRequest)(nil),           // 5: homeport.v1.CommitRequest
+	(*GetRequest)(nil),              // 6: homeport.v1.GetRequest
+	(*ListRequest)(nil),             // 7: homeport.v1.ListRequest
+	(*CreateTenantRequest)(nil),     // 8: homeport.v1.CreateTenantRequest
+	(*GetTenantRequest)(nil),        // 9: homeport.v1.GetTenantRequest
+	(*ResolveRequest)(nil),          // 10: homeport.v1.ResolveRequest
+	(*SetQuotaRequest)(nil),         // 11: homeport.v1.SetQuotaRequest
+	(*RoutesRequest)(nil),           // 12: homeport.v1.RoutesRequest
+	(*ReadLogRequest)(nil),          // 13: homeport.v1.ReadLogRequest
+	(*ListTenantsRequest)(nil),      // 14: homeport.v1.ListTenantsRequest
+	(*ListStrandedRequest)(nil),     // 15: homeport.v1.ListStrandedRequest
+	(*ListTakeoversRequest)(nil),    // 16: homeport.v1.ListTakeoversRequest
+	(*StatusRequest)(nil),           // 17: homeport.v1.StatusRequest
+	(*DigestRequest)(nil),           // 18: homeport.v1.DigestRequest
+	(*ListLossesRequest)(nil),       // 19: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),      // 20: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),             // 21: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),         // 22: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),         // 23: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),            // 24: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),     // 25: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 26: homeport.v1.ListOperationsRequest
+	(*ListNodesRequest)(nil),        // 27: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),       // 28: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),    // 29: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 30: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 31: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),        // 32: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),           // 33: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),    // 34: homeport.v1.FinishUpgradeRequest
+	(Region)(0),                     // 35: homeport.v1.Region
+	(*Error)(nil),                   // 36: homeport.v1.Error
+	(*CommitResponse)(nil),          // 37: homeport.v1.CommitResponse
+	(*GetResponse)(nil),             // 38: homeport.v1.GetResponse
+	(*ListResponse)(nil),            // 39: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),    // 40: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 41: homeport.v1.Tenant
+	(*StrandedWrite)(nil),           // 42: homeport.v1.StrandedWrite
+	(*RoutesResponse)(nil),          // 43: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),         // 44: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),     // 45: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),    // 46: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),   // 47: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),          // 48: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),          // 49: homeport.v1.DigestResponse
+	(*ListLossesResponse)(nil),      // 50: homeport.v1.ListLossesResponse
+	(*Operation)(nil),               // 51: homeport.v1.Operation
+	(*FailoverPlan)(nil),            // 52: homeport.v1.FailoverPlan
+	(*Done)(nil),                    // 53: homeport.v1.Done
+	(*ListOperationsResponse)(nil),  // 54: homeport.v1.ListOperationsResponse
+	(*ListNodesResponse)(nil),       // 55: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil), // 56: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),       // 57: homeport.v1.ListAuditResponse
+	(*Credential)(nil),              // 58: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
 	3,  // 1: homeport.v1.ResponseBatch.responses:type_name -> homeport.v1.Response
-	4,  // 2: homeport.v1.Request.commit:type_name -> homeport.v1.CommitRequest
-	5,  // 3: homeport.v1.Request.get:type_name -> homeport.v1.GetRequest
-	6,  // 4: homeport.v1.Request.list:type_name -> homeport.v1.ListRequest
-	7,  // 5: homeport.v1.Request.create_tenant:type_name -> homeport.v1.CreateTenantRequest
-	8,  // 6: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
-	9,  // 7: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
-	10, // 8: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
-	11, // 9: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
-	12, // 10: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
-	13, // 11: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
-	14, // 12: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
-	15, // 13: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
-	16, // 14: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
-	17, // 15: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	18, // 16: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	19, // 17: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	20, // 18: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	21, // 19: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	22, // 20: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	23, // 21: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	24, // 22: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	25, // 23: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	26, // 24: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	27, // 25: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	28, // 26: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	29, // 27: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	30, // 28: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	31, // 29: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	32, // 30: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	33, // 31: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	34, // 32: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	35, // 33: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	36, // 34: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	37, // 35: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	38, // 36: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	39, // 37: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	40, // 38: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	41, // 39: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	42, // 40: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	43, // 41: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	44, // 42: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	45, // 43: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	46, // 44: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	47, // 45: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	48, // 46: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	49, // 47: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	50, // 48: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	51, // 49: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	52, // 50: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	53, // 51: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	54, // 52: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	55, // 53: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	56, // 54: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	57, // 55: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	7,  // 56: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	8,  // 57: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	4,  // 58: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	5,  // 59: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	6,  // 60: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	12, // 61: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	11, // 62: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 63: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	39, // 64: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	40, // 65: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	36, // 66: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	37, // 67: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	38, // 68: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	43, // 69: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	42, // 70: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 71: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	64, // [64:72] is the sub-list for method output_type
-	56, // [56:64] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	4,  // 2: homeport.v1.Request.scope:type_name -> homeport.v1.TenantScope
+	5,  // 3: homeport.v1.Request.commit:type_name -> homeport.v1.CommitRequest
+	6,  // 4: homeport.v1.Request.get:type_name -> homeport.v1.GetRequest
+	7,  // 5: homeport.v1.Request.list:type_name -> homeport.v1.ListRequest
+	8,  // 6: homeport.v1.Request.create_tenant:type_name -> homeport.v1.CreateTenantRequest
+	9,  // 7: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
+	10, // 8: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
+	11, // 9: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
+	12, // 10: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
+	13, // 11: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
+	14, // 12: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
+	15, // 13: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
+	16, // 14: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
+	17, // 15: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
+	18, // 16: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
+	19, // 17: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	20, // 18: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	21, // 19: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	22, // 20: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	23, // 21: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	24, // 22: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	25, // 23: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	26, // 24: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	27, // 25: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	28, // 26: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	29, // 27: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	30, // 28: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	31, // 29: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	32, // 30: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	33, // 31: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	34, // 32: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	35, // 33: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	36, // 34: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	37, // 35: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	38, // 36: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	39, // 37: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	40, // 38: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	41, // 39: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	42, // 40: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	43, // 41: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	44, // 42: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	45, // 43: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	46, // 44: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	47, // 45: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	48, // 46: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	49, // 47: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	50, // 48: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	51, // 49: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	52, // 50: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	53, // 51: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	54, // 52: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	55, // 53: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	56, // 54: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	57, // 55: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	58, // 56: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	35, // 57: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	8,  // 58: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	9,  // 59: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	5,  // 60: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	6,  // 61: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	7,  // 62: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	13, // 63: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	12, // 64: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 65: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	40, // 66: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	41, // 67: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	37, // 68: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	38, // 69: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	39, // 70: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	44, // 71: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	43, // 72: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 73: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	66, // [66:74] is the sub-list for method output_type
+	58, // [58:66] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1489,7 +1551,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_homeport_proto_rawDesc), len(file_proto_homeportv1_homeport_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

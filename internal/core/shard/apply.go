@@ -185,6 +185,9 @@ func (ap *applier) command(c *change, data []byte) {
 func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 	switch body := command.Body.(type) {
 	case *shardpb.Command_Commit:
+		if e := outOfScope(command.Scope, body.Commit.Tenant, c.current(body.Commit.Tenant)); e != nil {
+			return refused(e)
+		}
 		return ap.committer.commitOrCondense(c, command)
 	case *shardpb.Command_SetQuota:
 		return ap.committer.setQuota(c, body.SetQuota)
@@ -199,7 +202,7 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 			c.stopReplay(c.shardState.Outbox.End)
 			return Result{}
 		}
-		return ap.resolver.resolve(c, body.Resolve)
+		return ap.resolver.resolve(c, body.Resolve, command.Scope)
 	case *shardpb.Command_Salvage:
 		return ap.recovery.salvage(c, body.Salvage)
 	case *shardpb.Command_PreserveLog:

@@ -10,6 +10,9 @@ import (
 // CompressedCommit is a client's commit as an encoded command, with its documents compressed. Making one
 // depends on nothing that the loop decides.
 type CompressedCommit struct {
+	// Scope is that of its request.
+	Scope *pb.TenantScope
+
 	request *pb.CommitRequest
 	encoded []byte
 }
@@ -58,5 +61,5 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 		done(refused(refusal))
 		return
 	}
-	s.propose(&shardpb.Command{Lost: lost}, p.encoded, done)
+	s.propose(&shardpb.Command{Lost: lost, Scope: p.Scope}, p.encoded, done)
 }

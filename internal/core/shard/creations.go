@@ -72,15 +72,21 @@ func (s *source) errTenantUndone(write *shardpb.Item) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "the creation of tenant %q was undone; %s, and then replay this write again", tenant, remedy)
 }
 
-// strandedEpoch returns the highest epoch among a tenant's items of the ledger, open or closed. It reads one item of each epoch.
-func (s *source) strandedEpoch(tenant string) (epoch uint64) {
-	for found := true; found; {
+// firstOfEachEpoch visits the first of a tenant's items in each epoch, in order. A creation is always one of them.
+func (s *source) firstOfEachEpoch(tenant string, visit func(name, stored []byte)) {
+	for next, found := uint64(0), true; found; {
 		found = false
-		s.scan(s.item(itemPrefix(tenant, epoch+1, 0)), s.item(append([]byte(tenant), 1)), func(key, _ []byte) bool {
-			epoch, found = epochOf(s.rest(key)), true
+		s.scan(s.item(itemPrefix(tenant, next, 0)), s.item(append([]byte(tenant), 1)), func(key, value []byte) bool {
+			next, found = epochOf(s.rest(key))+1, true
+			visit(s.rest(key), value)
 			return false
 		})
 	}
+}
+
+// strandedEpoch returns the highest epoch among a tenant's items of the ledger, open or closed.
+func (s *source) strandedEpoch(tenant string) (epoch uint64) {
+	s.firstOfEachEpoch(tenant, func(name, _ []byte) { epoch = epochOf(name) })
 	return epoch
 }
 

@@ -38,7 +38,7 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 	return &pb.Response{Body: &pb.Response_ListTenants{ListTenants: list}}
 }
 
-func (r *reading) listStranded(q *pb.ListStrandedRequest) *pb.Response {
+func (r *reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope) *pb.Response {
 	r.preferLeader()
 	start, end := r.table(tableLedger)
 	if q.Tenant != "" {
@@ -55,7 +55,7 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest) *pb.Response {
 		end = start
 	}
 	var list *pb.ListStrandedResponse
-	r.atOneMoment(func() { list = r.pageOfLedger(q, start, end) }) // a verdict rests on several keys
+	r.atOneMoment(func() { list = r.pageOfLedger(q, scope, start, end) }) // a verdict rests on several keys
 	return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: list}}
 }
 
@@ -85,12 +85,13 @@ func (r *reading) describeListed(name []byte, item *shardpb.Item) *pb.StrandedWr
 	return described
 }
 
-func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, start, end []byte) *pb.ListStrandedResponse {
+func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope, start, end []byte) *pb.ListStrandedResponse {
 	list, room, work := &pb.ListStrandedResponse{Complete: r.view.leading && r.view.LedgerComplete()}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
+	foreign := r.foreignItems(scope, q.Tenant, r.storedRow(q.Tenant))
 	r.scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {
 			list.Next = idSpelling.EncodeToString(r.rest(key))
-		} else if item := r.itemAskedFor(q, value); item != nil {
+		} else if item := r.itemAskedFor(q, value); item != nil && !foreign(item) {
 			fetched := r.fetched
 			described := r.describeListed(r.rest(key), item)
 			work.bytes -= r.fetched - fetched

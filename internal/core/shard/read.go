@@ -14,6 +14,18 @@ func unreadable(a *ownership.ShardState) *pb.Error {
 	return Unwritable(a)
 }
 
+// serveInScope looks at the tenant last, since it may be created during the read. It cannot be undone without an interruption.
+func (r *reading) serveInScope(request *pb.Request) *pb.Response {
+	response := r.serve(request)
+	if name := request.Tenant(); request.Scope.GetFirstHome().Valid() {
+		_, tenant := r.shard.tenants.Load().fetch(&r.source, name)
+		if e := outOfScope(request.Scope, name, tenant); e != nil {
+			return e.Response()
+		}
+	}
+	return response
+}
+
 func (r *reading) serve(request *pb.Request) *pb.Response {
 	switch body := request.Body.(type) {
 	case *pb.Request_Get:
@@ -27,7 +39,7 @@ func (r *reading) serve(request *pb.Request) *pb.Response {
 	case *pb.Request_ListTenants:
 		return r.listTenants(body.ListTenants)
 	case *pb.Request_ListStranded:
-		return r.listStranded(body.ListStranded)
+		return r.listStranded(body.ListStranded, request.Scope)
 	case *pb.Request_ListTakeovers:
 		return r.listTakeovers()
 	case *pb.Request_ListLosses:

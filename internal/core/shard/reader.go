@@ -38,7 +38,7 @@ func (reader *Reader) Read(s *Shard, request *pb.Request) (response *pb.Response
 	s.requests.Add(1)
 	ok := reader.r.look(s, func(r *reading) {
 		if r.view.readable() {
-			response = r.serve(request)
+			response = r.serveInScope(request)
 			answer = r.answer
 		}
 		if now := s.ahead.Load(); response == nil || now.interruptions != r.view.interruptions {

@@ -14,7 +14,7 @@ type resolver struct {
 }
 
 // resolve replays or discards an item of the ledger. Asking again for what was done writes nothing.
-func (rs *resolver) resolve(c *change, r *shardpb.Resolve) Result {
+func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope) Result {
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
@@ -22,8 +22,11 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve) Result {
 	if c.authority(tenant).owner != c.here {
 		return Result{Elsewhere: true}
 	}
+	if e := outOfScope(scope, tenant, c.current(tenant)); e != nil {
+		return refused(e)
+	}
 	item := &shardpb.Item{}
-	if !c.load(c.item(name), item) {
+	if !c.load(c.item(name), item) || c.foreignItems(scope, tenant, c.current(tenant))(item) {
 		if !c.shardState.LedgerComplete() { // The deposed region lists its stranded writes before it has sent them here.
 			return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the ledger has no write with that id yet, but %s has not finished rejoining; try again", c.here.Other().Name()))
 		}

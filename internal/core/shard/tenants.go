@@ -53,7 +53,7 @@ func parseRow(b []byte) *row {
 
 func (s *Shard) describeTenant(name string, r *row) *pb.Tenant {
 	return &pb.Tenant{
-		Name: name, Home: r.home, Owner: r.owner, Epoch: r.epoch, Seq: r.seq, Shard: s.ID,
+		Name: name, Home: r.home, FirstHome: r.firstHome, Owner: r.owner, Epoch: r.epoch, Seq: r.seq, Shard: s.ID,
 		Records: uint64(r.size.records), Bytes: uint64(r.size.bytes), MaxBytes: r.quota.orDefault(s.DefaultMaxBytes).maxBytes(),
 	}
 }

@@ -115,6 +115,7 @@ func (s *Server) passFor(caller *pb.Credential, request *pb.Request, encoded int
 func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int) (pass, *pb.Error) {
 	p := s.passFor(caller, request, encoded)
 	request.Bearer = "" // It must reach neither the core nor a log.
+	request.Scope = auth.ScopeOf(caller)
 	refusal := auth.Authorize(caller, request)
 	switch memory := s.memoryOf(&p); {
 	case refusal != nil:

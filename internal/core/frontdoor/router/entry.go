@@ -118,6 +118,8 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		}
 	case *pb.Request_SetQuota:
 		r.gatherer.setQuota(actor, request, reply)
+	case *pb.Request_PutCredential:
+		r.gatherer.putCredential(actor, request, reply)
 	case *pb.Request_ReadLog:
 		r.jobs.askShard(actor, body.ReadLog.Shard, request, reply)
 	case *pb.Request_Routes:
@@ -127,7 +129,7 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 	case *pb.Request_ListTenants:
 		r.gatherer.listTenants(actor, body.ListTenants, reply)
 	case *pb.Request_ListStranded:
-		r.gatherer.listStranded(actor, body.ListStranded, reply)
+		r.gatherer.listStranded(actor, request, reply)
 	case *pb.Request_ListTakeovers:
 		r.gatherer.listTakeovers(actor, request, reply)
 	case *pb.Request_ListLosses:

@@ -189,13 +189,14 @@ func (g *gatherer) listTenants(actor string, q *pb.ListTenantsRequest, reply fun
 // listStranded answers with a page of the ledger. The replica that is read cannot know that another has rescued writes to file,
 // so a page is called complete only after the replicas have been asked. It is then read again, because what a replica
 // had finished filing by the time that it was asked may have come after the first reading.
-func (g *gatherer) listStranded(actor string, q *pb.ListStrandedRequest, reply func(*pb.Response)) {
-	g.readLedger(actor, q, true, func(response *pb.Response) {
+func (g *gatherer) listStranded(actor string, request *pb.Request, reply func(*pb.Response)) {
+	q := request.GetListStranded()
+	g.readLedger(actor, request, true, func(response *pb.Response) {
 		if !response.GetListStranded().GetComplete() {
 			reply(response)
 			return
 		}
-		readAgain := func(rescuing bool) { g.readLedger(actor, q, !rescuing, reply) }
+		readAgain := func(rescuing bool) { g.readLedger(actor, request, !rescuing, reply) }
 		if q.Tenant != "" {
 			g.surveys.rescuing(g.local.shardOf(q.Tenant), readAgain)
 		} else {
@@ -204,10 +205,11 @@ func (g *gatherer) listStranded(actor string, q *pb.ListStrandedRequest, reply f
 	})
 }
 
-func (g *gatherer) readLedger(actor string, q *pb.ListStrandedRequest, mayBeComplete bool, reply func(*pb.Response)) {
+func (g *gatherer) readLedger(actor string, request *pb.Request, mayBeComplete bool, reply func(*pb.Response)) {
+	q := request.GetListStranded()
 	ask := func(cursor string, limit uint32) *pb.Request {
 		page := &pb.ListStrandedRequest{Tenant: q.Tenant, State: q.State, Kind: q.Kind, Cursor: cursor, Limit: limit}
-		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: page}}
+		return &pb.Request{Scope: request.Scope, Body: &pb.Request_ListStranded{ListStranded: page}}
 	}
 	complete := mayBeComplete && g.fence.ledgerSettled()
 	if q.Tenant != "" {
@@ -240,6 +242,25 @@ func (g *gatherer) setQuota(actor string, request *pb.Request, reply func(*pb.Re
 		}
 		response = response.CloneVT() // The original lasts only until this function returns.
 		g.jobs.askGroup(directoryGroup, actor, withoutExpiry(request), func(*pb.Response) { reply(response) })
+	})
+}
+
+// putCredential ties a tenant's secret to the tenant that has the name now, if one has (shard/scope.go).
+func (g *gatherer) putCredential(actor string, request *pb.Request, reply func(*pb.Response)) {
+	request = request.CloneVT()
+	credential := request.GetPutCredential().GetCredential()
+	if credential.GetTenant() == "" {
+		g.jobs.askGroup(directoryGroup, actor, request, reply)
+		return
+	}
+	lookUp := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: credential.Tenant}}}
+	g.jobs.askGroup(g.local.shardOf(credential.Tenant), actor, lookUp, func(response *pb.Response) {
+		if e := response.GetError(); e != nil && e.Code != pb.Code_CODE_TENANT_NOT_FOUND {
+			reply(response)
+			return
+		}
+		credential.TenantFirstHome = response.GetTenant().GetFirstHome()
+		g.jobs.askGroup(directoryGroup, actor, request, reply)
 	})
 }
 

@@ -209,6 +209,7 @@ func (w *writer) propose(j *job, s *shard.Shard, ended func(shard.Result)) {
 		w.applied(j, s, result)
 	}
 	if j.compressed != nil {
+		j.compressed.Scope = j.GetRequest().GetScope()
 		s.ProposeCommit(j.compressed, done)
 	} else {
 		s.Propose(w.command(j), done)
@@ -233,7 +234,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 	case *pb.Request_Resolve:
 		// A region that took over without the discard would find the item open, and could replay it.
 		resolve := &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor, AwaitDelivery: body.Resolve.Discard && !otherDeposed}
-		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: resolve}}
+		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: resolve}, Scope: j.GetRequest().Scope}
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}
 	default:

@@ -145,7 +145,9 @@ type Command struct {
 	// Rides with any command.
 	Delivery *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	// Of a commit: the records that it replaces and that the leader cannot read. See lost.go.
-	Lost          []*LostRecord `protobuf:"bytes,90,rep,name=lost,proto3" json:"lost,omitempty"`
+	Lost []*LostRecord `protobuf:"bytes,90,rep,name=lost,proto3" json:"lost,omitempty"`
+	// Of a commit or a decision on the ledger, if a tenant's own token asked for it.
+	Scope         *homeportv1.TenantScope `protobuf:"bytes,160,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +466,13 @@ func (x *Command) GetDelivery() *Delivery {
 func (x *Command) GetLost() []*LostRecord {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Command) GetScope() *homeportv1.TenantScope {
+	if x != nil {
+		return x.Scope
 	}
 	return nil
 }
@@ -3908,7 +3917,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xb4\f\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe5\f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -3947,7 +3956,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
 	"\fmay_condense\x18\x94\x01 \x01(\bR\vmayCondense\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12.\n" +
-	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lostB\x06\n" +
+	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lost\x12/\n" +
+	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scopeB\x06\n" +
 	"\x04body\"i\n" +
 	"\n" +
 	"LostRecord\x12\x0e\n" +
@@ -4329,14 +4339,15 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Losses)(nil),                     // 38: homeport.shard.Losses
 	(*ClearLosses)(nil),                // 39: homeport.shard.ClearLosses
 	(*homeportv1.CommitRequest)(nil),   // 40: homeport.v1.CommitRequest
-	(homeportv1.Region)(0),             // 41: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 42: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 43: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 44: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 45: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 46: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 47: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 48: homeport.v1.Loss
+	(*homeportv1.TenantScope)(nil),     // 41: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 42: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 43: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 44: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 45: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 46: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 47: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 48: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 49: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	40, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
@@ -4362,53 +4373,54 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	9,  // 20: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
 	3,  // 21: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	2,  // 22: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	41, // 23: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	42, // 24: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	41, // 25: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	43, // 26: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	41, // 27: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	44, // 28: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	22, // 29: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	41, // 30: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	26, // 31: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	31, // 32: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	21, // 33: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	25, // 34: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,  // 35: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	45, // 36: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	23, // 37: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	24, // 38: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	25, // 39: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	46, // 40: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	26, // 41: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	41, // 42: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	41, // 43: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	41, // 44: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	41, // 45: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	41, // 46: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	47, // 47: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	22, // 48: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	41, // 49: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	47, // 50: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	28, // 51: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	29, // 52: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	44, // 53: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	34, // 54: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	35, // 55: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	37, // 56: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	36, // 57: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	33, // 58: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	46, // 59: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	32, // 60: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 61: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	46, // 62: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	48, // 63: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	37, // 64: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	41, // 23: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	42, // 24: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	43, // 25: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	42, // 26: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	44, // 27: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	42, // 28: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	45, // 29: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	22, // 30: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	42, // 31: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	26, // 32: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	31, // 33: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	21, // 34: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	25, // 35: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,  // 36: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	46, // 37: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	23, // 38: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	24, // 39: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	25, // 40: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	47, // 41: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	26, // 42: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	42, // 43: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	42, // 44: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	42, // 45: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	42, // 46: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	42, // 47: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	48, // 48: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	22, // 49: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	42, // 50: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	48, // 51: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	28, // 52: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	29, // 53: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	45, // 54: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	34, // 55: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	35, // 56: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	37, // 57: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	36, // 58: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	33, // 59: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	47, // 60: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	32, // 61: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 62: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	47, // 63: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	49, // 64: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	37, // 65: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }

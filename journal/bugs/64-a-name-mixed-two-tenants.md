@@ -1,0 +1,16 @@
+# 64. A name that was created again mixed two clients
+
+**How it showed.** In a cut, Alice signed up as `acme` in East. A takeover undid that, and Bob signed up under the same name in West. After the heal Alice's token read Bob's records, and Bob's listed Alice's stranded documents.
+
+**The cause.** Tokens and items of the ledger went by the tenant's name alone.
+
+**The fix.** The API already tells two tenants of one name apart by the home that each was created with. A tenant's secret now records that home when it is made, the node attaches it to each request, and the shard refuses it for a tenant with another
+(`shard/scope.go`). Commits and decisions are judged in the order of the Raft log. No tenant's token sees or decides the items of a stranded creation with another home, open or closed, unless an operator has forced that creation.
+
+We did not tie a secret to the creation itself. A client that repeats its creation after a takeover, as it should, would then lose its token.
+
+**What is left.** Two different clients who create one name with the same home are one tenant to Homeport, which cannot tell the second from a retry. A secret that was made before its tenant existed in that region, or before this fix, is tied to nothing.
+
+**The test.** `TestANameThatIsCreatedAgainMixesNoTwoClients`.
+
+**What it cost.** A tenant's secret can be made or rotated only while its shard can be read; revoking needs only the directory. A request of a tenant's token carries a few more bytes between nodes, and a read looks at the cached row once more.
