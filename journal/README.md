@@ -215,6 +215,7 @@ what that cost and which test shows it.
 - [68. A quota did not bound a tenant's disk during a cut](bugs/68-a-quota-did-not-bound-a-cut.md)
 - [69. One caller could have a neighbour refused](bugs/69-one-caller-had-a-neighbour-refused.md)
 - [64. A name that was created again mixed two clients](bugs/64-a-name-mixed-two-tenants.md)
+- [59. Recovery passed the memory budget](bugs/59-recovery-passed-the-memory-budget.md)
 
 ## Old words and new
 

@@ -159,6 +159,9 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 // foundDocument reports whether an operation overwrote this document. It decompresses only if the two are stored differently.
 func (j judging) foundDocument(op int, compressed []byte) bool {
 	w := j.item.Write
+	if hash := hashBefore(w, op); hash != 0 {
+		return hash == hashDocument(j.decompress(compressed))
+	}
 	if bytes.Equal(compressed, parseRecord(w.Undo.Before[op]).compressed) {
 		return true
 	}

@@ -111,10 +111,13 @@ func currentDigest(ops int, document func(op int) []byte) string {
 }
 
 // documentBefore returns what a stranded write's operation overwrote. A salvaged write may not know. It reports
-// false if only an earlier item had the document, and that item was lost to damage.
+// false if the document was too much to keep, or only an earlier item had it and that item was lost to damage.
 func (s *source) documentBefore(w *shardpb.Entry, op int) (document []byte, found bool) {
 	if op >= len(w.GetUndo().GetBefore()) {
 		return nil, true
+	}
+	if hashBefore(w, op) != 0 {
+		return nil, false
 	}
 	before, refers := reference(w.Undo.Before[op])
 	if refers {

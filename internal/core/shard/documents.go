@@ -74,7 +74,7 @@ func (s *source) loosen(e *shardpb.Entry) {
 		op.Value = compression.Compress(nil, s.decompress(op.Value))
 	}
 	for i, stored := range e.Undo.GetBefore() {
-		if r := parseRecord(stored); len(stored) > 0 {
+		if r := parseRecord(stored); len(stored) > 0 && hashBefore(e, i) == 0 {
 			before, found := s.documentBefore(e, i)
 			if !found {
 				e.Undo = nil

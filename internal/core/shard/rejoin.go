@@ -47,11 +47,12 @@ func (rc *recovery) undoStep(c *change, step *shardpb.Step) {
 	stranding, offset := a.Outbox.NextToUndo()
 	room := roomOf(step)
 	for ; stranding != nil && !room.full(); stranding, offset = a.Outbox.NextToUndo() {
-		e, size := outbox.take(stranding, offset)
+		e, kept, size := outbox.take(stranding, offset)
 		if c.err != nil {
 			return
 		}
 		rc.effects.retract(c, e)
+		e.Undo = kept
 		rc.ledger.file(c, stranding, a.Position(c.here, offset), e)
 		stranding.ToUndo--
 		room.take(size)

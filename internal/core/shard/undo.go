@@ -1,12 +1,17 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -56,6 +61,42 @@ func (ul *undoLog) dropUndos(c *change) {
 	if a.UndoFloor >= a.Outbox.End {
 		state.Unreferenced = a.UndoFloor
 	}
+}
+
+// forLedger returns what the ledger keeps of an undo. The ledger shows no overwritten document of a write that has more than
+// limits.StrandedContextBytes of them, and needs them only to tell whether a record is unchanged. Hashes do for that, and spare every
+// replica of both regions an entry of up to 24 MiB, in its log and again in its ledger.
+func (s *source) forLedger(undo *shardpb.Undo) *shardpb.Undo {
+	size := 0
+	for _, stored := range undo.GetBefore() {
+		if !isStandIn(stored) {
+			size += compression.Size(parseRecord(stored).compressed)
+		}
+	}
+	if size <= limits.StrandedContextBytes {
+		return undo
+	}
+	short := &shardpb.Undo{LastOrigin: undo.LastOrigin, LastOffset: undo.LastOffset, DocumentHashes: make([]uint64, len(undo.Before))}
+	var document []byte
+	for i, stored := range undo.Before {
+		if compressed := parseRecord(stored).compressed; len(compressed) > 0 && !isStandIn(stored) {
+			document = s.appendDecompressed(document[:0], compressed)
+			short.DocumentHashes[i], stored = hashDocument(document), stored[:len(stored)-len(compressed)]
+		}
+		short.Before = append(short.Before, bytes.Clone(stored))
+	}
+	return short
+}
+
+// hashDocument is never zero.
+func hashDocument(document []byte) uint64 { return xxh3.Hash(document) | 1 }
+
+// hashBefore returns the hash of what an operation overwrote, if that is all that is left of it, and otherwise zero.
+func hashBefore(w *shardpb.Entry, op int) uint64 {
+	if hashes := w.GetUndo().GetDocumentHashes(); op < len(hashes) {
+		return hashes[op]
+	}
+	return 0
 }
 
 // undoReader reads what undoes the entries of an outbox.
@@ -125,8 +166,8 @@ func (ul *undoLog) unwind(c *change) *unwinding {
 	return u
 }
 
-// take returns an entry with its undo, and how many bytes that took. If it fails, so has the change.
-func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Entry, size int) {
+// take returns an entry with its undo, what the ledger is to keep of that, and how many bytes it took. If it fails, so has the change.
+func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Entry, kept *shardpb.Undo, size int) {
 	if !u.outbox.holds(offset) {
 		u.close()
 	}
@@ -134,13 +175,18 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 	if u.check(e.UnmarshalVTUnsafe(raw)); e.Kind == shardpb.Kind_KIND_WRITE {
 		if e.Undo = u.undoOf(offset, e, in.First); raw == nil || e.Undo == nil {
 			u.check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.shardState.UndoFloor))
-			return nil, 0
+			return nil, nil, 0
 		}
-		raw = codec.Encode(e)
+		whole := e.Undo
+		if kept = u.forLedger(whole); kept != whole {
+			u.followed += whole.SizeVT()
+		}
+		e.Undo = kept
+		raw, e.Undo = codec.Encode(e), whole
 		u.outbox.from(offset)[0] = raw
 	}
 	size, u.followed = len(raw)+u.followed, 0
-	return e, size
+	return e, kept, size
 }
 
 // close stores the run that was being gone through. It has grown, and may now make several.

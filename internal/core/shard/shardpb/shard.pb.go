@@ -2397,10 +2397,13 @@ type Undo struct {
 	// the write that put it: an entry of the outbox or, once both are stranded, an item of the ledger.
 	Before [][]byte `protobuf:"bytes,1,rep,name=before,proto3" json:"before,omitempty"`
 	// The tenant's previous entry.
-	LastOrigin    homeportv1.Region `protobuf:"varint,2,opt,name=last_origin,json=lastOrigin,proto3,enum=homeport.v1.Region" json:"last_origin,omitempty"`
-	LastOffset    uint64            `protobuf:"varint,3,opt,name=last_offset,json=lastOffset,proto3" json:"last_offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastOrigin homeportv1.Region `protobuf:"varint,2,opt,name=last_origin,json=lastOrigin,proto3,enum=homeport.v1.Region" json:"last_origin,omitempty"`
+	LastOffset uint64            `protobuf:"varint,3,opt,name=last_offset,json=lastOffset,proto3" json:"last_offset,omitempty"`
+	// Set if the write is stranded, and overwrote more than the ledger shows. Its records then lack their documents, and this has a hash
+	// of each, or zero for one that had none.
+	DocumentHashes []uint64 `protobuf:"fixed64,4,rep,packed,name=document_hashes,json=documentHashes,proto3" json:"document_hashes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Undo) Reset() {
@@ -2452,6 +2455,13 @@ func (x *Undo) GetLastOffset() uint64 {
 		return x.LastOffset
 	}
 	return 0
+}
+
+func (x *Undo) GetDocumentHashes() []uint64 {
+	if x != nil {
+		return x.DocumentHashes
+	}
+	return nil
 }
 
 // Handover changes who owns a tenant, or creates it if was_epoch is zero.
@@ -4119,13 +4129,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"incompleteB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
-	"\x0e_was_max_bytes\"u\n" +
+	"\x0e_was_max_bytes\"\x9e\x01\n" +
 	"\x04Undo\x12\x16\n" +
 	"\x06before\x18\x01 \x03(\fR\x06before\x124\n" +
 	"\vlast_origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\n" +
 	"lastOrigin\x12\x1f\n" +
 	"\vlast_offset\x18\x03 \x01(\x04R\n" +
-	"lastOffset\"\x8b\x02\n" +
+	"lastOffset\x12'\n" +
+	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\x8b\x02\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +

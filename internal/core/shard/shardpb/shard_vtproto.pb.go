@@ -934,6 +934,11 @@ func (m *Undo) CloneVT() *Undo {
 		}
 		r.Before = tmpContainer
 	}
+	if rhs := m.DocumentHashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DocumentHashes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3796,6 +3801,15 @@ func (m *Undo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DocumentHashes) > 0 {
+		for iNdEx := len(m.DocumentHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DocumentHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DocumentHashes)*8))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.LastOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastOffset))
 		i--
@@ -6190,6 +6204,9 @@ func (m *Undo) SizeVT() (n int) {
 	}
 	if m.LastOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastOffset))
+	}
+	if len(m.DocumentHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DocumentHashes)*8)) + len(m.DocumentHashes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11818,6 +11835,58 @@ func (m *Undo) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DocumentHashes = append(m.DocumentHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DocumentHashes) == 0 {
+					m.DocumentHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DocumentHashes = append(m.DocumentHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DocumentHashes", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -20204,6 +20273,58 @@ func (m *Undo) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 4:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DocumentHashes = append(m.DocumentHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DocumentHashes) == 0 {
+					m.DocumentHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DocumentHashes = append(m.DocumentHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DocumentHashes", wireType)
 			}
 		default:
 			iNdEx = preIndex
