@@ -15,4 +15,4 @@ region takes over first. The ledger says `"complete": false` meanwhile.
 
 **The tests.** Those of `decisions_test.go`, in `internal/core` and in `internal/core/shard`.
 
-**What it cost.** A discard takes a round trip of the link, and is not acknowledged in a cut.
+**What it cost.** A discard takes a round trip of the link, and is not acknowledged in a cut. So `homeport stranded discard` now sends many of a tenant's at once. The console still sends them in turn.

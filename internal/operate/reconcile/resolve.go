@@ -3,6 +3,9 @@ package reconcile
 import (
 	"context"
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -24,8 +27,9 @@ const (
 )
 
 const (
-	tenantsAtOnce = 256
-	refusalsKept  = 10
+	tenantsAtOnce  = 256
+	refusalsKept   = 10
+	discardsInTurn = 16
 )
 
 // Tally counts what became of the writes.
@@ -54,7 +58,7 @@ func (c Choice) Resolve(ctx context.Context, cluster *client.Client, action Acti
 	)
 	working, inner := errgroup.WithContext(ctx)
 	working.SetLimit(tenantsAtOnce)
-	for tenant, ids := range c {
+	for tenant, ids := range c.runs(action) {
 		working.Go(func() error {
 			// Either region would do, but the other would add a round trip to each write in turn.
 			known, _ := cluster.Tenant(inner, tenant)
@@ -75,6 +79,23 @@ func (c Choice) Resolve(ctx context.Context, cluster *client.Client, action Acti
 	}
 	err := working.Wait()
 	return tally, err
+}
+
+// runs yields the ids that are to be decided one after another. Discards need no order, and each waits for the other
+// region, so a tenant's are split up.
+func (c Choice) runs(action Action) iter.Seq2[string, []string] {
+	if action != Discard {
+		return maps.All(c)
+	}
+	return func(yield func(string, []string) bool) {
+		for tenant, ids := range c {
+			for run := range slices.Chunk(ids, discardsInTurn) {
+				if !yield(tenant, run) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func resolve(ctx context.Context, cluster *client.Client, owner pb.Region, request *pb.ResolveRequest) (*pb.StrandedWrite, error) {
