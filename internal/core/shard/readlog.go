@@ -90,6 +90,9 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 	}
 	log := r.view.Log(q.Origin)
 	after := logCursor(log, q)
+	if q.Mark == "" && q.After == nil {
+		r.preferLeader() // A reader may begin at the end that it is told, and must not then be given what was acknowledged before it asked.
+	}
 	page := &pb.ReadLogResponse{End: log.End}
 	if after >= log.End {
 		r.answer, page.Mark = Early, r.markAt(q, after)
