@@ -14,7 +14,7 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
-// East gives the client's next write a lower seq than the one that it lost, under the same epoch.
+// East gives the client's next write a lower seq than the one that it lost.
 func TestTheGoClientReadsItsWritesAfterOldDisks(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, local.Options{ManualFailover: true})
@@ -59,6 +59,13 @@ func TestTheGoClientReadsItsWritesAfterOldDisks(t *testing.T) {
 	if !slices.ContainsFunc(losses, func(loss *pb.Loss) bool { return slices.Contains(loss.Tenants, eastShop) }) {
 		t.Errorf("no loss names the tenant: %v", losses)
 	}
+	harness.Eventually(t, "West has confirmed East's directory too", func() error { // or the cut would rightly leave East fenced
+		status, err := homeport.In(east).Status(ctx, &pb.StatusRequest{})
+		if err == nil && status.GetState() != "serving" {
+			return fmt.Errorf("it is %s", status.GetState())
+		}
+		return err
+	})
 
 	c.Must(c.Cut())
 	put("3")
