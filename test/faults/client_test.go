@@ -14,7 +14,7 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
-// East gives the client's next write a lower seq than the one that it lost.
+// East gives the client's next write a lower seq than the one that it lost, under a higher epoch.
 func TestTheGoClientReadsItsWritesAfterOldDisks(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, local.Options{ManualFailover: true})
@@ -69,15 +69,15 @@ func TestTheGoClientReadsItsWritesAfterOldDisks(t *testing.T) {
 
 	c.Must(c.Cut())
 	put("3")
-	if _, err := homeport.In(west).Get(ctx, eastShop, "note"); !errors.Is(err, client.ErrLost) {
-		t.Fatalf("the first read gave %v", err)
-	}
 	inCut, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	if record, err := homeport.In(west).Get(inCut, eastShop, "note"); err == nil {
 		t.Fatalf("West cannot have the last write, and showed %s", record.Value)
 	}
 	c.Must(c.Heal())
+	if _, err := homeport.In(west).Get(ctx, eastShop, "note"); !errors.Is(err, client.ErrLost) {
+		t.Fatalf("the first read that could be served gave %v", err)
+	}
 	if record, err := homeport.In(west).Get(ctx, eastShop, "note"); string(record.GetValue()) != "3" {
 		t.Fatalf("after the heal, West showed %v, %v", record, err)
 	}
