@@ -113,7 +113,7 @@ func (n *node) startCore(p *process.Process) (*core.Core, error) {
 	if n.clientTLS() {
 		url = "https://" + n.HTTP
 	}
-	watermark, err := shm.Map(c.Data, replica.WatermarkBytes)
+	watermark, err := shm.Map(c.Data, c.Cluster+"/"+c.Name, replica.WatermarkBytes)
 	if err != nil {
 		n.log.Warn("no memory outlives this process, so a restart of most of its cell will be reported as a possible loss", "error", err)
 	}

@@ -14,48 +14,81 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ownerSuffix names the symbolic link, beside each file, to the folder that the memory belongs to.
+// ownerSuffix names the symbolic link to a folder without which some memory may be freed.
 const ownerSuffix = ".owner"
 
-// Map returns the memory that belongs to a folder. It is all zeros the first time after a boot, and stays
-// mapped until the process ends. Only one process at a time may use a folder's memory.
-func Map(folder string, size int) ([]byte, error) {
-	folder, path, err := locate(folder)
+// Map returns the memory that belongs to a node and its folder. It is all zeros the first time after a boot, and stays
+// mapped until the process ends. The path alone would not do, since containers on one machine may all use the same.
+// Should even the node's name be the same, the second process is refused.
+func Map(folder, node string, size int) (_ []byte, err error) {
+	prefix, err := locate(folder)
 	if err != nil {
 		return nil, err
 	}
-	removeOrphans(filepath.Dir(path))
-	if err := os.Symlink(folder, path+ownerSuffix); err != nil && !errors.Is(err, fs.ErrExist) {
-		return nil, err
-	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	path := fmt.Sprintf("%s-%.16x", prefix, sha256.Sum256([]byte(node)))
+	// The descriptor is never closed, so that the lock lasts as long as the process.
+	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("opening %s: %w", path, err)
 	}
-	defer file.Close()
+	defer func() {
+		if err != nil {
+			err = errors.Join(fmt.Errorf("%s: %w", path, err), unix.Close(fd))
+		}
+	}()
+	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		return nil, fmt.Errorf("another process with this name and this path has it: %w", err)
+	}
 	// Writing past the end allocates the page now. On a full file system, a later store would be a SIGBUS.
-	if _, err := file.WriteAt([]byte{0}, int64(size)); err != nil {
+	if _, err := unix.Pwrite(fd, []byte{0}, int64(size)); err != nil {
 		return nil, err
 	}
-	return unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	return unix.Mmap(fd, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
 // Forget drops a folder's memory, as a boot would.
 func Forget(folder string) error {
-	_, path, err := locate(folder)
+	prefix, err := locate(folder)
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(path)
+	return remove(prefix)
 }
 
-// locate returns a folder's absolute path, and that of the file which holds its memory.
-func locate(folder string) (absolute, file string, err error) {
-	if absolute, err = filepath.Abs(folder); err != nil {
-		return "", "", err
+// FreeOnceGone lets a folder's memory be freed after its parent has been deleted, and frees that of earlier such folders.
+// It is for clusters that come and go on one machine. A node must not call it, since it may be in a container, from which
+// its neighbours' folders seem to be gone.
+func FreeOnceGone(folder, parent string) error {
+	prefix, err := locate(folder)
+	if err == nil {
+		parent, err = filepath.Abs(parent)
+	}
+	if err != nil {
+		return err
+	}
+	removeOrphans(filepath.Dir(prefix))
+	if err := os.Symlink(parent, prefix+ownerSuffix); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// locate returns how the paths of the files which hold a folder's memory begin.
+func locate(folder string) (prefix string, err error) {
+	absolute, err := filepath.Abs(folder)
+	if err != nil {
+		return "", err
 	}
 	dir, err := privateDir()
-	return absolute, filepath.Join(dir, fmt.Sprintf("%.16x", sha256.Sum256([]byte(absolute)))), err
+	return filepath.Join(dir, fmt.Sprintf("%.12x", sha256.Sum256([]byte(absolute)))), err
+}
+
+func remove(prefix string) (err error) {
+	files, _ := filepath.Glob(prefix + "-*") // the pattern is well formed
+	for _, file := range files {
+		err = errors.Join(err, os.RemoveAll(file))
+	}
+	return err
 }
 
 // privateDir returns this user's folder under root. Anyone may create names there, so it checks the owner.
@@ -79,7 +112,7 @@ func removeOrphans(dir string) {
 	links, _ := filepath.Glob(filepath.Join(dir, "*"+ownerSuffix)) // the pattern is well formed
 	for _, link := range links {
 		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
-			_ = errors.Join(os.Remove(strings.TrimSuffix(link, ownerSuffix)), os.Remove(link)) // another process may be first
+			_ = errors.Join(remove(strings.TrimSuffix(link, ownerSuffix)), os.Remove(link)) // another process may be first
 		}
 	}
 }
