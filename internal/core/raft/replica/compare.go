@@ -18,6 +18,7 @@ type comparison struct {
 	compared      bool
 	outsider      bool          // it is suspect and no voter, so it waits to be sent whole
 	vouched       bool          // another replica has gone on with it, on an operator's word
+	renamed       bool          // it had compared logs, and does so again only because its disk has a new ID (namesake.go)
 	unheard       []string      // the voters that it went on without
 	bestLog       position      // the best log that any voter reported
 	suspectedLoss suspectedLoss // its own
@@ -83,7 +84,7 @@ func (vf *verifier) compare() {
 		p = vf.picture()
 	}
 	present, enough := vf.quorumOf(p.voters)
-	if !vf.historian.holdsRestartID(p.restartID) && vf.log.last().index != 0 && (enough || p.running) {
+	if !vf.historian.holdsRestartID(p.restartID) && vf.log.last().index != 0 && (enough || p.running && !vf.renamed) {
 		vf.historian.noteFork(p.main)
 		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
 		return
@@ -137,6 +138,8 @@ func (vf *verifier) conclude(p picture, others []string) {
 	vf.bestLog, vf.unheard = bestLog, without(without(p.voters, vf.host.name), others...)
 	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked
 	suspectsLoss := vf.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
+	// The best log may have gone with its disk since the last comparison, which still ruled a loss out.
+	suspectsLoss = suspectsLoss || lossy && !vf.suspectedLoss.lossy
 	if vf.compared && !suspectsLoss {
 		return
 	}
@@ -150,7 +153,7 @@ func (vf *verifier) conclude(p picture, others []string) {
 	}
 	vf.logger().Debug("compared logs", "term", term, "best", bestLog.index, "last", vf.log.last().index, "suspects_loss", suspectsLoss)
 	vf.stopRaft()
-	vf.compared = true
+	vf.compared, vf.renamed = true, false
 	vf.log.adoptTerm(term)
 	vf.startRaft()
 	for _, node := range others {

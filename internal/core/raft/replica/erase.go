@@ -197,7 +197,10 @@ func (er *eraser) closeLog(why string) (next storedReplica, inherits bool) {
 	h := er.host
 	er.logger().Info("erasing the replica", "because", why)
 	er.erasing = true
-	h.watermark.disarm()
+	// A replica that has moved away leaves a log that says it has not caught up, or none. The node's others keep their proof.
+	if !er.verifier.unplaced() {
+		h.watermark.disarm()
+	}
 	er.snapshotter.abortIncoming()
 	er.stopRaft()
 	er.publish()

@@ -27,6 +27,7 @@ func (h *Host) reviewFitness() {
 	for _, g := range h.sorted {
 		// The directory's leader has little to do, and a new one costs the region a lease's renewal. So it may be slow.
 		own := handicap{diskFull: h.pressure.Load().OnReserve, slow: h.slow() && g.id != DirectoryGroup}
+		own.nearlyFull = h.pressure.Load().DiskFull && g.id != DirectoryGroup
 		if h.config.Handicap != nil {
 			own.linkFaults = h.config.Handicap(g.id)
 		}
@@ -42,7 +43,7 @@ func (h *Host) handicapsFor(p *peer) (list []*replicapb.Handicap) {
 	for _, g := range h.sorted {
 		if own := g.elector.fitness.handicap; (own != handicap{} || g.elector.fitness.lagging) && slices.Contains(g.placement, p.name) {
 			list = append(list, &replicapb.Handicap{
-				Group: uint32(g.id), DiskFull: own.diskFull, LinkFaults: own.linkFaults, Slow: own.slow, Lagging: g.elector.fitness.lagging,
+				Group: uint32(g.id), DiskFull: own.diskFull, NearlyFull: own.nearlyFull, LinkFaults: own.linkFaults, Slow: own.slow, Lagging: g.elector.fitness.lagging,
 			})
 		}
 	}
@@ -67,7 +68,7 @@ func (el *elector) candidateOn(p *peer) candidate {
 	declared := p.handicaps[el.id]
 	return candidate{
 		name: p.name, first: slices.Index(el.placement, p.name) == 0, lagging: declared.GetLagging(),
-		handicap: handicap{unable: p.stalled, diskFull: declared.GetDiskFull(), linkFaults: declared.GetLinkFaults(), slow: declared.GetSlow()},
+		handicap: handicap{unable: p.stalled, diskFull: declared.GetDiskFull(), nearlyFull: declared.GetNearlyFull(), linkFaults: declared.GetLinkFaults(), slow: declared.GetSlow()},
 	}
 }
 
@@ -135,7 +136,7 @@ func (el *elector) tendHandOver() bool {
 		el.returns, el.returnedAt = el.returns+1, h.now
 	}
 	el.logger().Info("handing over", "to", next.name, "because", string(why),
-		"disk_full", own.diskFull, "link_faults", own.linkFaults, "slow", own.slow)
+		"disk_full", own.diskFull || own.nearlyFull, "link_faults", own.linkFaults, "slow", own.slow)
 	el.beginHandOver(h.peer(next.name))
 	return true
 }

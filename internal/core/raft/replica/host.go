@@ -74,6 +74,7 @@ type Host struct {
 	logs       *logStore
 	syncer     syncer
 	watermark  watermark
+	disks      diskRecords
 	turnaround turnaround
 	rounds     *machine.Throttle
 	proposing  []*Group // in the next round
@@ -259,6 +260,7 @@ func (h *Host) tick() {
 	h.watchWorkers()
 	h.newlyUnfiled.run()
 	h.saveLargest()
+	h.tendDiskRecords()
 	h.armWatermark()
 	h.watchSpeed()
 	for _, g := range h.sorted {

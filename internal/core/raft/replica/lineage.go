@@ -95,7 +95,7 @@ func mainLine(replicas []*replicapb.Report) (main *replicapb.Report) {
 		for _, r := range replicas {
 			switch restartID := lastRestartID(r.Lineage); {
 			case restartID != 0 && !slices.Contains(candidate.Lineage, restartID):
-			case r.Suspect:
+			case r.Suspect && !r.Renamed:
 				support++
 			default:
 				support += len(replicas)

@@ -86,7 +86,7 @@ func (p *peer) flush() {
 func (h *Host) receiveBatch(from machine.Sender, body []byte) {
 	d := decoder{rest: body}
 	p := h.peers[raftID(from.Name)]
-	if p == nil || p.bootID != from.BootID || d.fixed() != h.m.Self().BootID {
+	if p == nil || p.bootID != from.BootID || !p.admitsUs || d.fixed() != h.m.Self().BootID {
 		return
 	}
 	p.hear()

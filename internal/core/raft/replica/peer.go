@@ -24,6 +24,11 @@ type peer struct {
 	address machine.Peer
 	bootID  uint64
 
+	// heardAt is where that boot runs. admitsUs says that it has recorded this node's disk, and has told of the disks
+	// that it knows since this process started. hasAdmittedUs says that any boot ever has. See namesake.go.
+	heardAt                 machine.Peer
+	admitsUs, hasAdmittedUs bool
+
 	heard      bool // lately
 	hearsUs    bool
 	stalled    bool
@@ -109,12 +114,13 @@ func (p *peer) heartbeat() {
 			p.address = address
 		}
 	}
-	if p.address == (machine.Peer{}) {
+	if p.address == (machine.Peer{}) || h.outdated() {
 		return
 	}
 	heartbeat := &replicapb.NodeHeartbeat{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
 	heartbeat.TurnaroundUs, heartbeat.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
 	heartbeat.Clock = int64(h.m.Now())
+	heartbeat.Disk, heartbeat.PeerDisks = h.disksToTell()
 	if p.heard && !p.clogged {
 		heartbeat.Hears, heartbeat.Echo, heartbeat.Standings = p.bootID, int64(p.standings.clock), h.standingsFor(p)
 	}
@@ -133,11 +139,11 @@ func (h *Host) receiveNodeHeartbeat(from machine.Sender, body []byte) {
 		}
 		return
 	}
-	if from.BootID != p.bootID {
-		p.reborn(from.BootID)
-	}
 	if heartbeat.Wanted {
 		p.askedUntil = h.now + wantedFor
+	}
+	if !p.admits(from, &heartbeat) {
+		return
 	}
 	p.turnaround = time.Duration(heartbeat.TurnaroundUs) * time.Microsecond
 	p.hearHandicaps(heartbeat.Handicaps)
@@ -147,19 +153,19 @@ func (h *Host) receiveNodeHeartbeat(from machine.Sender, body []byte) {
 	wasSilent := !p.heard
 	p.noteMessage(h.now)
 	p.lastNodeHeartbeat = h.now
-	p.update(true, heartbeat.Hears == h.m.Self().BootID)
+	p.update(true, p.admitsUs && heartbeat.Hears == h.m.Self().BootID)
 	if wasSilent {
 		p.heartbeat()
 	}
 }
 
-// reborn notes that the peer is a new process, whose disk may hold less than the last one's did.
+// reborn notes that the peer is a new process, whose disk may hold less than the last one's did. Zero stands for none.
 func (p *peer) reborn(bootID uint64) {
 	h := p.host
 	// Answers to the old boot must be out of Raft, and marked as its, before the new one is known.
 	h.turn()
 	p.update(false, false)
-	p.bootID, p.link, p.punctuality = bootID, link{}, punctuality{}
+	p.bootID, p.admitsUs, p.link, p.punctuality = bootID, false, link{}, punctuality{}
 	for _, g := range h.sorted {
 		delete(g.verifier.reports, p.name)
 		if g.lead != nil {

@@ -98,6 +98,8 @@ func (lm *logMender) finishRescue() {
 	}
 	lm.log.setKept(kept)
 	lm.rescue = rescue{}
+	lm.host.syncer.request() // which frees the segments, if nothing is left to keep
+	lm.host.turnSoon()
 }
 
 func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {

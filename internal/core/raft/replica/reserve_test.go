@@ -44,7 +44,7 @@ func TestANodeOnItsReserveLeadsOnlyIfNoOtherCan(t *testing.T) {
 	c.Run(2 * time.Second)
 	setFree(a, 0)
 	c.Run(10 * time.Second)
-	expect(true, true) // or whatever is filling the disk would take that too
+	expect(true, false) // it keeps the reserve, or whatever is filling the disk would take that too
 	restartFull(a)
 	expect(false, false)
 	restartFull(c.node("b"), c.node("c"))

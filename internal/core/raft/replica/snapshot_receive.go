@@ -32,7 +32,7 @@ type incoming struct {
 
 func (h *Host) receiveTransfer(from machine.Sender, body []byte) {
 	t, p := &replicapb.Transfer{}, h.peers[raftID(from.Name)]
-	if t.UnmarshalVT(body) != nil || p == nil || p.bootID != from.BootID || t.ToBootId != h.m.Self().BootID {
+	if t.UnmarshalVT(body) != nil || p == nil || p.bootID != from.BootID || !p.admitsUs || t.ToBootId != h.m.Self().BootID {
 		return
 	}
 	switch g := h.groups[GroupID(t.Group)]; {

@@ -19,6 +19,8 @@ type handicap struct {
 	unable bool
 	// diskFull says that it would refuse every client's write (reserve.go).
 	diskFull bool
+	// nearlyFull says that it would refuse all but deletes (pressure.go).
+	nearlyFull bool
 	// linkFaults counts its troubles in reaching the other region (Config.Handicap).
 	linkFaults uint32
 	// slow says that its syncs take much longer than a peer's, or did when it last led (slow.go).
@@ -29,6 +31,7 @@ func (h handicap) compare(other handicap) int {
 	return cmp.Or(
 		compareFaults(h.unable, other.unable),
 		compareFaults(h.diskFull, other.diskFull),
+		compareFaults(h.nearlyFull, other.nearlyFull),
 		cmp.Compare(h.linkFaults, other.linkFaults),
 		compareFaults(h.slow, other.slow),
 	)

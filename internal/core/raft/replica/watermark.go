@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"bytes"
 	"encoding/binary"
 	"slices"
 
@@ -9,7 +8,7 @@ import (
 )
 
 // WatermarkBytes is the length of Config.Watermark.
-const WatermarkBytes = 16
+const WatermarkBytes = 24
 
 // A disk cannot show that it is current: a copy taken before the last write looks exactly like a disk
 // whose process died before that write. The proof must be kept somewhere else.
@@ -21,26 +20,31 @@ const WatermarkBytes = 16
 // Position alone would not do. Suppose that a backup is restored and runs to position 20, and that the
 // original disk, which had reached 30, is then put back: it passes 20, and lacks the backup's writes. So
 // a disk that is not proved current gets a new random name, and the watermark holds the name too.
+//
+// The proof speaks only of what ran with this memory. That the node has not run elsewhere meanwhile is for its peers to say (namesake.go).
 type watermark struct {
-	// memory holds the disk's name, or zeros while the watermark proves nothing, and then the position.
+	// memory holds the disk's name, or zeros while the watermark proves nothing, then the position, and then the revision of the disk records.
 	memory []byte
-	name   []byte
+	name   uint64
 	// armsAfter is the sync after which the watermark can be armed, or zero if none is awaited.
 	armsAfter uint64
 }
 
-const diskNameBytes = 8
+// Where the memory's second and third numbers begin.
+const diskNameBytes, revisionAt = 8, 16
 
 func (l location) position() uint64 { return uint64(l.segment)<<32 | uint64(l.offset) }
 
 // openWatermark reports whether the replicas that were just read hold all that this node ever acknowledged.
 func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
-	w, path := &h.watermark, h.folder.path(diskNameFile)
+	w := &h.watermark
 	if w.memory = h.config.Watermark; w.memory == nil {
 		w.memory = make([]byte, WatermarkBytes)
 	}
-	w.name, _ = durable.ReadFile(h.config.FS, path) // a disk without a name is not proved current
+	h.loadDiskRecords()
+	w.name = h.ownDisk().name // a disk without one is not proved current
 	reaches := h.logs.replayed.position() >= binary.LittleEndian.Uint64(w.memory[diskNameBytes:])
+	reaches = reaches && h.disks.saved >= binary.LittleEndian.Uint64(w.memory[revisionAt:])
 	if w.armed() && reaches && !slices.ContainsFunc(replicas, func(c storedReplica) bool { return c.shortened }) {
 		return true
 	}
@@ -57,21 +61,23 @@ func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 		}
 		synced()
 	}
-	w.disarm()
-	w.name = binary.LittleEndian.AppendUint64(nil, h.m.Random()|1)
-	if err := durable.WriteFile(h.config.FS, path, w.name); err != nil {
-		h.m.Log().Warn("the next start will be unable to prove that this disk is current", "error", err)
-	}
+	h.renameDisk(h.ownDisk())
+	h.savedDiskRecords(h.disks.revision, durable.WriteFile(h.config.FS, h.folder.path(diskNameFile), h.disks.encode()))
 	return false
 }
 
-func (w *watermark) armed() bool { return bytes.Equal(w.memory[:diskNameBytes], w.name) }
+func (w *watermark) armed() bool { return !w.blank() && binary.LittleEndian.Uint64(w.memory) == w.name }
 
 func (w *watermark) blank() bool { return binary.LittleEndian.Uint64(w.memory) == 0 }
 
 // raise records that the log is durable up to a location.
 func (w *watermark) raise(to location) {
 	binary.LittleEndian.PutUint64(w.memory[diskNameBytes:], to.position())
+}
+
+// noteRevision records that the disk records are durable up to a revision.
+func (w *watermark) noteRevision(revision uint64) {
+	binary.LittleEndian.PutUint64(w.memory[revisionAt:], revision)
 }
 
 // disarm must be called whenever a replica may lack something that this node once acknowledged.
@@ -92,7 +98,7 @@ func (h *Host) armWatermark() {
 		w.armsAfter = h.syncer.request()
 		h.turnSoon()
 	case h.syncer.durable >= w.armsAfter:
-		copy(w.memory, w.name)
+		binary.LittleEndian.PutUint64(w.memory, w.name)
 	}
 }
 

@@ -125,7 +125,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15, 0}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17, 0}
 }
 
 // Membership is a group's members, by node name.
@@ -674,6 +674,8 @@ type Report struct {
 	Intact bool `protobuf:"varint,30,opt,name=intact,proto3" json:"intact,omitempty"`
 	// Its disk holds all of that if an operator's standing word is true. See absent.go.
 	PresumedIntact bool `protobuf:"varint,31,opt,name=presumed_intact,json=presumedIntact,proto3" json:"presumed_intact,omitempty"`
+	// It is suspect, but was running until its disk took a new ID. See namesake.go.
+	Renamed bool `protobuf:"varint,35,opt,name=renamed,proto3" json:"renamed,omitempty"`
 	// It has values that it cannot read, or stand-ins, so a replica that the group has left is still needed.
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// From a leader to a node that is no member: what its state has. See Auditor.
@@ -835,6 +837,13 @@ func (x *Report) GetPresumedIntact() bool {
 	return false
 }
 
+func (x *Report) GetRenamed() bool {
+	if x != nil {
+		return x.Renamed
+	}
+	return false
+}
+
 func (x *Report) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
@@ -882,7 +891,12 @@ type NodeHeartbeat struct {
 	Clock int64 `protobuf:"varint,20,opt,name=clock,proto3" json:"clock,omitempty"`
 	Echo  int64 `protobuf:"varint,21,opt,name=echo,proto3" json:"echo,omitempty"`
 	// Of the groups that it shares with the receiver, those in which it has compared logs.
-	Standings     []*Standing `protobuf:"bytes,22,rep,name=standings,proto3" json:"standings,omitempty"`
+	Standings []*Standing `protobuf:"bytes,22,rep,name=standings,proto3" json:"standings,omitempty"`
+	// The sender's own disk, and the latest that it knows of each of its peers. See namesake.go.
+	Disk      *Disk   `protobuf:"bytes,30,opt,name=disk,proto3" json:"disk,omitempty"`
+	PeerDisks []*Disk `protobuf:"bytes,31,rep,name=peer_disks,json=peerDisks,proto3" json:"peer_disks,omitempty"`
+	// This only answers a heartbeat from an earlier disk than the latest, and has nothing but peer_disks.
+	Refusal       bool `protobuf:"varint,32,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -980,6 +994,150 @@ func (x *NodeHeartbeat) GetStandings() []*Standing {
 	return nil
 }
 
+func (x *NodeHeartbeat) GetDisk() *Disk {
+	if x != nil {
+		return x.Disk
+	}
+	return nil
+}
+
+func (x *NodeHeartbeat) GetPeerDisks() []*Disk {
+	if x != nil {
+		return x.PeerDisks
+	}
+	return nil
+}
+
+func (x *NodeHeartbeat) GetRefusal() bool {
+	if x != nil {
+		return x.Refusal
+	}
+	return false
+}
+
+// Disk is the ID under which a disk stands for a node. The later of two has the higher generation, or else the higher name.
+type Disk struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Node       string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Name       uint64                 `protobuf:"fixed64,3,opt,name=name,proto3" json:"name,omitempty"`
+	// In a heartbeat: the sender hears the process that runs on it.
+	Heard         bool `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Disk) Reset() {
+	*x = Disk{}
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Disk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Disk) ProtoMessage() {}
+
+func (x *Disk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Disk.ProtoReflect.Descriptor instead.
+func (*Disk) Descriptor() ([]byte, []int) {
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Disk) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *Disk) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *Disk) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Disk) GetHeard() bool {
+	if x != nil {
+		return x.Heard
+	}
+	return false
+}
+
+// Disks is the file in which a node keeps its own disk's ID, and the latest of each other node.
+type Disks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Latest        []*Disk                `protobuf:"bytes,2,rep,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Disks) Reset() {
+	*x = Disks{}
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Disks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Disks) ProtoMessage() {}
+
+func (x *Disks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Disks.ProtoReflect.Descriptor instead.
+func (*Disks) Descriptor() ([]byte, []int) {
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Disks) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Disks) GetLatest() []*Disk {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
+}
+
 // Standing is where a replica stands in its group. See current.go.
 type Standing struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -999,7 +1157,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1169,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1182,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Standing) GetGroup() uint32 {
@@ -1084,13 +1242,14 @@ type Handicap struct {
 	DiskFull      bool                   `protobuf:"varint,3,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	Slow          bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`
 	Lagging       bool                   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	NearlyFull    bool                   `protobuf:"varint,15,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handicap) Reset() {
 	*x = Handicap{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1261,7 @@ func (x *Handicap) String() string {
 func (*Handicap) ProtoMessage() {}
 
 func (x *Handicap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1274,7 @@ func (x *Handicap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
 func (*Handicap) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Handicap) GetGroup() uint32 {
@@ -1153,6 +1312,13 @@ func (x *Handicap) GetLagging() bool {
 	return false
 }
 
+func (x *Handicap) GetNearlyFull() bool {
+	if x != nil {
+		return x.NearlyFull
+	}
+	return false
+}
+
 // RollCall asks a node which of the sender's groups it follows.
 type RollCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1162,7 +1328,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1340,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1353,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 // RollAnswer lists those groups, and the term of each.
@@ -1201,7 +1367,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1379,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1392,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -1261,7 +1427,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1439,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1452,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -1385,7 +1551,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1563,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1576,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Offer) GetRecoveryGeneration() *RecoveryGeneration {
@@ -1472,7 +1638,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1650,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1663,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -1547,7 +1713,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1725,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1738,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -1608,7 +1774,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1786,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1799,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairRequest) GetGroup() uint32 {
@@ -1697,7 +1863,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1875,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1888,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PieceRequest) GetStart() []byte {
@@ -1761,7 +1927,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1939,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1952,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Piece) GetPairs() []byte {
@@ -1821,7 +1987,7 @@ type ProposalID struct {
 
 func (x *ProposalID) Reset() {
 	*x = ProposalID{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1999,7 @@ func (x *ProposalID) String() string {
 func (*ProposalID) ProtoMessage() {}
 
 func (x *ProposalID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2012,7 @@ func (x *ProposalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
 func (*ProposalID) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ProposalID) GetIndex() uint64 {
@@ -1877,7 +2043,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1889,7 +2055,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1902,7 +2068,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -1962,7 +2128,7 @@ type RepairReply struct {
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2140,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2153,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -2112,7 +2278,7 @@ type GapRequest struct {
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2290,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2303,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -2222,7 +2388,7 @@ type GivenUp struct {
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2400,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2413,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GivenUp) GetEntry() *Position {
@@ -2283,7 +2449,7 @@ type GapReply struct {
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2461,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2474,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -2413,7 +2579,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xd6\x05\n" +
+	"heirNonces\"\xf0\x05\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -2436,10 +2602,11 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
 	"\x06intact\x18\x1e \x01(\bR\x06intact\x12'\n" +
 	"\x0fpresumed_intact\x18\x1f \x01(\bR\x0epresumedIntact\x12\x18\n" +
+	"\arenamed\x18# \x01(\bR\arenamed\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x12\x1a\n" +
 	"\bholdings\x18F \x01(\fR\bholdings\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
-	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedJ\x04\b)\x10*\"\xb6\x02\n" +
+	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedJ\x04\b)\x10*\"\xb3\x03\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -2449,7 +2616,21 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\thandicaps\x18\x06 \x03(\v2\x1a.homeport.replica.HandicapR\thandicaps\x12\x14\n" +
 	"\x05clock\x18\x14 \x01(\x03R\x05clock\x12\x12\n" +
 	"\x04echo\x18\x15 \x01(\x03R\x04echo\x128\n" +
-	"\tstandings\x18\x16 \x03(\v2\x1a.homeport.replica.StandingR\tstandings\"\xd0\x01\n" +
+	"\tstandings\x18\x16 \x03(\v2\x1a.homeport.replica.StandingR\tstandings\x12*\n" +
+	"\x04disk\x18\x1e \x01(\v2\x16.homeport.replica.DiskR\x04disk\x125\n" +
+	"\n" +
+	"peer_disks\x18\x1f \x03(\v2\x16.homeport.replica.DiskR\tpeerDisks\x12\x18\n" +
+	"\arefusal\x18  \x01(\bR\arefusal\"d\n" +
+	"\x04Disk\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\x06R\x04name\x12\x14\n" +
+	"\x05heard\x18\x04 \x01(\bR\x05heard\"S\n" +
+	"\x05Disks\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12.\n" +
+	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\xd0\x01\n" +
 	"\bStanding\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12/\n" +
 	"\x13recovery_generation\x18\x02 \x01(\x04R\x12recoveryGeneration\x12\x12\n" +
@@ -2458,14 +2639,16 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
 	"\amissing\x18\x06 \x03(\tR\amissing\x12\x1d\n" +
 	"\n" +
-	"restart_id\x18\a \x01(\aR\trestartId\"\x8c\x01\n" +
+	"restart_id\x18\a \x01(\aR\trestartId\"\xad\x01\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vlink_faults\x18\x02 \x01(\rR\n" +
 	"linkFaults\x12\x1b\n" +
 	"\tdisk_full\x18\x03 \x01(\bR\bdiskFull\x12\x12\n" +
 	"\x04slow\x18\x04 \x01(\bR\x04slow\x12\x18\n" +
-	"\alagging\x18\x05 \x01(\bR\alagging\"\n" +
+	"\alagging\x18\x05 \x01(\bR\alagging\x12\x1f\n" +
+	"\vnearly_full\x18\x0f \x01(\bR\n" +
+	"nearlyFull\"\n" +
 	"\n" +
 	"\bRollCall\":\n" +
 	"\n" +
@@ -2589,7 +2772,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP() []byt
 }
 
 var file_internal_core_raft_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(Kept_Reason)(0),           // 0: homeport.replica.Kept.Reason
 	(Reply_Verdict)(0),         // 1: homeport.replica.Reply.Verdict
@@ -2601,23 +2784,25 @@ var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(*RecoveryGeneration)(nil), // 7: homeport.replica.RecoveryGeneration
 	(*Report)(nil),             // 8: homeport.replica.Report
 	(*NodeHeartbeat)(nil),      // 9: homeport.replica.NodeHeartbeat
-	(*Standing)(nil),           // 10: homeport.replica.Standing
-	(*Handicap)(nil),           // 11: homeport.replica.Handicap
-	(*RollCall)(nil),           // 12: homeport.replica.RollCall
-	(*RollAnswer)(nil),         // 13: homeport.replica.RollAnswer
-	(*Transfer)(nil),           // 14: homeport.replica.Transfer
-	(*Offer)(nil),              // 15: homeport.replica.Offer
-	(*Chunk)(nil),              // 16: homeport.replica.Chunk
-	(*Reply)(nil),              // 17: homeport.replica.Reply
-	(*RepairRequest)(nil),      // 18: homeport.replica.RepairRequest
-	(*PieceRequest)(nil),       // 19: homeport.replica.PieceRequest
-	(*Piece)(nil),              // 20: homeport.replica.Piece
-	(*ProposalID)(nil),         // 21: homeport.replica.ProposalID
-	(*Wanted)(nil),             // 22: homeport.replica.Wanted
-	(*RepairReply)(nil),        // 23: homeport.replica.RepairReply
-	(*GapRequest)(nil),         // 24: homeport.replica.GapRequest
-	(*GivenUp)(nil),            // 25: homeport.replica.GivenUp
-	(*GapReply)(nil),           // 26: homeport.replica.GapReply
+	(*Disk)(nil),               // 10: homeport.replica.Disk
+	(*Disks)(nil),              // 11: homeport.replica.Disks
+	(*Standing)(nil),           // 12: homeport.replica.Standing
+	(*Handicap)(nil),           // 13: homeport.replica.Handicap
+	(*RollCall)(nil),           // 14: homeport.replica.RollCall
+	(*RollAnswer)(nil),         // 15: homeport.replica.RollAnswer
+	(*Transfer)(nil),           // 16: homeport.replica.Transfer
+	(*Offer)(nil),              // 17: homeport.replica.Offer
+	(*Chunk)(nil),              // 18: homeport.replica.Chunk
+	(*Reply)(nil),              // 19: homeport.replica.Reply
+	(*RepairRequest)(nil),      // 20: homeport.replica.RepairRequest
+	(*PieceRequest)(nil),       // 21: homeport.replica.PieceRequest
+	(*Piece)(nil),              // 22: homeport.replica.Piece
+	(*ProposalID)(nil),         // 23: homeport.replica.ProposalID
+	(*Wanted)(nil),             // 24: homeport.replica.Wanted
+	(*RepairReply)(nil),        // 25: homeport.replica.RepairReply
+	(*GapRequest)(nil),         // 26: homeport.replica.GapRequest
+	(*GivenUp)(nil),            // 27: homeport.replica.GivenUp
+	(*GapReply)(nil),           // 28: homeport.replica.GapReply
 }
 var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: homeport.replica.Applied.membership:type_name -> homeport.replica.Membership
@@ -2631,28 +2816,31 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	7,  // 8: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
 	2,  // 9: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
 	2,  // 10: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
-	11, // 11: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
-	10, // 12: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
-	15, // 13: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	16, // 14: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	17, // 15: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	7,  // 16: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 17: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	22, // 18: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 19: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	22, // 20: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	21, // 21: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	19, // 22: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	21, // 23: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 24: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	20, // 25: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	25, // 26: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	4,  // 27: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 11: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
+	12, // 12: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
+	10, // 13: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
+	10, // 14: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
+	10, // 15: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
+	17, // 16: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	18, // 17: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	19, // 18: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	7,  // 19: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 20: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	24, // 21: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 22: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	24, // 23: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	23, // 24: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	21, // 25: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	23, // 26: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 27: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	22, // 28: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	27, // 29: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	4,  // 30: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }
@@ -2660,7 +2848,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 	if File_internal_core_raft_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -2671,7 +2859,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
