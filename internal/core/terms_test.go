@@ -23,7 +23,10 @@ func newWithForgottenTerm(t *testing.T) *cluster {
 	c.create("acme", east)
 	c.create("bolt", west)
 	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })
-	c.Run(4 * time.Second) // East's lease lapses, so it leaves a term out
+	// East's lease lapses, so it leaves a term out. It must decide before it hears of West's takeover.
+	c.RunUntil(4*time.Second, func() bool {
+		return !slices.ContainsFunc(c.nodes[east], func(n *node) bool { return n.core.Vitals().HoldsLease })
+	})
 	c.must(east, confirmWitnessStoppedToo(west))
 	c.eventually("West's shards rejoin", func() bool {
 		return !slices.ContainsFunc(c.status(west).Shards, func(s *pb.ShardStatus) bool { return s.Ruler != east || !s.Settled })

@@ -78,10 +78,14 @@ func (rc *recovery) confirm(c *change) {
 
 // Judge returns what a shard must do when it reconciles with its peer shard.
 func Judge(a *ownership.ShardState, m *shardpb.Reconcile) ownership.Verdict {
+	judge := a.Reconcile
 	if m.UndoLost {
-		return a.ReconcileWithoutUndo(m.PeerShard, m.Echo == a.Incarnation)
+		judge = a.ReconcileWithoutUndo
 	}
-	return a.Reconcile(m.PeerShard, m.Echo == a.Incarnation)
+	if verdict := judge(m.PeerShard, m.Echo == a.Incarnation); verdict != ownership.TakeOver || !m.OldLeaseMayRun {
+		return verdict
+	}
+	return ownership.CarryOn
 }
 
 // reconcile acts on the peer shard's state. The leader proposed it because it called for something, but it is

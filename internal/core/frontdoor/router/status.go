@@ -139,6 +139,10 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(standing.Waiting || shards["waiting"] > 0, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
 	raise(standing.Waiting && !standing.LinkUp, "if %[2]s may have taken over, do not vouch for the region %[1]s; if %[2]s is down, "+
 		"see `homeport vouch disks` and then `homeport failover --confirm-down`", here, other)
+	raise(standing.Stranger, "%[2]s has been founded again on other machines, and %[1]s ignores those until it has taken over from the earlier ones; "+
+		"start the earlier ones, or if they are down and no witness votes, see `homeport failover --confirm-down`", here, other)
+	raise(standing.Disowned, "%[2]s knows another directory of %[1]s than this one, and gives this one no lease; "+
+		"do not vouch for %[1]s unless that directory's machines are stopped for good", here, other)
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
 	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.fence.unconfirmed(),
 		"%s has lost its lease since it took over, and no witness renews it; if %s is still down and has not taken over in turn, see `homeport vouch`; "+

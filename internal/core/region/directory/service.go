@@ -155,6 +155,18 @@ func (s *Service) Leader() (machine.Peer, bool) {
 // Status returns that of this node's replica of the directory. It is zero if the node has none.
 func (s *Service) Status() replica.Status { return s.status }
 
+// VoterAddresses returns where the voters of this node's replica of the directory are, sorted.
+func (s *Service) VoterAddresses() (addresses []string) {
+	own, _ := s.bootstrapper.ownReplica()
+	for _, name := range own.Voters {
+		if peer, known := s.Resolve(name); known {
+			addresses = append(addresses, peer.Address)
+		}
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
 // Restart returns the last applied restart in which the directory may have lost entries.
 func (s *Service) Restart() replica.Restart {
 	if s.state == nil || s.state.counters.RestartNonce == 0 {

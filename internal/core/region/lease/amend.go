@@ -58,6 +58,9 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	if a := k.amendSettings(now, c); a != nil {
 		return a
 	}
+	if a := k.amendFounding(now, c); a != nil {
+		return a
+	}
 	switch {
 	case k.order != nil && !k.order.rehearsed:
 		return &amendment{leaseRecord: c, rehearses: k.order}

@@ -48,6 +48,7 @@ type keeper struct {
 	// wordProposed is when the takeover on an operator's word that is being committed was proposed, or zero. See requests.go.
 	wordProposed machine.Instant
 
+	foundings
 	settling
 	epochBumping
 	wishes
@@ -85,6 +86,7 @@ func (k *keeper) observe(now machine.Instant, c *leasepb.LeaseRecord, incarnatio
 	if c != k.leaseRecord && !proto.Equal(c.GetSettings(), k.leaseRecord.GetSettings()) {
 		k.settingsChanged = now
 	}
+	k.observeFounding(now, c)
 	k.founding = (k.founding || c.GetIncarnation() == 0) && k.share.expires == 0
 	k.leaseRecord, k.incarnation = c, incarnation
 	k.share.learn(c.GetFailoverTerm())
@@ -117,6 +119,8 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 	ask := &leasepb.Ask{
 		LeaseRecord: k.leaseRecord,
 		Waiting:     k.waiting(),
+		Founding:    k.ownFounding(),
+		RemoteEcho:  k.remoteStamp,
 		Deaf:        now.Sub(max(k.awake, k.remoteHeard, k.witnessHeard)) >= k.config.Length.Gap(),
 		VoteRequest: k.voteRequest(now),
 		Echo:        k.witness.GetStamp(),
@@ -146,6 +150,9 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	k.share.learn(theirs)
 	k.share.learnShardsTerm(ask.GetLeaseRecord().GetShardsTerm())
 	best := k.share.failoverTerm
+	if !k.dealsWith(ask.GetFounding().GetIncarnation()) {
+		return &leasepb.RegionAnswer{Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(), Waiting: k.waiting(), Disowns: true}
+	}
 	// An asker that has missed a failover term would take the lease for the term it knows, and acknowledge
 	// writes that were stranded since.
 	granted := k.concedes() && !ask.GetWaiting() && !best.Outranks(theirs)
@@ -160,6 +167,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
 		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
 		Settings: k.leaseRecord.GetSettings(),
+		Founding: k.ownFounding(), Waiting: k.waiting(),
 	}
 }
 
@@ -168,6 +176,9 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 	k.share.learn(a.GetFailoverTerm())
 	asked := machine.Instant(a.GetAsked().GetInstant())
 	if asked < k.began {
+		return
+	}
+	if !k.counts(asked, a) {
 		return
 	}
 	if asked >= k.remoteHeard {
@@ -222,7 +233,7 @@ func (k *keeper) witnessUp(now machine.Instant) bool {
 }
 
 func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
-	return &leasepb.Bulletin{
+	return k.foundingNews(now, &leasepb.Bulletin{
 		OldLeaseExpired: !k.waiting() && !k.share.failoverTerm.Follows(k.leaseRecord.GetFailoverTerm()) && k.isSurvivor() && now >= k.outstanding,
 		Waiting:         k.waiting(),
 		Vouched:         !k.waiting() && k.leaseRecord.GetVouched(),
@@ -233,5 +244,5 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		EpochBumpOwed:   k.leaseRecord.GetEpochBumpOwed(),
 		Settings:        k.leaseRecord.GetSettings(),
 		WordHeldUp:      k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,
-	}
+	})
 }

@@ -29,6 +29,8 @@ type leadership struct {
 
 	// remoteLeader is who last answered for the other region.
 	remoteLeader machine.Peer
+	// newcomer is who last spoke for another founding of that region.
+	newcomer machine.Peer
 	// told is the news that the nodes were last nudged about.
 	told *leasepb.Share
 
@@ -89,6 +91,7 @@ func (l *leadership) afterBarrier(f func()) {
 // otherwise take grants from a boot of the witness that has been replaced too.
 func (l *leadership) beat() {
 	s, asked := l.s, l.s.m.Now()
+	l.keeper.seats = s.directory.VoterAddresses()
 	l.keeper.proposed, l.keeper.allProposed = s.proposals.of(s.directory.Near(), asked)
 	l.afterBarrier(func() {
 		now := s.m.Now()
@@ -110,10 +113,21 @@ func (l *leadership) remoteTargets(now machine.Instant) []machine.Peer {
 		return []machine.Peer{l.remoteLeader}
 	}
 	peers := directoryPeers(l.s.directory.Remote())
-	if l.remoteLeader.Address != "" && !slices.Contains(peers, l.remoteLeader) {
-		peers = append(peers, l.remoteLeader)
+	for _, peer := range []machine.Peer{l.remoteLeader, l.newcomer} {
+		if peer.Address != "" && !slices.Contains(peers, peer) {
+			peers = append(peers, peer)
+		}
 	}
 	return peers
+}
+
+// noteRemote remembers where an incarnation of the other region's directory is led.
+func (l *leadership) noteRemote(leader machine.Peer, incarnation uint64) {
+	if l.keeper.dealsWith(incarnation) {
+		l.remoteLeader = leader
+	} else {
+		l.newcomer = leader
+	}
 }
 
 // receive takes a message only from the site that may send its kind.
@@ -122,16 +136,20 @@ func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
 	fromRemote := from.Site.Region() == k.region.Other()
 	switch {
 	case fromRemote && e.GetAsk() != nil:
-		l.remoteLeader = from.Peer
+		l.noteRemote(from.Peer, e.GetAsk().GetFounding().GetIncarnation())
+		if echo := e.GetAsk().GetRemoteEcho(); s.stamped(echo) {
+			k.hearFounding(machine.Instant(echo.GetInstant()), e.GetAsk().GetFounding(), e.GetAsk().GetWaiting())
+		}
 		l.afterBarrier(func() {
 			if k.leaseRecord.GetSettings() == nil {
 				return // the other region must not go on before it can compare them with its own
 			}
 			answer := k.answer(s.m.Now(), e.GetAsk())
+			answer.Stamp = s.stamp(s.m.Now())
 			s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_RegionAnswer{RegionAnswer: answer}})
 		})
 	case fromRemote && s.stamped(e.GetRegionAnswer().GetAsked()):
-		l.remoteLeader = from.Peer
+		l.noteRemote(from.Peer, e.GetRegionAnswer().GetFounding().GetIncarnation())
 		k.hearRegion(e.GetRegionAnswer())
 	case from.Site == machine.Witness && s.stamped(e.GetWitnessAnswer().GetAsked()):
 		k.hearWitness(s.m.Now(), e.GetWitnessAnswer())

@@ -12,6 +12,7 @@
 //   - A region that has been down writes again only on a grant from the other or from the witness, or on an operator's word.
 //   - A leader asks and grants only after a quorum read, and every decision is a compare-and-swap of
 //     one document, the lease record.
+//   - A region deals with one founding of the other at a time, and the witness with none that was replaced.
 //   - Every message carries the sender's failover term, and nothing is granted to one that is behind.
 //
 // The rules are in share, link and keeper, which do no I/O. Service and leadership are their shell.
@@ -103,7 +104,7 @@ func (s *Service) Standing() Standing {
 		OldLeaseExpired: bulletin.GetOldLeaseExpired(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(), VouchedAt: v.share.vouchedAt,
 		Absent: bulletin.GetAbsent(), EpochBumps: failoverTerm.GetEpochBumps(), EpochBumpOwed: bulletin.GetEpochBumpOwed(), Skip: skipOf(failoverTerm, v.share.region),
 		LinkUp: v.link.up(s.m.Now()), RemoteDirectoryUp: bulletin.GetRemoteUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
-		WitnessUnsettled: settings.GetUnsettled(), WordHeldUp: bulletin.GetWordHeldUp(),
+		WitnessUnsettled: settings.GetUnsettled(), WordHeldUp: bulletin.GetWordHeldUp(), Stranger: bulletin.GetStranger(), Disowned: bulletin.GetIsDisowned(),
 	}
 }
 

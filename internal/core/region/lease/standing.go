@@ -49,6 +49,8 @@ type Standing struct {
 	WitnessUnsettled bool
 	// WordHeldUp says that a takeover on an operator's word waits for the directory's disks, and can no longer be dropped.
 	WordHeldUp bool
+	// Stranger says that a second founding answers for the other region, and Disowned that the other region takes this one for such.
+	Stranger, Disowned bool
 }
 
 // Holder is a node's share of its region's lease. It is safe from any goroutine.

@@ -26,7 +26,7 @@ func (k *keeper) voteRequest(now machine.Instant) leasepb.VoteRequest {
 		return leasepb.VoteRequest_VOTE_REQUEST_CONFIRMED
 	case !k.share.present(now):
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE // the other region may be silent and yet be the survivor, on an operator's word
-	case k.order != nil:
+	case k.order != nil, k.mustMakeWay(now) && k.leaseRecord.GetFailoverTerm().Deposed() != k.region:
 		return leasepb.VoteRequest_VOTE_REQUEST_ORDERED
 	case k.leaseRecord.GetSettings().GetManualFailover() || k.leaseRecord.GetFailoverTerm().Deposed() == k.region:
 		return leasepb.VoteRequest_VOTE_REQUEST_NONE
@@ -69,6 +69,8 @@ func (k *keeper) decide(now machine.Instant, c *leasepb.LeaseRecord) {
 		k.region.Name(), k.region.Other().Name(), k.remoteLength.Silence())
 	if k.order != nil {
 		reason = k.order.reason
+	} else if k.mustMakeWay(now) {
+		reason = fmt.Sprintf("%s was founded again on other machines, and its earlier directory is silent", k.region.Other().Name())
 	}
 	c.FailoverTerm = &leasepb.FailoverTerm{
 		Term:                c.GetFailoverTerm().GetTerm(),

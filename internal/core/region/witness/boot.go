@@ -1,6 +1,8 @@
 package witness
 
 import (
+	"slices"
+
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
@@ -41,6 +43,10 @@ type side struct {
 	lingers machine.Instant
 	// backlog is from its latest ask, and is only passed on.
 	backlog *uint64
+
+	// disowns are the incarnations of the other region's directory that this one has replaced, as of so many replacements.
+	disowns      []uint64
+	replacements uint64
 }
 
 func newBoot(random uint64) *boot { return &boot{id: random | 1} }
@@ -48,7 +54,7 @@ func newBoot(random uint64) *boot { return &boot{id: random | 1} }
 // successor returns a boot that has registered nowhere. A failover term is a fact in any boot.
 func (l *boot) successor(random uint64) *boot {
 	next := newBoot(random)
-	next.failoverTerm = l.failoverTerm
+	next.failoverTerm, next.east.disowns, next.west.disowns = l.failoverTerm, l.east.disowns, l.west.disowns
 	return next
 }
 
@@ -68,6 +74,11 @@ func (l *boot) believes(s *side, ask *leasepb.Ask) bool {
 	echo := ask.GetEcho()
 	return !ask.GetWaiting() && echo.GetBootId() == l.id &&
 		(ask.GetLeaseRecord().GetIncarnation() == s.incarnation || machine.Instant(echo.GetInstant()) >= s.switched)
+}
+
+// disowned reports whether an ask is from a founding that the other region has replaced. See lease/founding.go.
+func (l *boot) disowned(r pb.Region, ask *leasepb.Ask) bool {
+	return slices.Contains(l.side(r.Other()).disowns, ask.GetFounding().GetIncarnation())
 }
 
 // displaced reports whether the region's lease record names a boot that this one cannot replace.
@@ -123,7 +134,10 @@ func (l *boot) releaseVote(now machine.Instant, survivor pb.Region, t *leasepb.F
 func (l *boot) read(now machine.Instant, r pb.Region, c *leasepb.LeaseRecord) {
 	s := l.side(r)
 	if c.GetIncarnation() != s.incarnation {
-		s.incarnation, s.switched = c.GetIncarnation(), now
+		s.incarnation, s.switched, s.replacements = c.GetIncarnation(), now, 0
+	}
+	if c.GetReplacements() >= s.replacements {
+		s.disowns, s.replacements = c.GetReplacedFoundings(), c.GetReplacements()
 	}
 	if s.replaces == nil {
 		s.replaces = new(c.GetWitness())

@@ -6,6 +6,7 @@
 //   - While it holds a vote for one region it grants nothing to the other, and casts no vote for it
 //     except to record an operator's word. So its grant proves that the asker has not been taken over.
 //   - A vote is released only when the region that asked for it has committed a later attempt.
+//   - It does not answer a founding of a region that the other region has replaced.
 //   - A boot grants and votes only after both directories have registered it, and so after it has
 //     read every decision that an earlier boot's vote allowed.
 package witness
@@ -41,7 +42,7 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 		w.boot.side(region).pinged = w.m.Now()
 		w.m.Send(from.Peer, machine.TopicGrant, codec.Encode(&leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: e.GetPing()}}))
 	}
-	if ask == nil || !region.Valid() {
+	if ask == nil || !region.Valid() || w.boot.disowned(region, ask) {
 		return
 	}
 	if w.boot.displaced(region, ask) {

@@ -170,7 +170,7 @@ func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
 	mr := p.mirror
 	var referrals []*mirrorpb.Referral
 	for _, h := range hellos {
-		if h.ShardState.GetRegion() != mr.region.Other() || h.ShardState.Outbox == nil || h.ShardState.Inbox == nil {
+		if h.ShardState.GetRegion() != mr.region.Other() || h.ShardState.Outbox == nil || h.ShardState.Inbox == nil || mr.lease.Disowns(h.Founding) {
 			continue
 		}
 		if k := mr.replicas[h.Shard]; k != nil {

@@ -17,7 +17,7 @@ const (
 	Reseed
 	// Surrender stops serving, and asks the peer shard to take this one shard over.
 	Surrender
-	// TakeOver answers a surrender. It need not wait out a lease: the peer shard has fenced itself.
+	// TakeOver answers a surrender. The peer shard has fenced itself, so only the lease of an earlier founding of its region is waited out.
 	TakeOver
 )
 

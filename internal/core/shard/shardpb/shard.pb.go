@@ -1324,9 +1324,11 @@ type Reconcile struct {
 	// This shard's incarnation, as the peer shard had recorded it.
 	Echo uint64 `protobuf:"fixed64,2,opt,name=echo,proto3" json:"echo,omitempty"`
 	// The rejoin that is under way cannot be finished, since some write or what undoes it is lost.
-	UndoLost      bool `protobuf:"varint,3,opt,name=undo_lost,json=undoLost,proto3" json:"undo_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UndoLost bool `protobuf:"varint,3,opt,name=undo_lost,json=undoLost,proto3" json:"undo_lost,omitempty"`
+	// Another founding of the peer shard's region may hold a lease, and its replicas of the shard have not surrendered.
+	OldLeaseMayRun bool `protobuf:"varint,70,opt,name=old_lease_may_run,json=oldLeaseMayRun,proto3" json:"old_lease_may_run,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Reconcile) Reset() {
@@ -1376,6 +1378,13 @@ func (x *Reconcile) GetEcho() uint64 {
 func (x *Reconcile) GetUndoLost() bool {
 	if x != nil {
 		return x.UndoLost
+	}
+	return false
+}
+
+func (x *Reconcile) GetOldLeaseMayRun() bool {
+	if x != nil {
+		return x.OldLeaseMayRun
 	}
 	return false
 }
@@ -4026,12 +4035,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"{\n" +
+	"outboxLost\"\xa6\x01\n" +
 	"\tReconcile\x12=\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\tpeerShard\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1b\n" +
-	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\")\n" +
+	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\x12)\n" +
+	"\x11old_lease_may_run\x18F \x01(\bR\x0eoldLeaseMayRun\")\n" +
 	"\x05Vouch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xbb\x01\n" +
 	"\bTakeover\x12\x12\n" +

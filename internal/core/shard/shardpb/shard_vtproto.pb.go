@@ -527,6 +527,7 @@ func (m *Reconcile) CloneVT() *Reconcile {
 	r := new(Reconcile)
 	r.Echo = m.Echo
 	r.UndoLost = m.UndoLost
+	r.OldLeaseMayRun = m.OldLeaseMayRun
 	if rhs := m.PeerShard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
 			r.PeerShard = vtpb.CloneVT()
@@ -2798,6 +2799,18 @@ func (m *Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OldLeaseMayRun {
+		i--
+		if m.OldLeaseMayRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.UndoLost {
 		i--
@@ -5799,6 +5812,9 @@ func (m *Reconcile) SizeVT() (n int) {
 	}
 	if m.UndoLost {
 		n += 2
+	}
+	if m.OldLeaseMayRun {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9436,6 +9452,26 @@ func (m *Reconcile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UndoLost = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldLeaseMayRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldLeaseMayRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17876,6 +17912,26 @@ func (m *Reconcile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UndoLost = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldLeaseMayRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OldLeaseMayRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

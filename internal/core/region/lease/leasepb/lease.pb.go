@@ -234,9 +234,16 @@ type LeaseRecord struct {
 	// The highest term that a shard of either region was known to have while the failover term's was lower.
 	ShardsTerm uint64 `protobuf:"varint,12,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
 	// Unset until a leader has heard its region's nodes.
-	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The other region's directory, which alone is confirmed and granted leases. Unset until one has answered. See founding.go.
+	RemoteFounding *Founding `protobuf:"bytes,50,opt,name=remote_founding,json=remoteFounding,proto3" json:"remote_founding,omitempty"`
+	// The incarnations that it has replaced, oldest first, and how often that list has changed.
+	ReplacedFoundings []uint64 `protobuf:"fixed64,51,rep,packed,name=replaced_foundings,json=replacedFoundings,proto3" json:"replaced_foundings,omitempty"`
+	Replacements      uint64   `protobuf:"varint,52,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	// The last of them may still hold a lease.
+	PredecessorLingers bool `protobuf:"varint,53,opt,name=predecessor_lingers,json=predecessorLingers,proto3" json:"predecessor_lingers,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -353,6 +360,88 @@ func (x *LeaseRecord) GetSettings() *Settings {
 	return nil
 }
 
+func (x *LeaseRecord) GetRemoteFounding() *Founding {
+	if x != nil {
+		return x.RemoteFounding
+	}
+	return nil
+}
+
+func (x *LeaseRecord) GetReplacedFoundings() []uint64 {
+	if x != nil {
+		return x.ReplacedFoundings
+	}
+	return nil
+}
+
+func (x *LeaseRecord) GetReplacements() uint64 {
+	if x != nil {
+		return x.Replacements
+	}
+	return 0
+}
+
+func (x *LeaseRecord) GetPredecessorLingers() bool {
+	if x != nil {
+		return x.PredecessorLingers
+	}
+	return false
+}
+
+// Founding tells one directory of a region from any other that has the region's name.
+type Founding struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The addresses of its voters, sorted.
+	Seats         []string `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Founding) Reset() {
+	*x = Founding{}
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Founding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Founding) ProtoMessage() {}
+
+func (x *Founding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Founding.ProtoReflect.Descriptor instead.
+func (*Founding) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Founding) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Founding) GetSeats() []string {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
 // Settings are those that bear on the right to write.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -367,7 +456,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +468,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +481,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Settings) GetWitness() string {
@@ -431,7 +520,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +532,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +545,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Reservation) GetProposed() uint64 {
@@ -491,7 +580,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +592,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +605,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Stamp) GetBootId() uint64 {
@@ -553,7 +642,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +654,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +667,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -729,14 +818,18 @@ type Ask struct {
 	// During a cut, the events that the region has yet to send. It decides nothing.
 	Backlog *uint64 `protobuf:"varint,30,opt,name=backlog,proto3,oneof" json:"backlog,omitempty"`
 	// Nanoseconds for which the asker will hold a lease that is granted.
-	Length        int64 `protobuf:"varint,10,opt,name=length,proto3" json:"length,omitempty"`
+	Length int64 `protobuf:"varint,10,opt,name=length,proto3" json:"length,omitempty"`
+	// The directory's own. Its lease record has an earlier incarnation while it waits.
+	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The stamp of the other region's latest answer.
+	RemoteEcho    *Stamp `protobuf:"bytes,51,opt,name=remote_echo,json=remoteEcho,proto3" json:"remote_echo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +841,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +854,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Ask) GetStamp() *Stamp {
@@ -820,6 +913,20 @@ func (x *Ask) GetLength() int64 {
 	return 0
 }
 
+func (x *Ask) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *Ask) GetRemoteEcho() *Stamp {
+	if x != nil {
+		return x.RemoteEcho
+	}
+	return nil
+}
+
 type RegionAnswer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Asked        *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -832,7 +939,13 @@ type RegionAnswer struct {
 	// From the answerer's lease record.
 	Reservation *Reservation `protobuf:"bytes,6,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// The answerer's region is not new, so the asker's may have written and forgotten it.
-	Established   bool      `protobuf:"varint,120,opt,name=established,proto3" json:"established,omitempty"`
+	Established bool `protobuf:"varint,120,opt,name=established,proto3" json:"established,omitempty"`
+	// The answerer's own, and whether it waits to be confirmed.
+	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
+	Waiting  bool      `protobuf:"varint,51,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The answerer deals with another founding than the asker's. It tells only of its own, and of the failover term.
+	Disowns       bool      `protobuf:"varint,52,opt,name=disowns,proto3" json:"disowns,omitempty"`
+	Stamp         *Stamp    `protobuf:"bytes,53,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -840,7 +953,7 @@ type RegionAnswer struct {
 
 func (x *RegionAnswer) Reset() {
 	*x = RegionAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +965,7 @@ func (x *RegionAnswer) String() string {
 func (*RegionAnswer) ProtoMessage() {}
 
 func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +978,7 @@ func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionAnswer.ProtoReflect.Descriptor instead.
 func (*RegionAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegionAnswer) GetAsked() *Stamp {
@@ -917,6 +1030,34 @@ func (x *RegionAnswer) GetEstablished() bool {
 	return false
 }
 
+func (x *RegionAnswer) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *RegionAnswer) GetWaiting() bool {
+	if x != nil {
+		return x.Waiting
+	}
+	return false
+}
+
+func (x *RegionAnswer) GetDisowns() bool {
+	if x != nil {
+		return x.Disowns
+	}
+	return false
+}
+
+func (x *RegionAnswer) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
 func (x *RegionAnswer) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
@@ -949,7 +1090,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1102,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1115,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WitnessAnswer) GetAsked() *Stamp {
@@ -1068,7 +1209,7 @@ type ShareAsk struct {
 
 func (x *ShareAsk) Reset() {
 	*x = ShareAsk{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1221,7 @@ func (x *ShareAsk) String() string {
 func (*ShareAsk) ProtoMessage() {}
 
 func (x *ShareAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1234,7 @@ func (x *ShareAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareAsk.ProtoReflect.Descriptor instead.
 func (*ShareAsk) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShareAsk) GetStamp() *Stamp {
@@ -1143,7 +1284,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1296,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1309,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Share) GetAsked() *Stamp {
@@ -1228,13 +1369,22 @@ type Bulletin struct {
 	// A takeover on an operator's word has been in the directory's log for seconds, and is not yet committed.
 	WordHeldUp    bool `protobuf:"varint,41,opt,name=word_held_up,json=wordHeldUp,proto3" json:"word_held_up,omitempty"`
 	EpochBumpOwed bool `protobuf:"varint,120,opt,name=epoch_bump_owed,json=epochBumpOwed,proto3" json:"epoch_bump_owed,omitempty"`
+	// This directory's own, and the next two as in the lease record.
+	Founding           *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
+	RemoteFounding     *Founding `protobuf:"bytes,51,opt,name=remote_founding,json=remoteFounding,proto3" json:"remote_founding,omitempty"`
+	PredecessorLingers bool      `protobuf:"varint,55,opt,name=predecessor_lingers,json=predecessorLingers,proto3" json:"predecessor_lingers,omitempty"`
+	// Incarnations that do not speak for the other region.
+	Disowned []uint64 `protobuf:"fixed64,52,rep,packed,name=disowned,proto3" json:"disowned,omitempty"`
+	// A second founding answers for the other region; or the other region takes this one for such.
+	Stranger      bool `protobuf:"varint,53,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	IsDisowned    bool `protobuf:"varint,54,opt,name=is_disowned,json=isDisowned,proto3" json:"is_disowned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1396,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1409,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Bulletin) GetOldLeaseExpired() bool {
@@ -1332,6 +1482,48 @@ func (x *Bulletin) GetEpochBumpOwed() bool {
 	return false
 }
 
+func (x *Bulletin) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *Bulletin) GetRemoteFounding() *Founding {
+	if x != nil {
+		return x.RemoteFounding
+	}
+	return nil
+}
+
+func (x *Bulletin) GetPredecessorLingers() bool {
+	if x != nil {
+		return x.PredecessorLingers
+	}
+	return false
+}
+
+func (x *Bulletin) GetDisowned() []uint64 {
+	if x != nil {
+		return x.Disowned
+	}
+	return nil
+}
+
+func (x *Bulletin) GetStranger() bool {
+	if x != nil {
+		return x.Stranger
+	}
+	return false
+}
+
+func (x *Bulletin) GetIsDisowned() bool {
+	if x != nil {
+		return x.IsDisowned
+	}
+	return false
+}
+
 var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
@@ -1352,7 +1544,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vtakeover_id\x18\t \x01(\x06R\n" +
 	"takeoverId\x12!\n" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
-	"\vincarnation\x18) \x01(\x04R\vincarnation\"\xc8\x03\n" +
+	"\vincarnation\x18) \x01(\x04R\vincarnation\"\x8f\x05\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1367,7 +1559,14 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0fepoch_bump_owed\x18\v \x01(\bR\repochBumpOwed\x12\x1f\n" +
 	"\vshards_term\x18\f \x01(\x04R\n" +
 	"shardsTerm\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"k\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12A\n" +
+	"\x0fremote_founding\x182 \x01(\v2\x18.homeport.lease.FoundingR\x0eremoteFounding\x12-\n" +
+	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
+	"\freplacements\x184 \x01(\x04R\freplacements\x12/\n" +
+	"\x13predecessor_lingers\x185 \x01(\bR\x12predecessorLingers\"B\n" +
+	"\bFounding\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05seats\x18\x02 \x03(\tR\x05seats\"k\n" +
 	"\bSettings\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12'\n" +
 	"\x0fmanual_failover\x18\x02 \x01(\bR\x0emanualFailover\x12\x1c\n" +
@@ -1388,7 +1587,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05nudge\x18\x06 \x01(\v2\x15.homeport.lease.StampH\x00R\x05nudge\x12+\n" +
 	"\x04ping\x18\a \x01(\v2\x15.homeport.lease.StampH\x00R\x04ping\x12+\n" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pongB\x06\n" +
-	"\x04body\"\xce\x02\n" +
+	"\x04body\"\xbc\x03\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12>\n" +
 	"\flease_record\x18\x02 \x01(\v2\x1b.homeport.lease.LeaseRecordR\vleaseRecord\x12\x18\n" +
@@ -1398,9 +1597,12 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x04echo\x18\x06 \x01(\v2\x15.homeport.lease.StampR\x04echo\x12\x1d\n" +
 	"\abacklog\x18\x1e \x01(\x04H\x00R\abacklog\x88\x01\x01\x12\x16\n" +
 	"\x06length\x18\n" +
-	" \x01(\x03R\x06lengthB\n" +
+	" \x01(\x03R\x06length\x124\n" +
+	"\bfounding\x182 \x01(\v2\x18.homeport.lease.FoundingR\bfounding\x126\n" +
+	"\vremote_echo\x183 \x01(\v2\x15.homeport.lease.StampR\n" +
+	"remoteEchoB\n" +
 	"\n" +
-	"\b_backlog\"\xe3\x02\n" +
+	"\b_backlog\"\xfa\x03\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1409,6 +1611,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06unsure\x18\x05 \x01(\bR\x06unsure\x12=\n" +
 	"\vreservation\x18\x06 \x01(\v2\x1b.homeport.lease.ReservationR\vreservation\x12 \n" +
 	"\vestablished\x18x \x01(\bR\vestablished\x124\n" +
+	"\bfounding\x182 \x01(\v2\x18.homeport.lease.FoundingR\bfounding\x12\x18\n" +
+	"\awaiting\x183 \x01(\bR\awaiting\x12\x18\n" +
+	"\adisowns\x184 \x01(\bR\adisowns\x12+\n" +
+	"\x05stamp\x185 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xb0\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
@@ -1438,7 +1644,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x11continuous_uptime\x18\x05 \x01(\x03R\x10continuousUptime\x12 \n" +
 	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01B\f\n" +
 	"\n" +
-	"_vouch_age\"\xd9\x02\n" +
+	"_vouch_age\"\xdc\x04\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -1451,7 +1657,14 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12 \n" +
 	"\fword_held_up\x18) \x01(\bR\n" +
 	"wordHeldUp\x12&\n" +
-	"\x0fepoch_bump_owed\x18x \x01(\bR\repochBumpOwed*s\n" +
+	"\x0fepoch_bump_owed\x18x \x01(\bR\repochBumpOwed\x124\n" +
+	"\bfounding\x182 \x01(\v2\x18.homeport.lease.FoundingR\bfounding\x12A\n" +
+	"\x0fremote_founding\x183 \x01(\v2\x18.homeport.lease.FoundingR\x0eremoteFounding\x12/\n" +
+	"\x13predecessor_lingers\x187 \x01(\bR\x12predecessorLingers\x12\x1a\n" +
+	"\bdisowned\x184 \x03(\x06R\bdisowned\x12\x1a\n" +
+	"\bstranger\x185 \x01(\bR\bstranger\x12\x1f\n" +
+	"\vis_disowned\x186 \x01(\bR\n" +
+	"isDisowned*s\n" +
 	"\vVoteRequest\x12\x15\n" +
 	"\x11VOTE_REQUEST_NONE\x10\x00\x12\x17\n" +
 	"\x13VOTE_REQUEST_SILENT\x10\x01\x12\x18\n" +
@@ -1471,59 +1684,67 @@ func file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(VoteRequest)(0),       // 0: homeport.lease.VoteRequest
 	(*FailoverTerm)(nil),   // 1: homeport.lease.FailoverTerm
 	(*LeaseRecord)(nil),    // 2: homeport.lease.LeaseRecord
-	(*Settings)(nil),       // 3: homeport.lease.Settings
-	(*Reservation)(nil),    // 4: homeport.lease.Reservation
-	(*Stamp)(nil),          // 5: homeport.lease.Stamp
-	(*Envelope)(nil),       // 6: homeport.lease.Envelope
-	(*Ask)(nil),            // 7: homeport.lease.Ask
-	(*RegionAnswer)(nil),   // 8: homeport.lease.RegionAnswer
-	(*WitnessAnswer)(nil),  // 9: homeport.lease.WitnessAnswer
-	(*ShareAsk)(nil),       // 10: homeport.lease.ShareAsk
-	(*Share)(nil),          // 11: homeport.lease.Share
-	(*Bulletin)(nil),       // 12: homeport.lease.Bulletin
-	(homeportv1.Region)(0), // 13: homeport.v1.Region
+	(*Founding)(nil),       // 3: homeport.lease.Founding
+	(*Settings)(nil),       // 4: homeport.lease.Settings
+	(*Reservation)(nil),    // 5: homeport.lease.Reservation
+	(*Stamp)(nil),          // 6: homeport.lease.Stamp
+	(*Envelope)(nil),       // 7: homeport.lease.Envelope
+	(*Ask)(nil),            // 8: homeport.lease.Ask
+	(*RegionAnswer)(nil),   // 9: homeport.lease.RegionAnswer
+	(*WitnessAnswer)(nil),  // 10: homeport.lease.WitnessAnswer
+	(*ShareAsk)(nil),       // 11: homeport.lease.ShareAsk
+	(*Share)(nil),          // 12: homeport.lease.Share
+	(*Bulletin)(nil),       // 13: homeport.lease.Bulletin
+	(homeportv1.Region)(0), // 14: homeport.v1.Region
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
-	13, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
+	14, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
 	1,  // 1: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
-	4,  // 2: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
-	3,  // 3: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
-	7,  // 4: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	8,  // 5: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	9,  // 6: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	10, // 7: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	11, // 8: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	5,  // 9: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	5,  // 10: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	5,  // 11: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	5,  // 12: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 13: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 14: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	5,  // 15: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	5,  // 16: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 17: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	4,  // 18: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	3,  // 19: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
-	5,  // 20: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 21: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	5,  // 22: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	5,  // 23: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 24: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	3,  // 25: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
-	5,  // 26: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 27: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	12, // 28: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	3,  // 29: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	5,  // 2: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
+	4,  // 3: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
+	3,  // 4: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
+	8,  // 5: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	9,  // 6: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	10, // 7: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	11, // 8: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	12, // 9: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	6,  // 10: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	6,  // 11: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	6,  // 12: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	6,  // 13: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 14: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 15: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	6,  // 16: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	3,  // 17: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
+	6,  // 18: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
+	6,  // 19: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 20: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	5,  // 21: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	3,  // 22: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
+	6,  // 23: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
+	4,  // 24: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	6,  // 25: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 26: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	6,  // 27: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	6,  // 28: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 29: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	4,  // 30: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	6,  // 31: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 32: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	13, // 33: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	4,  // 34: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	3,  // 35: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
+	3,  // 36: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }
@@ -1531,7 +1752,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 	if File_internal_core_region_lease_leasepb_lease_proto != nil {
 		return
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5].OneofWrappers = []any{
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6].OneofWrappers = []any{
 		(*Envelope_Ask)(nil),
 		(*Envelope_RegionAnswer)(nil),
 		(*Envelope_WitnessAnswer)(nil),
@@ -1541,16 +1762,16 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		(*Envelope_Ping)(nil),
 		(*Envelope_Pong)(nil),
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_lease_proto_rawDesc), len(file_internal_core_region_lease_leasepb_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

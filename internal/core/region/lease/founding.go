@@ -1,0 +1,183 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A region's name does not say which directory speaks for it:
+//
+//  1. East has moved to new machines. Those are cut off, and its founders start on empty disks and found East again.
+//  2. West confirms the second East, finds its shards empty, and takes their tenants over to re-seed them.
+//  3. The first East still gets its lease from the witness. Both write.
+//
+// So each lease record names the one founding of the other region that it deals with. A founding is an incarnation of a
+// directory, and its seats, which are the addresses of its voters. Any other founding is disowned: it is neither confirmed
+// nor granted a lease, and its own grants do not count. It can come to replace the named one in two ways.
+//
+//   - It has most of the same seats, as after a power loss. The old directory then has no quorum left, and so gets no more leases.
+//   - Otherwise it is a stranger, and the old one may live on out of sight. That one is first taken over like any region that
+//     has fallen silent, and its lease is waited out. The failover term then fences its shards for good.
+//
+// The lease record lists those that were replaced, and the witness, which reads it, serves them no more. No shard takes over
+// for a re-seed until their leases have run out.
+
+// rememberedFoundings bounds that list. Every power loss adds one.
+const rememberedFoundings = 16
+
+// foundings is what a keeper knows of foundings beyond the lease record.
+type foundings struct {
+	// seats are this directory's own.
+	seats []string
+	// answerer is the other region's founding, as in its latest answer that differed from the lease record. That was to an ask made
+	// at answererAsked, and it has answered without a break from answererSince.
+	answerer                     *leasepb.Founding
+	answererWaits                bool
+	answererAsked, answererSince machine.Instant
+	// named is when the lease record came to name the founding that it does, or else when this leadership began.
+	named machine.Instant
+	// predecessorUntil is when the leases of the founding before that are over.
+	predecessorUntil machine.Instant
+	// disownedUntil is a little after the other region last answered that it deals with another founding than this.
+	disownedUntil machine.Instant
+	// remoteStamp is that of its latest answer.
+	remoteStamp *leasepb.Stamp
+}
+
+// dealsWith reports whether an incarnation of the other region's directory is the one that counts.
+func (k *keeper) dealsWith(incarnation uint64) bool {
+	named := k.leaseRecord.GetRemoteFounding()
+	return named == nil || named.GetIncarnation() == incarnation
+}
+
+func (k *keeper) ownFounding() *leasepb.Founding {
+	return &leasepb.Founding{Incarnation: k.incarnation, Seats: k.seats}
+}
+
+// observeFounding runs before the keeper takes another lease record.
+func (k *keeper) observeFounding(now machine.Instant, c *leasepb.LeaseRecord) {
+	switch {
+	case k.leaseRecord == nil:
+		k.named, k.predecessorUntil = now, now.Add(Longest.WaitOut())
+	case c.GetRemoteFounding().GetIncarnation() != k.leaseRecord.GetRemoteFounding().GetIncarnation():
+		k.named, k.predecessorUntil, k.answerer = now, k.outstanding, nil
+		if k.witnessOutstanding > now { // the witness may go on granting until it has read this
+			k.predecessorUntil = max(k.predecessorUntil, k.witnessOutstanding.Add(Longest.overdue()))
+		}
+	}
+}
+
+// counts notes what an answer says of foundings, and reports whether the two regions deal with each other.
+func (k *keeper) counts(asked machine.Instant, a *leasepb.RegionAnswer) bool {
+	if k.remoteStamp = a.GetStamp(); a.GetDisowns() {
+		k.disownedUntil = max(k.disownedUntil, asked.Add(contactTimeout))
+	}
+	k.hearFounding(asked, a.GetFounding(), a.GetWaiting())
+	return !a.GetDisowns() && k.dealsWith(a.GetFounding().GetIncarnation())
+}
+
+// hearFounding notes who has replied to what this keeper sent at an instant. A message that is merely late may be from a founding
+// that has since been replaced. Only a reply to one sent after the last change shows that its sender has outlived that.
+func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits bool) {
+	named := k.leaseRecord.GetRemoteFounding()
+	if f == nil || asked <= max(k.named, k.answererAsked) {
+		return
+	}
+	if named != nil && f.GetIncarnation() == named.GetIncarnation() && (len(f.GetSeats()) == 0 || slices.Equal(f.GetSeats(), named.GetSeats())) {
+		k.answerer = nil
+		return
+	}
+	if f.GetIncarnation() != k.answerer.GetIncarnation() || asked.Sub(k.answererAsked) >= contactTimeout {
+		k.answererSince = asked
+	}
+	k.answerer, k.answererWaits, k.answererAsked = f, waits, asked
+}
+
+// amendFounding returns the next change that the lease record's account of the other region needs, or nil.
+func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
+	switch f := k.answerer; {
+	case f != nil && k.dealsWith(f.GetIncarnation()):
+		if named := c.GetRemoteFounding(); named != nil && slices.Equal(f.GetSeats(), named.GetSeats()) {
+			break
+		}
+		c.RemoteFounding = f
+		return &amendment{leaseRecord: c}
+	case f != nil && now.Sub(k.answererAsked) < contactTimeout && (!k.isStranger() || k.current() && k.isSurvivor() && now >= k.outstanding):
+		replaced := slices.DeleteFunc(c.GetReplacedFoundings(), func(incarnation uint64) bool { return incarnation == f.GetIncarnation() })
+		c.ReplacedFoundings = append(replaced[max(0, len(replaced)+1-rememberedFoundings):], c.GetRemoteFounding().GetIncarnation())
+		c.RemoteFounding, c.PredecessorLingers = f, true
+		c.Replacements++
+		return &amendment{leaseRecord: c, what: "took a new incarnation of the other region's directory in place of the last"}
+	}
+	if c.GetPredecessorLingers() && now >= k.predecessorUntil {
+		c.PredecessorLingers = false
+		return &amendment{leaseRecord: c}
+	}
+	return nil
+}
+
+// isStranger reports whether the answerer may be running beside the founding that the lease record names.
+//
+// One that does not wait was vouched for, or was confirmed by this region at a time that it has forgotten. And while this
+// directory waits, what it has of the other's seats may be long out of date.
+func (k *keeper) isStranger() bool {
+	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) {
+		return false
+	}
+	if slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) {
+		return true
+	}
+	return !hasMostSeats(k.answerer.GetSeats(), k.leaseRecord.GetRemoteFounding()) && k.answererWaits && !k.waiting()
+}
+
+// strangerAnswers reports whether a stranger has lately answered in the other region's name.
+func (k *keeper) strangerAnswers(now machine.Instant) bool {
+	return k.isStranger() && now.Sub(k.answererAsked) < contactTimeout
+}
+
+// mustMakeWay reports whether the named founding is to be taken over, since only a stranger has answered for a long time.
+// That needs no order even where takeovers are manual, as the re-seed that follows would take the tenants over in any case.
+func (k *keeper) mustMakeWay(now machine.Instant) bool {
+	return k.strangerAnswers(now) && now.Sub(max(k.awake, k.remoteHeard, k.answererSince)) >= Longest.Silence()
+}
+
+// foundingNews fills in the bulletin's part on foundings.
+func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb.Bulletin {
+	c := k.leaseRecord
+	b.Founding, b.RemoteFounding, b.PredecessorLingers = k.ownFounding(), c.GetRemoteFounding(), c.GetPredecessorLingers()
+	b.Disowned = slices.Clip(c.GetReplacedFoundings())
+	if b.Stranger = k.strangerAnswers(now); b.Stranger {
+		b.Disowned = append(b.Disowned, k.answerer.GetIncarnation())
+	}
+	b.IsDisowned = now < k.disownedUntil && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout
+	return b
+}
+
+// Founding returns this region's directory's incarnation and seats, as far as this node has heard. Safe from any goroutine.
+func (s *Service) Founding() (incarnation uint64, seats []string) {
+	f := s.published.Load().share.bulletin.GetFounding()
+	return f.GetIncarnation(), f.GetSeats()
+}
+
+// Disowns reports whether an incarnation is known not to speak for the other region. Safe from any goroutine.
+func (s *Service) Disowns(incarnation uint64) bool {
+	return slices.Contains(s.published.Load().share.bulletin.GetDisowned(), incarnation)
+}
+
+// PredecessorsExpired reports whether no founding of the other region can hold a lease but this one, which has been heard of for so long.
+// That does not need the directories to have met, if it has the last one's seats. Safe from any goroutine.
+func (s *Service) PredecessorsExpired(incarnation uint64, seats []string, heardFor time.Duration) bool {
+	b := s.published.Load().share.bulletin
+	if named := b.GetRemoteFounding(); named.GetIncarnation() != incarnation {
+		return hasMostSeats(seats, named) && heardFor >= Longest.WaitOut()
+	}
+	return incarnation != 0 && !b.GetPredecessorLingers()
+}
+
+func hasMostSeats(seats []string, of *leasepb.Founding) bool {
+	left := slices.DeleteFunc(slices.Clone(of.GetSeats()), func(seat string) bool { return slices.Contains(seats, seat) })
+	return 2*len(left) < len(of.GetSeats())
+}

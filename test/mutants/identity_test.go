@@ -1,0 +1,27 @@
+package mutants
+
+// identityMutants each take a name for an identity.
+var identityMutants = []mutant{
+	{
+		"identity: forget which disk a peer last had",
+		[]edit{{"raft/replica/namesake.go", "h.disks.latest[d.Node] = diskRecord{diskID: diskIDOf(d)}", "if d.Node == h.name {\nh.disks.latest[d.Node] = diskRecord{diskID: diskIDOf(d)}\n}"}},
+		catcher{"internal/core", "TestAFormerFolderDoesNotPassForCurrent"},
+	},
+	{
+		"identity: let the witness serve a founding that was replaced",
+		[]edit{{"region/witness/witness.go", " || w.boot.disowned(region, ask)", ""}},
+		catcher{"internal/core", "TestOnlyOneFoundingOfARegionHoldsTheLease"},
+	},
+	{
+		"identity: confirm a second founding on other machines",
+		[]edit{{"region/lease/founding.go", "!k.isStranger() || k.current()", "true || k.current()"}},
+		catcher{"internal/core", "TestBetweenTwoSitesASecondFoundingWaitsForAWord"},
+	},
+	{
+		"identity: re-seed while the last founding's lease may run",
+		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
+		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},
+	},
+}
+
+func init() { mutants = append(mutants, identityMutants...) }
