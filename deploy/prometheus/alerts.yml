@@ -12,6 +12,15 @@ groups:
           summary: "No node of {{ $labels.site }} answers."
           runbook: docs/runbooks/region-died.md
 
+      # Without this, the rules below would all fall silent when the directory's machines do.
+      - alert: HomeportRegionUnreported
+        expr: max by (site) (up{job="homeport", site!="witness"}) == 1 unless on (site) homeport_region_state
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Some nodes of {{ $labels.site }} answer, but none that holds its directory does. It cannot renew its lease."
+          runbook: docs/runbooks/disk-lost.md
+
       - alert: HomeportRegionFenced
         expr: min by (site) (homeport_region_state{state="fenced"}) == 1
         for: 30s

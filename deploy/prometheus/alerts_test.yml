@@ -31,6 +31,22 @@ tests:
           - exp_labels: {severity: page, site: west}
             exp_annotations: {summary: "west has taken over the other region's tenants.", runbook: docs/runbooks/region-died.md}
 
+  - name: the nodes that hold the directory die
+    interval: 1m
+    input_series:
+      - {series: 'up{job="homeport",site="east",instance="e0"}', values: 1x2 0x10}
+      - {series: 'up{job="homeport",site="east",instance="e5"}', values: 1x13}
+      - {series: 'homeport_region_state{site="east",instance="e0",state="serving"}', values: 1x2 stale}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: HomeportRegionUnreported}
+      - eval_time: 5m
+        alertname: HomeportRegionUnreported
+        exp_alerts:
+          - exp_labels: {severity: page, site: east}
+            exp_annotations:
+              summary: "Some nodes of east answer, but none that holds its directory does. It cannot renew its lease."
+              runbook: docs/runbooks/disk-lost.md
+
   - name: a possible loss pages until it is cleared
     interval: 1m
     input_series:

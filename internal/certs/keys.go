@@ -3,6 +3,7 @@ package certs
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ type Keys struct {
 
 	pair        tls.Certificate
 	authorities *x509.CertPool
+	expiry      time.Time
 }
 
 // Load reads a folder that Issue wrote, or one laid out alike.
@@ -33,7 +35,7 @@ func Load(dir string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Keys{Identity: identity, pair: pair, authorities: authorities}, nil
+	return &Keys{Identity: identity, pair: pair, authorities: authorities, expiry: ChainExpiry(dir, pair)}, nil
 }
 
 // LoadServer reads the folder of a process that is shown to clients and is no peer, such as a gateway. Any certificate will do.
@@ -55,8 +57,29 @@ func ReadAuthorities(path string) (*x509.CertPool, error) {
 	return pool, nil
 }
 
-// Expiry is when the process's certificate ends.
-func (k *Keys) Expiry() time.Time { return k.pair.Leaf.NotAfter }
+// Expiry is when the process's certificate ends, or any that it rests on.
+func (k *Keys) Expiry() time.Time { return k.expiry }
+
+// ChainExpiry returns when the first certificate of a chain ends. That includes its authority, if the folder has that.
+func ChainExpiry(dir string, pair tls.Certificate) time.Time {
+	top, ends := pair.Leaf, []time.Time{pair.Leaf.NotAfter}
+	for _, raw := range pair.Certificate[1:] {
+		if c, err := x509.ParseCertificate(raw); err == nil {
+			top, ends = c, append(ends, c.NotAfter)
+		}
+	}
+	var signerEnds []time.Time // an authority may have been renewed under the same key
+	content, _ := os.ReadFile(filepath.Join(dir, AuthorityFile))
+	for block, rest := pem.Decode(content); block != nil; block, rest = pem.Decode(rest) {
+		if c, err := x509.ParseCertificate(block.Bytes); err == nil && top.CheckSignatureFrom(c) == nil {
+			signerEnds = append(signerEnds, c.NotAfter)
+		}
+	}
+	if len(signerEnds) > 0 {
+		ends = append(ends, slices.MaxFunc(signerEnds, time.Time.Compare))
+	}
+	return slices.MinFunc(ends, time.Time.Compare)
+}
 
 // ForClients is the configuration of a listener for clients, who prove themselves with tokens.
 func (k *Keys) ForClients() *tls.Config {

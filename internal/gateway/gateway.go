@@ -71,9 +71,10 @@ func Run(ctx context.Context, c Config) error {
 		if security, err = certs.LoadServer(c.Certs); err != nil {
 			return fmt.Errorf("certs: %w", err)
 		}
+		expiry := certs.ChainExpiry(c.Certs, security.Certificates[0])
 		registry.MustRegister(prometheus.NewGaugeFunc(
-			prometheus.GaugeOpts{Name: "homeport_certificate_expiry_timestamp_seconds", Help: "When this process's certificate ends."},
-			func() float64 { return float64(security.Certificates[0].Leaf.NotAfter.Unix()) }))
+			prometheus.GaugeOpts{Name: "homeport_certificate_expiry_timestamp_seconds", Help: "When this process's certificate or its authority ends."},
+			func() float64 { return float64(expiry.Unix()) }))
 	}
 	httpListener, err := c.listen("http", c.HTTP)
 	if err != nil {

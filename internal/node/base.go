@@ -46,7 +46,7 @@ func newBase(c Common, site machine.Site) (*base, error) {
 		return nil, fmt.Errorf("certs: the certificate in %s is for %s, but this process is %s", c.Certs, b.keys.Identity, self)
 	}
 	b.registry.MustRegister(prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "homeport_certificate_expiry_timestamp_seconds", Help: "When this process's certificate ends."},
+		prometheus.GaugeOpts{Name: "homeport_certificate_expiry_timestamp_seconds", Help: "When this process's certificate or its authority ends."},
 		func() float64 { return float64(b.keys.Expiry().Unix()) }))
 	return b, nil
 }
