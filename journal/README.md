@@ -216,6 +216,13 @@ what that cost and which test shows it.
 - [69. One caller could have a neighbour refused](bugs/69-one-caller-had-a-neighbour-refused.md)
 - [64. A name that was created again mixed two clients](bugs/64-a-name-mixed-two-tenants.md)
 - [59. Recovery passed the memory budget](bugs/59-recovery-passed-the-memory-budget.md)
+- [03. A former data folder passed for current](bugs/03-a-former-folder-passed-for-current.md)
+- [04. Two containers on one machine shared one watermark](bugs/04-containers-shared-a-watermark.md)
+- [05. A machine that was replaced under its name was a second voter](bugs/05-a-replaced-machine-was-a-second-voter.md)
+- [26. A region was founded twice, and both foundings got leases](bugs/26-a-region-was-founded-twice.md)
+- [50. One nearly full disk refused all puts to the shards that its node led](bugs/50-one-nearly-full-disk-refused-all-puts.md)
+- [54. A node that gave up one replica lost the proof for all the others](bugs/54-giving-up-a-replica-cost-the-others-their-proof.md)
+- [62. Two outages paged nobody](bugs/62-outages-that-paged-nobody.md)
 
 ## Old words and new
 

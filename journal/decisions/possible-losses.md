@@ -29,6 +29,7 @@ Three things would have made the proof false. A disk that is put back after a ba
 gets a new random name. A node that dies again before it has caught up would vouch for its old disk, so the watermark is armed only once every replica
 is ready and that is synced. And a current log beside an older store drops entries as it opens. The first two were in the design; we found the
 third on reading the finished code, and a test then showed it losing writes in silence.
+There were two more: [a node that has run elsewhere meanwhile](../bugs/03-a-former-folder-passed-for-current.md), and [containers that share a path](../bugs/04-containers-shared-a-watermark.md).
 
 The proof assumes that the data was not meanwhile run on other machines. Going back to the old machines after that, without a reboot, is caught only if the
 other region heard from the new ones, which it has unless they were vouched for in a cut.

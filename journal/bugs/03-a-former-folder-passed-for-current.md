@@ -1,0 +1,17 @@
+# 03. A former data folder passed for current
+
+**How it showed.** A node ran on a copy of its folder, and it and one peer acknowledged a write. While that peer was down, the node was started on the original folder again. The shard went on without the write, and listed no loss.
+
+**Cause.** The watermark in `/dev/shm` proves that a disk has all that ran *with that memory*. The one beside the original knew nothing of the copy, and no peer remembered it.
+
+**Fix.** A disk that is not proved current takes a new ID, and IDs are ordered. Each node records the latest ID of each peer, durably, before it hears that peer, and passes its records on in heartbeats (`replica/namesake.go`). A node that is told
+of a later disk than its own loses its proof, takes a higher ID, and compares logs with every voter as any old disk does. The watermark also covers the file of records, so an older copy of that is noticed.
+
+The new timing showed an older hole. A replica that had ruled a loss out, and then had to compare again because the best log had gone with its disk, did not report that loss. It does now (`conclude` in `replica/compare.go`, shown by `TestRandomLossesAreReported`).
+
+**Test.** `TestAFormerFolderDoesNotPassForCurrent`, in `internal/core`.
+
+**Cost.** Heartbeats are about 30 bytes longer for each peer. A node hears a peer that has rebooted only after one small file is synced, so not while its own disk hangs. `copies/NAME` has a new format, and the first start on an old one is like a reboot.
+An ID starts from the calendar. If that has gone back, and a voter that was left out returns with a higher ID of an earlier disk, the node compares its logs once more, and a possible loss may be listed needlessly.
+
+**What failed.** At first a replica that compared again for a new ID counted as a disk that had just turned up, and a rival history then won over the one that was running. It now keeps its weight.
