@@ -106,3 +106,15 @@ func TestAReseedWaitsOutTheLeaseOfTheFoundingBefore(t *testing.T) {
 		t.Fatalf("West took over %v after East last had its lease renewed", waited)
 	}
 }
+
+// The second founding reaches West, and so does the first, which keeps its lease and its tenants.
+func TestAFoundingThatStillAnswersIsNotReplaced(t *testing.T) {
+	c, founders, later := foundedTwice(t)
+	apart := c.Blocked
+	c.Blocked = func(from, to machine.Peer) bool { return from.Site == to.Site && apart(from, to) }
+	var epoch uint64
+	equal(c, "the last writer", c.writeThrough(30*time.Second, &epoch, later[0], founders[0]), later[0])
+	equal(c, "the epoch", epoch, 1)
+	c.Run(2 * time.Second)
+	c.must(west, get("acme", later[0].name, ""))
+}

@@ -147,7 +147,7 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 		if d.Node != h.name {
 			h.recordDisk(d.Node, diskIDOf(d))
 		} else if recorded = diskIDOf(d); h.ownDisk().before(recorded) {
-			h.outdate(recorded, d.Heard && p.hasAdmittedUs, from.Name)
+			h.outdate(recorded, d.Heard && p.hasAdmittedUs && heartbeat.Hears == h.m.Self().BootID, from.Name)
 		}
 	}
 	if heartbeat.Refusal || h.outdated() {
@@ -155,7 +155,7 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 	}
 	switch claimed, latest := diskIDOf(heartbeat.Disk), h.disks.latest[p.name].diskID; {
 	case claimed.before(latest):
-		refusal := &replicapb.NodeHeartbeat{Wanted: true, Refusal: true}
+		refusal := &replicapb.NodeHeartbeat{Wanted: true, Refusal: true, Hears: from.BootID}
 		_, refusal.PeerDisks = h.disksToTell()
 		h.m.Send(from.Peer, machine.TopicHeartbeat, codec.Encode(refusal))
 		return false

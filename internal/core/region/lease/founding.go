@@ -87,7 +87,9 @@ func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits 
 		return
 	}
 	if named != nil && f.GetIncarnation() == named.GetIncarnation() && (len(f.GetSeats()) == 0 || slices.Equal(f.GetSeats(), named.GetSeats())) {
-		k.answerer = nil
+		if k.dealsWith(k.answerer.GetIncarnation()) {
+			k.answerer = nil
+		}
 		return
 	}
 	if f.GetIncarnation() != k.answerer.GetIncarnation() || asked.Sub(k.answererAsked) >= contactTimeout {
@@ -105,7 +107,7 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		}
 		c.RemoteFounding = f
 		return &amendment{leaseRecord: c}
-	case f != nil && now.Sub(k.answererAsked) < contactTimeout && (!k.isStranger() || k.current() && k.isSurvivor() && now >= k.outstanding):
+	case f != nil && now.Sub(k.answererAsked) < contactTimeout && k.mayReplace(now):
 		replaced := slices.DeleteFunc(c.GetReplacedFoundings(), func(incarnation uint64) bool { return incarnation == f.GetIncarnation() })
 		c.ReplacedFoundings = append(replaced[max(0, len(replaced)+1-rememberedFoundings):], c.GetRemoteFounding().GetIncarnation())
 		c.RemoteFounding, c.PredecessorLingers = f, true
@@ -117,6 +119,14 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		return &amendment{leaseRecord: c}
 	}
 	return nil
+}
+
+// mayReplace reports whether the answerer may take the named founding's place. One that still answers keeps it.
+func (k *keeper) mayReplace(now machine.Instant) bool {
+	if !k.isStranger() && hasMostSeats(k.answerer.GetSeats(), k.leaseRecord.GetRemoteFounding()) {
+		return true
+	}
+	return now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout && (!k.isStranger() || k.current() && k.isSurvivor() && now >= k.outstanding)
 }
 
 // isStranger reports whether the answerer may be running beside the founding that the lease record names.

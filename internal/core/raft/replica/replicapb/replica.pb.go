@@ -895,7 +895,7 @@ type NodeHeartbeat struct {
 	// The sender's own disk, and the latest that it knows of each of its peers. See namesake.go.
 	Disk      *Disk   `protobuf:"bytes,30,opt,name=disk,proto3" json:"disk,omitempty"`
 	PeerDisks []*Disk `protobuf:"bytes,31,rep,name=peer_disks,json=peerDisks,proto3" json:"peer_disks,omitempty"`
-	// This only answers a heartbeat from an earlier disk than the latest, and has nothing but peer_disks.
+	// This only answers a heartbeat from an earlier disk than the latest, and has nothing but peer_disks and that boot.
 	Refusal       bool `protobuf:"varint,32,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
