@@ -160,8 +160,8 @@ func (f *fault) spareLastReplicas(flips []flip) {
 	}
 }
 
-// intactRecords returns the tags of the records that some node has whole. The log of a node whose store has the record damaged
-// does not count: that node has saved the record, so it may write over the entry before anything has read the damage.
+// intactRecords returns the tags of the records that some node has whole. The log of a running node whose store has the record damaged
+// does not count: it may write over the entry before anything has read the damage. One that is down must keep its log until it has checked its store.
 func (r *run) intactRecords() map[string]bool {
 	intact := map[string]bool{}
 	for _, p := range slices.Concat(r.nodes[pb.East], r.nodes[pb.West]) {
@@ -170,7 +170,7 @@ func (r *run) intactRecords() map[string]bool {
 			intact[string(tag)] = true
 		}
 		for _, tag := range market.PaddingTag.FindAll(logged, -1) {
-			if !intact[string(tag)] && !bytes.Contains(stored, flipped(tag, 1)) && !bytes.Contains(stored, flipped(tag, 2)) {
+			if p.machine == nil || !intact[string(tag)] && !bytes.Contains(stored, flipped(tag, 1)) && !bytes.Contains(stored, flipped(tag, 2)) {
 				intact[string(tag)] = true
 			}
 		}

@@ -644,6 +644,7 @@ func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
 	id := GroupID(s.Rand.IntN(len(s.placements)))
 	large := s.large(id)
 	large = large[max(0, len(large)-ofTheLast):]
+	first := -1 // of the values that this fault damages in the store
 	for range min(count, len(large)) {
 		place := large[s.Rand.IntN(len(large))]
 		value, spared := s.history[id][place], s.node(s.placements[id][place%3])
@@ -651,12 +652,20 @@ func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
 		case n == spared:
 		case n.name != s.placements[id][(place+1)%3] || spared.holds(value):
 			if folder == storeFolder || s.soleInLog(id, place) {
-				n.spoil(folder, value)
+				if n.spoil(folder, value) && first < 0 {
+					first = place
+				}
 			}
 		case folder == storeFolder && n.logs(id, value):
 			// The spared node is behind and has never had the value, so this log may have the last sound copy. A log is trimmed in
-			// time, and no system could save a value from damage that nobody has noticed by then. So the node reads it now.
+			// time, and no system could save a value from damage that nobody has noticed by then. So the node reads the first
+			// value that was damaged. That is often another, and the node must then find this one by itself.
 			n.spoil(folder, value)
+			if first >= 0 && !n.lists[id].group.keys.Damaged(n.lists[id].key(first)) {
+				if _, err := n.lists[id].group.keys.Get(n.lists[id].key(first)); err != nil {
+					continue
+				}
+			}
 			_, _ = n.lists[id].group.keys.Get(n.lists[id].key(place))
 		}
 	}
