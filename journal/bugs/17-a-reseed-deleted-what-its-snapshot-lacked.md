@@ -22,4 +22,4 @@ A run that is found only after the switch is stored for the other region to fetc
 `TestAReseedKeepsARunOfALogThatTheSenderHasWrittenOff`, `TestAReseedKeepsARecordWhoseHolderStallsDuringTheSearch` and `TestAnOldBankThatHasNothingMakesWayForTheNextReseed`.
 
 **What it cost.** A shard whose re-seed lacked something takes up to twice its room on the disk, with an alarm, until the value is found or the record is written again. For an item that no replica will ever have,
-that lasts until the shard's next re-seed. The state has a new field and the bank a new table.
+that lasts until the shard's next re-seed. Documents that are deleted meanwhile stay in the old bank. The state has a new field and the bank a new table.
