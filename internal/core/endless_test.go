@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
@@ -90,13 +89,14 @@ func TestAReseedCarriesALargeCommitOverASlowLink(t *testing.T) {
 
 // All the shards ask for a piece at once, and the link takes six seconds for those.
 func TestEveryShardOfAnEmptyRegionIsReseededOverASlowLink(t *testing.T) {
+	const shards = 12
 	c := newCluster(t, func(config *core.Config) {
-		config.Shards, config.LogRetention, config.MemoryBytes = limits.DefaultShards, 2*time.Second, 64<<20
+		config.Shards, config.LogRetention, config.MemoryBytes = shards, 2*time.Second, 16<<20
 	})
 	filled := map[uint32]bool{}
-	for i := 0; len(filled) < limits.DefaultShards; i++ {
-		if name := fmt.Sprint("shop", i); !filled[pb.ShardOf(name, limits.DefaultShards)] {
-			filled[pb.ShardOf(name, limits.DefaultShards)] = true
+	for i := 0; len(filled) < shards; i++ {
+		if name := fmt.Sprint("shop", i); !filled[pb.ShardOf(name, shards)] {
+			filled[pb.ShardOf(name, shards)] = true
 			c.must(west, creation(name, west))
 			for record := range 32 {
 				c.must(west, put(name, fmt.Sprint(record), noise(record, 20<<10), ""))
@@ -105,7 +105,7 @@ func TestEveryShardOfAnEmptyRegionIsReseededOverASlowLink(t *testing.T) {
 	}
 	c.converge()
 	c.Run(5 * time.Second)
-	c.narrowLink(16e6 / 8)
+	c.narrowLink(4e6 / 8)
 	c.restartWith(east, nil)
 	c.Run(time.Minute) // The link could carry it all four times.
 	equal(c, "that East is at rest", c.atRest(east), true)
