@@ -233,12 +233,12 @@ func (s *ledgerStory) compare() {
 	}
 }
 
+// The stories run one after another, since a parallel test keeps its shards until all have ended.
 const ledgerStories = 300
 
 func TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger(t *testing.T) {
 	for seed := range uint64(ledgerStories) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
 			s := newLedgerStory(t, seed)
 			for range 40 {
 				switch n := s.random.IntN(20); {
@@ -274,7 +274,6 @@ func TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger(t *testing.T) {
 func TestWritesThatWereAllStrandedReplayInOrderThoughTheirReplaysAreStrandedToo(t *testing.T) {
 	for seed := range uint64(ledgerStories / 3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
 			s := newLedgerStory(t, seed)
 			for range 3 {
 				for range s.random.IntN(4) {
