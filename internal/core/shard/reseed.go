@@ -89,11 +89,14 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 
 // hasReferred reports whether the ledger has every write that an entry's undo refers to.
 func (s *source) hasReferred(e *shardpb.Entry) bool {
-	return !slices.ContainsFunc(e.Undo.GetBefore(), func(stored []byte) bool {
+	for i, stored := range e.Undo.GetBefore() {
 		before, refers := reference(stored)
 		p := ownership.Position{Incarnation: e.Incarnation, Offset: before.offset}
-		return refers && s.get(s.item(itemName(p, &shardpb.Entry{Tenant: e.Tenant, Epoch: before.epoch, Seq: before.seq}))) == nil
-	})
+		if refers && hashBefore(e, i) == 0 && s.get(s.item(itemName(p, &shardpb.Entry{Tenant: e.Tenant, Epoch: before.epoch, Seq: before.seq}))) == nil {
+			return false
+		}
+	}
+	return true
 }
 
 // lostEntries makes up for the entries that are missing from an offset on, and at most through another. One that a rejoin has

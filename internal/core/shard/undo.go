@@ -123,7 +123,7 @@ func (r *undoReader) undoOf(offset uint64, write *shardpb.Entry, firstStranded u
 // follow gives an undo the documents that it refers to in entries before an offset, and returns it, or nil if one is gone.
 func (r *undoReader) follow(undo *shardpb.Undo, write *shardpb.Entry, firstStranded uint64) *shardpb.Undo {
 	for i, stored := range undo.Before {
-		if before, refers := reference(stored); refers && before.offset < firstStranded {
+		if before, refers := reference(stored); refers && hashBefore(write, i) == 0 && before.offset < firstStranded {
 			if before.compressed = r.written(before.offset, write.Ops[i].Key); before.compressed == nil {
 				return nil
 			}
