@@ -91,7 +91,7 @@ type call struct {
 func (c *Client) Send(spec Call) {
 	request := spec.Request
 	if commit := request.GetCommit(); commit != nil && commit.IdempotencyKey == "" && !spec.Once {
-		request = c.keyed(commit)
+		request = c.keyed(request)
 	}
 	now, timeout := time.Now(), cmp.Or(spec.Timeout, limits.SendTimeout)
 	if spec.Request.TimeoutMs != 0 {
@@ -122,6 +122,8 @@ func (c *Client) Send(spec Call) {
 		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the request cannot be encoded: %v", err))
 	case len(k.encoded) > limits.RequestBytes:
 		k.fail(pb.Errorf(pb.Code_CODE_TOO_LARGE, "a request may take %d bytes; split this one", limits.RequestBytes))
+	case spec.Request.Expiry != 0 && !c.config.Gateway:
+		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the client gives each attempt its own expiry; set the call's Expiry, or a deadline"))
 	case k.region == nil:
 		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the client has no address in region %q; give it one", name.Name()))
 	case !now.Before(k.expiry):
@@ -131,9 +133,10 @@ func (c *Client) Send(spec Call) {
 	}
 }
 
-// keyed returns the commit with an idempotency key that no other has.
-func (c *cluster) keyed(commit *pb.CommitRequest) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
+// keyed returns a commit with an idempotency key that no other has.
+func (c *cluster) keyed(request *pb.Request) *pb.Request {
+	commit := request.GetCommit()
+	return &pb.Request{Far: request.Far, Bearer: request.Bearer, Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
 		Tenant: commit.Tenant, Ops: commit.Ops, Epoch: commit.Epoch, Both: commit.Both,
 		IdempotencyKey: c.keyPrefix + strconv.FormatUint(c.keys.Add(1), 36),
 	}}}

@@ -362,3 +362,22 @@ func TestARequestsOwnTimeoutIsNotReplacedByALongerOne(t *testing.T) {
 		t.Errorf("the node was given %d ms", got)
 	}
 }
+
+func TestACommitThatIsGivenAKeyKeepsWhatANodeWouldRefuseItFor(t *testing.T) {
+	c := connect(t, stage(t, echo), nil)
+	for _, request := range []*pb.Request{{Bearer: "a narrower token", Body: write().Body}, {Far: true, Body: write().Body}} {
+		if _, err := c.Do(t.Context(), request); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("%v gave %v", request, err)
+		}
+	}
+}
+
+func TestARequestsOwnExpiryIsNotReplaced(t *testing.T) {
+	east := stage(t, echo)
+	c := connect(t, east, nil)
+	request := write()
+	request.Expiry = 1
+	if _, err := c.Do(t.Context(), request); !errors.Is(err, client.ErrInvalid) {
+		t.Errorf("a write that had expired gave %v", err)
+	}
+}

@@ -164,3 +164,17 @@ func TestAQuestionForTheOtherRegionIsNotSentThereToBeAskedBack(t *testing.T) {
 		t.Errorf("West was asked for its other region's status: %v", result)
 	}
 }
+
+// A backup or a restore that reaches East through a gateway must not be given West's copy for East's latest.
+func TestALatestReadIsNotAnsweredByTheOtherRegion(t *testing.T) {
+	east, west := stage(t, refusing(pb.Code_CODE_UNAVAILABLE)), stage(t, echo)
+	c := connect(t, east, west)
+	for _, question := range []*pb.Request{
+		{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "acme", Latest: true}}},
+		{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Latest: true}}},
+	} {
+		if result := send(c, client.Call{Request: question, Timeout: 500 * time.Millisecond}); result.Err == nil || len(seen(west...)) > 0 {
+			t.Errorf("West was asked for East's latest: %v", question)
+		}
+	}
+}

@@ -35,7 +35,8 @@ func traitsOf(r *pb.Request) traits {
 	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_Vouch, *pb.Request_ChangeNode:
 		t.repeatable = false
 	}
-	t.roams = t.roams && !r.Far // The other region's other region is this one.
+	// The other region's other region is this one, and its latest is not this one's.
+	t.roams = t.roams && !r.Far && !r.Latest()
 	return t
 }
 
