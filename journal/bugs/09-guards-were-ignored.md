@@ -12,7 +12,10 @@ A change of quota was made again despite its `Idempotency-Key`. `"if_match": nul
 - In protobuf, a change may have no unknown field, no field of a body may be sent twice, and an ETag, an idempotency key or a token may not be sent empty (`validate/decode.go`).
 - A request's `bearer` is refused on a stream that would judge it by another token. The Go client obeys a request's own `timeout_ms`, which it used to overwrite.
 
-**The tests** are in `internal/node/api/guards_test.go`. One tries every route of `/openapi.json`.
+**Three holes in the first fix.** An `if_current` that was sent empty over gRPC left a forced replay unguarded. The Go client dropped a commit's `bearer` when it added an idempotency key, so the commit was judged by
+the client's own token. And it overwrote a request's own `expiry`. All three are now `invalid`.
+
+**The tests** are in `internal/node/api/guards_test.go`. One tries every route of `/openapi.json`. The client's are `TestACommitThatIsGivenAKeyKeepsWhatANodeWouldRefuseItFor` and `TestARequestsOwnExpiryIsNotReplaced`.
 
 **What it cost.** Callers that sent `null` for no condition, or an `Idempotency-Key` with an operator's order, must stop.
 

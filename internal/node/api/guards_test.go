@@ -84,7 +84,12 @@ func TestNoGuardIsDroppedFromProtobuf(t *testing.T) {
 	commitOf := func(inOp, inCommit []byte) []byte {
 		return wrap(commit, slices.Concat(acme, wrap(ops, slices.Concat(k, inOp)), inCommit))
 	}
+	const resolve, ifCurrent = 7, 5
+	forced := must((&pb.ResolveRequest{Id: "an-item", Force: true}).MarshalVT())
 	admin := &pb.Credential{Role: auth.Admin}
+	if _, refusal := s.admitEncoded(admin, wrap(resolve, slices.Concat(forced, wrap(ifCurrent, []byte("d"))))); refusal != nil {
+		t.Fatal(refusal)
+	}
 	if _, refusal := s.admitEncoded(admin, commitOf(wrap(ifMatch, []byte("e")), wrap(idempotencyKey, []byte("i")))); refusal != nil {
 		t.Fatal(refusal)
 	}
@@ -92,6 +97,7 @@ func TestNoGuardIsDroppedFromProtobuf(t *testing.T) {
 		"an empty ETag":                      commitOf(wrap(ifMatch, nil), nil),
 		"two ETags":                          commitOf(slices.Concat(wrap(ifMatch, []byte("e")), wrap(ifMatch, []byte("*"))), nil),
 		"an empty idempotency key":           commitOf(nil, wrap(idempotencyKey, nil)),
+		"an empty digest":                    wrap(resolve, slices.Concat(forced, wrap(ifCurrent, nil))),
 		"an empty token":                     wrap(get, slices.Concat(acme, wrap(2, []byte("k")), wrap(after, nil))),
 		"an unknown field in an operation":   commitOf(wrap(unknown, nil), nil),
 		"a large unknown field in a commit":  commitOf(nil, wrap(unknown, make([]byte, 1<<20))),
