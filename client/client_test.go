@@ -381,3 +381,12 @@ func TestARequestsOwnExpiryIsNotReplaced(t *testing.T) {
 		t.Errorf("a write that had expired gave %v", err)
 	}
 }
+
+func TestARequestThatIsRefusedBeforeItsIDIsReadIsStillAnswered(t *testing.T) {
+	c := connect(t, stage(t, echo), nil)
+	request := read("k")
+	request.Scope = &pb.TenantScope{}
+	if result := send(c, client.Call{Request: request}); result.Err.GetCode() != pb.Code_CODE_INVALID {
+		t.Errorf("a request with a scope of its own gave %v", result.Err)
+	}
+}

@@ -53,6 +53,7 @@ func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Re
 			reply(&pb.Response{Id: id, Body: &pb.Response_Error{Error: errUnknownToken}})
 			continue
 		}
+		request.Scope = nil // Only a node knows it, and would take it for a second body.
 		nodes := u.nodes
 		flow, isBulk := u.bulk.begin(from, request)
 		if isBulk {

@@ -14,3 +14,7 @@ We did not tie a secret to the creation itself. A client that repeats its creati
 **The test.** `TestANameThatIsCreatedAgainMixesNoTwoClients`.
 
 **What it cost.** A tenant's secret can be made or rotated only while its shard can be read; revoking needs only the directory. A request of a tenant's token carries a few more bytes between nodes, and a read looks at the cached row once more.
+
+**A bug that the fix caused.** A gateway set a request's scope as a node does, and sent it on. The node took that for a second body, and refused the request before it had read its id, so the gateway never
+had an answer. Every read with a tenant's own token through a gateway was `unavailable` after 10 s. A gateway now sends no scope, and that refusal has the id.
+The tests are `TestContractThroughGateways` and, in `client`, `TestARequestThatIsRefusedBeforeItsIDIsReadIsStillAnswered`.

@@ -74,6 +74,7 @@ func Measure(encoded []byte) (Outline, *pb.Error) {
 			o.unknown = o.unknown || !requestShape.field(f.number).scalar
 		case o.body.number != 0:
 			// The decoder would make each of them, and keep the last.
+			o.ID, _ = Envelope(o.encoded) // The Go client puts it last.
 			return o, Invalid("a request has one body")
 		default:
 			o.body = f
