@@ -5,7 +5,7 @@ And after a cut of six minutes the owner trimmed entries as soon as it had deliv
 
 **The cause.** An empty page only repeated the request's mark. Retention counted from when an entry was written.
 
-**The fix.** Every page has a mark. Past the end of a replica that lags, it holds only the offset. Of a mark and an offset, the later counts. A first page comes from the shard's leader if that can be asked, so that its `end` is current. The outbox is trimmed by what had been delivered one retention ago, unless the entries that waited
+**The fix.** Every page has a mark. Past the end of a replica that lags, it holds only the offset. Of a mark and an offset, the later counts. A first page comes from the shard's leader if that can be asked, so that its `end` is current, and so does an empty page that is asked for with no `wait`. The outbox is trimmed by what had been delivered one retention ago, unless the entries that waited
 for delivery are more than the replay window may hold.
 
 **The tests.** Those of `internal/core/follow_log_test.go`.

@@ -95,7 +95,9 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 	}
 	page := &pb.ReadLogResponse{End: log.End}
 	if after >= log.End {
-		r.answer, page.Mark = Early, r.markAt(q, after)
+		if r.answer, page.Mark = Early, r.markAt(q, after); q.WaitMs == 0 {
+			r.preferLeader() // This replica may just be behind, and the reader will not wait for it.
+		}
 		return &pb.Response{Body: &pb.Response_ReadLog{ReadLog: page}}
 	}
 	room := newPage(q.Limit)
