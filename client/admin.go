@@ -50,7 +50,7 @@ func (c *Client) FinishUpgrade(ctx context.Context) error {
 // CreateCredential is [Client.PutCredential] with a new random secret. The secret is returned even with an
 // error, since the credential may exist all the same.
 func (c *Client) CreateCredential(ctx context.Context, name, role, tenant string) (secret string, err error) {
-	secret = "hp_" + rand.Text()
+	secret = newSecret()
 	return secret, c.PutCredential(ctx, name, role, tenant, secret)
 }
 
@@ -58,19 +58,40 @@ func (c *Client) CreateCredential(ctx context.Context, name, role, tenant string
 // place of any earlier one of that name. Only the last role takes a tenant. The secret's hash is
 // sent, never the secret.
 func (c *Client) PutCredential(ctx context.Context, name, role, tenant, secret string) error {
-	if secret == "" {
-		return pb.Errorf(pb.Code_CODE_INVALID, "the secret is empty; to get a random one, use CreateCredential")
-	}
-	hash := sha256.Sum256([]byte(secret))
-	credential := &pb.Credential{Name: name, Role: role, Tenant: tenant, SecretHash: hash[:]}
-	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{Credential: credential}}})
+	_, err := c.putCredential(ctx, name, role, tenant, secret)
 	return err
 }
 
-// RevokeCredential ends a credential, also for connections that are open. Its name cannot be used again.
+// RotateCredential is [Client.CreateCredential] for a name that has a secret. The end of that one is provisional as in [Client.EndCredential].
+func (c *Client) RotateCredential(ctx context.Context, name, role, tenant string) (secret string, provisional bool, err error) {
+	secret = newSecret()
+	provisional, err = c.putCredential(ctx, name, role, tenant, secret)
+	return secret, provisional, err
+}
+
+func newSecret() string { return "hp_" + rand.Text() }
+
+func (c *Client) putCredential(ctx context.Context, name, role, tenant, secret string) (provisional bool, err error) {
+	if secret == "" {
+		return false, pb.Errorf(pb.Code_CODE_INVALID, "the secret is empty; to get a random one, use CreateCredential")
+	}
+	hash := sha256.Sum256([]byte(secret))
+	credential := &pb.Credential{Name: name, Role: role, Tenant: tenant, SecretHash: hash[:]}
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{Credential: credential}}})
+	return response.GetDone().GetProvisional(), err
+}
+
+// RevokeCredential is [Client.EndCredential] for a caller that tells each region itself.
 func (c *Client) RevokeCredential(ctx context.Context, name string) error {
-	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: name}}})
+	_, err := c.EndCredential(ctx, name)
 	return err
+}
+
+// EndCredential revokes a credential, also for connections that are open. Its name cannot be used again. The revocation is provisional
+// if the other region has not recorded it: that region may still honour the secret, and so may this one if it loses its disks. Repeat it until it is not.
+func (c *Client) EndCredential(ctx context.Context, name string) (provisional bool, err error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: name}}})
+	return response.GetDone().GetProvisional(), err
 }
 
 // Credentials returns the credentials that the region knows, revoked ones included.

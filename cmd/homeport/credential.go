@@ -85,13 +85,23 @@ func findCredential(s *session, name string) (*client.Client, *pb.Credential, er
 }
 
 func issue(s *session, c *client.Client, credential *pb.Credential) error {
-	secret, err := c.CreateCredential(s.ctx, credential.Name, credential.Role, credential.Tenant)
+	secret, provisional, err := c.RotateCredential(s.ctx, credential.Name, credential.Role, credential.Tenant)
 	if err != nil {
 		return err
 	}
+	result := map[string]any{"name": credential.Name, "secret": secret}
+	markProvisional(s, result, provisional)
 	s.note("This token is shown once, and cannot be recovered. The other region learns of it in a moment, or after a cut:")
-	s.result(map[string]string{"name": credential.Name, "secret": secret}, "%s", secret)
+	s.result(result, "%s", secret)
 	return nil
+}
+
+// markProvisional says so, in a note and in the result, if only one region has recorded the end of a token.
+func markProvisional(s *session, result map[string]any, provisional bool) {
+	if provisional {
+		result["provisional"] = true
+		s.note("The end of the old token is provisional: the other region has not recorded it, and may honour that token until the link heals.")
+	}
 }
 
 // revocationTimeout leaves a region time to wait out a node that has just fallen silent.
@@ -112,12 +122,15 @@ func credentialRevokeCommand() *cobra.Command {
 		if err := s.confirm(*yes, name); err != nil {
 			return err
 		}
-		answers := askEachWithin(s, revocationTimeout, func(c *client.Client, ctx context.Context) (any, error) {
-			return nil, c.RevokeCredential(ctx, name)
+		answers := askEachWithin(s, revocationTimeout, func(c *client.Client, ctx context.Context) (bool, error) {
+			return c.EndCredential(ctx, name)
 		})
+		inBoth := len(answers) == 2 && failures(answers) == nil
 		for _, a := range answers {
 			if a.err == nil {
-				s.result(map[string]string{"region": a.region.Name(), "revoked": name}, "%s is revoked in %s.", name, a.region.Name())
+				result := map[string]any{"region": a.region.Name(), "revoked": name}
+				markProvisional(s, result, a.value && !inBoth)
+				s.result(result, "%s is revoked in %s.", name, a.region.Name())
 			}
 		}
 		return failures(answers)
