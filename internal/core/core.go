@@ -140,10 +140,10 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 }
 
 // alone reports whether a region that was away may judge callers without asking the other. Unless it has a lease or an operator's
-// word, the other may have gone on without it, and have been the only place where a secret could be revoked.
+// word, the other may have gone on without it, and have been the only place where a secret could be revoked. A word says nothing of a later absence.
 func (c *Core) alone() (alone, vouched bool) {
 	standing := c.lease.Standing()
-	inCharge := c.lease.Holds(standing.Term) || standing.Vouched && standing.Deposed != c.region
+	inCharge := c.lease.Holds(standing.Term) || standing.Vouched && !standing.Absent && standing.Deposed != c.region
 	return inCharge && !standing.Waiting && !standing.RemoteDirectoryUp, standing.Vouched
 }
 

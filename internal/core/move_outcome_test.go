@@ -168,3 +168,29 @@ func TestAFinishedMoveDoesNotRunAgainOnOldDisks(t *testing.T) {
 	equal(c, "the owner", c.tenant(east, "acme").GetOwner(), east)
 	c.ended(east, away, "failed")
 }
+
+// Only the directory's machines return on the copies, and the shard has since carried out more orders than it remembers.
+func TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover)
+	seats := nodesHolding(c, east, replica.DirectoryGroup)
+	tenant := tenantApartFrom(c, east, seats)
+	c.create(tenant, east)
+	away := c.begin(east, move(west, tenant))
+	old := c.disks(east)
+	c.ended(east, away, "done")
+	for range 64 {
+		c.ended(west, c.begin(west, move(east, tenant)), "done")
+		c.ended(east, c.begin(east, move(west, tenant)), "done")
+	}
+	c.ended(west, c.begin(west, move(east, tenant)), "done")
+
+	for _, n := range seats {
+		n.kill()
+	}
+	for _, n := range seats {
+		c.startNode(east, n, old[slices.Index(c.nodes[east], n)])
+	}
+	c.converge()
+	c.Run(time.Minute)
+	equal(c, "the owner", c.tenant(east, tenant).GetOwner(), east)
+}

@@ -156,3 +156,25 @@ func tenantApartFrom(c *cluster, region pb.Region, from []*node) string {
 	c.Fatal("every shard is on one of those nodes")
 	return ""
 }
+
+// A vouch says that East had not been taken over by then. East goes down again, and this time it is.
+func TestAnEarlierVouchDoesNotCoverALaterAbsence(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	for _, secret := range []string{"good", "stolen"} {
+		c.must(east, putCredential(secret, secret))
+	}
+	c.Run(3 * time.Second)
+	c.cut()
+	c.stall(east)
+	c.Run(3 * time.Second)
+	c.must(east, vouch("region"))
+	c.Run(3 * time.Second)
+	c.expectVerdict(c.nodes[east], "good", "honoured")
+
+	c.crash(east)
+	c.must(west, confirmDown(east))
+	c.must(west, revokeCredential("stolen"))
+	c.Run(10 * time.Second)
+	c.start(east)
+	c.watchCredentials(c.nodes[east], 20*time.Second)
+}

@@ -7,6 +7,9 @@
 **Fix.** An order names the term in which each shard passed its dry run, and a shard carries it out in no other (`shard/handover.go`). A re-seed begins a new term, so the operation fails, and says why.
 The first attempt failed every operation after a restart on unproved disks. That also ended a move that an ordinary power loss had only interrupted.
 
-**Test.** `TestAFinishedMoveDoesNotRunAgainOnOldDisks`.
+That left a hole. A shard remembers 64 orders, so a directory that alone returned on older disks still repeated its move. An order now also names the last one that the shard had carried out
+by its dry run, and the shard refuses it once that has been forgotten.
 
-**Cost.** A move fails if one of its shards is re-seeded before it has done its part. An operation that was accepted before this change names no term.
+**Tests.** `TestAFinishedMoveDoesNotRunAgainOnOldDisks` and `TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt`.
+
+**Cost.** A move fails if one of its shards is re-seeded, or carries out 64 later orders, before it has done its part. An operation that was accepted before this change names no term.

@@ -6,7 +6,7 @@ rebuilt beside a running witness adopted the old failover term, said `serving`, 
 **Cause.** Only the survivor itself could release its vote. And a region acknowledges nothing under a term before the one in which it was deposed, but only a rejoin raised its shards' terms.
 
 **Fix.** A reinstatement carries the survivor's next attempt, so the other region's asks release the vote too (`witness/boot.go`). A shard that agrees with its peer shard on a term before a takeover that is
-over records that takeover as forgotten, and is no longer fenced by it (`mirror/upkeep.go`). That needs the link, so a `vouch` alone never lifts this fence.
+over records that takeover as forgotten, and is no longer fenced by it (`mirror/upkeep.go`). That needs the link, and [no takeover in the peer shard's log](57-no-true-word-ended-two-waits.md), so a `vouch` alone never lifts this fence.
 
 **Tests.** `internal/core/witness_test.go`.
 

@@ -9,9 +9,12 @@ its disks in turn, the empty shards waited for each other's snapshots, so no bac
 and `homeport failover` then serves it, as for any shard that has lost two machines. If West's machines return first, the two shards go on as in [bug 53](53-what-the-witness-remembered-fenced-a-region.md).
 Of two shards that have both formed from nothing and given up, East's takes over (`ownership/reconcile.go`).
 
-**What is left.** A takeover that left out terms still waits for every shard, because a shard that has not checked it could write under epochs that the other region has passed. Starting the
-missing machines, on empty disks if need be, ends that wait.
+**A hole in the first fix** gave two writers. A shard that the directory's leader could not reach counted as leaderless, though it had a leader with the takeover in its log, uncommitted. East's shard heard it
+in the old term, and went on. A leader with a takeover out now dates none of its heartbeats, and the peer shard forgets a takeover only on one that is dated after the wait.
 
-**Tests.** `internal/core/no_writer_test.go`.
+**Still open.** A takeover that left out terms still waits for every shard, because a shard that has not checked it could write under epochs that the other region has passed. Starting the
+missing machines, on empty disks if need be, ends that wait. `TestASurvivorsDeadShardDoesNotFenceTheSoundCopyAfterTermsWereLeftOut` shows it, and is marked as a known issue.
+
+**Tests.** `internal/core/no_writer_test.go` and `missed_takeover_test.go`.
 
 **Cost.** A shard that misses its region's takeover in this way keeps its owners, and the takeover's operation ends as `failed`.

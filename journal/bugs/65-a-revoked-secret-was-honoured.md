@@ -10,6 +10,9 @@ It showed in five ways, which `internal/core/revocation_test.go` has. The rules 
 | A removed node honoured a secret after its revocation was acknowledged | A new leader did not know that its predecessor had granted to that node | A revocation waits out every credential lease that an earlier leader can have granted |
 | A revocation in a cut was lost with its region's disks, and nothing said so | No design can keep it, but the answer and the alarm were silent | The answer says `provisional` until the other region has it, and the alarm of a loss names revocations |
 
+The first fix had two holes. A vouch stands until the regions meet, and so covered a region that went down again and was taken over. It now counts only until the region is next absent.
+And the command line and the Go client dropped `provisional`. They now show it, the client through `EndCredential` and `RotateCredential`.
+
 **Cost.** A region that was down or frozen and has no lease now answers every token but the bootstrap one with `unavailable` during a cut, until the link heals or it is vouched for.
 Between two sites that includes reads after a stall of over 5 s. A revocation takes a round trip to the other region, a second at the start of a cut, and up to 7 s after a change of the directory's leader.
 A data folder from before this change lacks the document, so if its first start is in a cut, its region waits in the same way.

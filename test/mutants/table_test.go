@@ -554,6 +554,21 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAMomentOfLinkRevivesNoRevokedSecret"},
 	},
 	{
+		"let an earlier vouch cover the credentials of a later absence",
+		[]edit{{"core.go", " && !standing.Absent", ""}},
+		catcher{"internal/core", "TestAnEarlierVouchDoesNotCoverALaterAbsence"},
+	},
+	{
+		"forget a takeover that waits in the peer shard's log",
+		[]edit{{"shard/mirror/upkeep.go", "if s.takingOver {", "if false {"}},
+		catcher{"internal/core", "TestATakeoverThatAShardHasYetToCommitIsNotForgotten"},
+	},
+	{
+		"carry an order out again once it is forgotten",
+		[]edit{{"shard/handover.go", "m.Term != 0 && forgotOrdersSince(", "false && forgotOrdersSince("}},
+		catcher{"internal/core", "TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt"},
+	},
+	{
 		"carry an order out again after a re-seed",
 		[]edit{{"shard/handover.go", "m.Term != 0 && m.Term != c.shardState.Term", "false"}},
 		catcher{"internal/core", "TestAFinishedMoveDoesNotRunAgainOnOldDisks"},

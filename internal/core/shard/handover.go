@@ -74,6 +74,9 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 		// A re-seed forgets orders. This one may have been carried out long ago, and come again from a directory on old disks.
 		return refused(pb.Errorf(pb.Code_CODE_INVALID, "it was re-seeded or taken over after the order was given; see where its tenants are, and order again"))
 	}
+	if m.Term != 0 && forgotOrdersSince(c.state.Orders, m.LastOrder) {
+		return refused(pb.Errorf(pb.Code_CODE_INVALID, "it has carried out too many orders since to remember this one; see where its tenants are, and order again"))
+	}
 	if c.shardState.ForkOpen() && m.To != c.here {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
 	}
@@ -84,6 +87,9 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	done := Result{Tenants: countTenants(handovers)}
 	if !m.Failback {
 		done.Tenants = uint64(len(m.Tenants))
+	}
+	if n := len(c.state.Orders); m.DryRun && n > 0 {
+		done.LastOrder = c.state.Orders[n-1].Order
 	}
 	if !m.DryRun && m.To != c.here {
 		done.Offset = c.shardState.Outbox.End // an earlier move may have given the tenants up, and still be on its way
@@ -106,6 +112,11 @@ func findOrder(orders []*shardpb.OrderRecord, m *shardpb.Move) *shardpb.OrderRec
 		return orders[i]
 	}
 	return nil
+}
+
+// forgotOrdersSince reports whether an order that came after the last one may have dropped out of those that are remembered.
+func forgotOrdersSince(orders []*shardpb.OrderRecord, last uint64) bool {
+	return len(orders) >= ordersRemembered && !slices.ContainsFunc(orders, func(o *shardpb.OrderRecord) bool { return o.Order == last })
 }
 
 func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, handovers []*shardpb.Handover) {

@@ -83,6 +83,8 @@ type Result struct {
 	Elsewhere bool
 	// Tenants counts those that a move handed over.
 	Tenants uint64
+	// LastOrder, for a move's dry run, is the last that the shard has carried out.
+	LastOrder uint64
 	// ReadBytes is how much the command had to read from the store, whether or not it then failed.
 	ReadBytes int
 	// WrittenBytes is how much it added to the store, for its records, its entry and its undo.

@@ -81,7 +81,7 @@ func (w *writer) acknowledge(j *job, result shard.Result) {
 	if j.GetMove() != nil {
 		shardTerm = uint64(result.Term)
 	}
-	w.jobs.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants, ShardTerm: shardTerm})
+	w.jobs.finish(j, &routerpb.Answer{Response: result.Response, Tenants: result.Tenants, ShardTerm: shardTerm, LastOrder: result.LastOrder})
 }
 
 // fence says what the region's lease allows just now. The other parts ask it too, since an answer must say when it

@@ -251,11 +251,14 @@ func errStarting() *pb.Error {
 func (r *Router) Avoided() bool { return r.advice.avoid.Load() }
 
 // Move implements failover.Shards.
-func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64, term ownership.Term, err *pb.Error)) {
-	move := &shardpb.Move{Order: order.ID, To: order.To, Tenants: order.Tenants, Failback: order.Failback, DryRun: order.DryRun, Term: uint64(order.Term)}
+func (r *Router) Move(id uint32, order ownership.Order, done func(tenants uint64, mark ownership.Mark, err *pb.Error)) {
+	move := &shardpb.Move{Order: order.ID, To: order.To, Tenants: order.Tenants, Failback: order.Failback, DryRun: order.DryRun}
+	move.Term, move.LastOrder = uint64(order.Since.Term), order.Since.LastOrder
 	r.jobs.start(&job{
 		Question: &routerpb.Question{Group: id, Body: &routerpb.Question_Move{Move: move}},
-		reply:    func(a *routerpb.Answer) { done(a.Tenants, ownership.Term(a.ShardTerm), a.Response.GetError()) },
+		reply: func(a *routerpb.Answer) {
+			done(a.Tenants, ownership.Mark{Term: ownership.Term(a.ShardTerm), LastOrder: a.LastOrder}, a.Response.GetError())
+		},
 	}, limits.WriteWait)
 }
 

@@ -45,6 +45,7 @@ func (l *leadership) admit(actor, kind string, to pb.Region, tenants []string, r
 	trial.tenants = l.byShard(tenants)
 	record := trial.record
 	record.ShardTerms = make([]uint64, len(l.directory.Near().Shards))
+	record.LastOrders = make([]uint64, len(record.ShardTerms))
 	record.Pending = slices.Sorted(maps.Keys(trial.tenants))
 	if kind == kindFailback {
 		for shard := range l.directory.Near().Shards {
@@ -130,8 +131,8 @@ func (l *leadership) dryRun(j *job, done func(total uint64, err *pb.Error)) {
 		shards = shards[1:]
 		order := j.order(shard)
 		order.DryRun = true
-		l.shards.Move(shard, order, func(tenants uint64, term ownership.Term, err *pb.Error) {
-			j.record.ShardTerms[shard] = uint64(term)
+		l.shards.Move(shard, order, func(tenants uint64, mark ownership.Mark, err *pb.Error) {
+			j.record.ShardTerms[shard], j.record.LastOrders[shard] = uint64(mark.Term), mark.LastOrder
 			answered(tenants, err)
 		})
 	}

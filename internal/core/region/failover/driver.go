@@ -31,8 +31,8 @@ type Shards interface {
 	// Survey returns each shard's status, or nil where no leader reported.
 	Survey(done func([]*pb.ShardStatus))
 	// Move has a shard carry out an order, once however often it is sent. done runs when the other
-	// region has it, with the number of tenants that it concerns and the shard's term.
-	Move(shard uint32, order ownership.Order, done func(tenants uint64, term ownership.Term, err *pb.Error))
+	// region has it, with the number of tenants that it concerns and, for a dry run, how it found the shard.
+	Move(shard uint32, order ownership.Order, done func(tenants uint64, mark ownership.Mark, err *pb.Error))
 	// Do serves any request.
 	Do(actor string, r *pb.Request, reply func(*pb.Response))
 }

@@ -36,12 +36,12 @@ type try struct {
 }
 
 func (j *job) order(shard uint32) ownership.Order {
-	var term uint64
-	if terms := j.record.GetShardTerms(); int(shard) < len(terms) {
-		term = terms[shard]
+	var since ownership.Mark
+	if terms, orders := j.record.GetShardTerms(), j.record.GetLastOrders(); int(shard) < min(len(terms), len(orders)) {
+		since = ownership.Mark{Term: ownership.Term(terms[shard]), LastOrder: orders[shard]}
 	}
 	return ownership.Order{
-		Term:     ownership.Term(term),
+		Since:    since,
 		ID:       j.record.GetOrder(),
 		To:       j.record.GetTo(),
 		Tenants:  j.tenants[shard],
@@ -92,7 +92,7 @@ func (l *leadership) dispatch(j *job) {
 		}
 		j.tries[shard], t.busy = t, true
 		j.busy++
-		l.shards.Move(shard, j.order(shard), func(tenants uint64, _ ownership.Term, err *pb.Error) {
+		l.shards.Move(shard, j.order(shard), func(tenants uint64, _ ownership.Mark, err *pb.Error) {
 			// The answer may have come at once, in the middle of this loop.
 			l.m.Soon(func() {
 				if !l.over() && j.running() {

@@ -162,7 +162,7 @@ func (s *stream) beat() *mirrorpb.Beat {
 	a := s.shard.ShardState()
 	b := &mirrorpb.Beat{
 		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(), InboxKey: a.InboxKey,
-		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.shard.LedAt()), Starved: s.starved(),
+		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.ledAt()), Starved: s.starved(),
 		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: len(s.held) > 0,
 	}
 	s.acknowledged, s.gap = a.Inbox.End, nil
@@ -177,7 +177,9 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 	if a := s.shard.ShardState(); b.Term == a.Term && b.Open && a.Readable() {
 		s.peerShardEnd = b.OutboxEnd
 		if b.LedAt != 0 {
-			s.lagProbes.receive(sent.decode(&mirrorpb.LagProbe{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt}))
+			probe := sent.decode(&mirrorpb.LagProbe{Incarnation: b.OutboxIncarnation, End: b.OutboxEnd, At: b.LedAt})
+			s.lagProbes.receive(probe)
+			s.peerLedAt = probe.at
 		}
 		s.hearGap(b.Gap)
 		s.watch(lagProbe{b.OutboxIncarnation, b.OutboxEnd, sent.ours})

@@ -28,6 +28,10 @@ type upkeep struct {
 	vouchedFor uint64
 	// leftOutSince is since when the region's lease has not covered the shard's term, though nobody is deposed, or zero.
 	leftOutSince machine.Instant
+	// takingOver says that the proposal which is out is a takeover.
+	takingOver bool
+	// peerLedAt is the latest instant at which the peer shard is known to have been in this term, with no takeover in its log.
+	peerLedAt machine.Instant
 }
 
 // VouchDisks is an operator's word that this region's disks are all that is left. Where the region
@@ -108,7 +112,7 @@ func (s *stream) routine(standing lease.Standing) {
 	switch a := s.shard.ShardState(); {
 	case a.Writable() && a.Outbox.EpochBumps < standing.EpochBumps && standing.Deposed != a.Region:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_EpochBumps{EpochBumps: standing.EpochBumps}})
-	case s.leftOut() && s.settled():
+	case s.leftOut() && s.settled() && s.peerLedAt.Sub(s.leftOutSince) >= lease.Longest.WaitOut():
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
 	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
 		s.tick(standing)
@@ -131,7 +135,7 @@ func (s *stream) noteLeftOut(standing lease.Standing) {
 // at the time, or both have lost it since, as when a cluster is rebuilt and the witness remembers.
 //
 // A node of the survivor may carry a takeover out for as long as it has a lease from before the reinstatement, so that is waited out.
-// If the two shards still agree on an earlier term after that, no rejoin will ever come.
+// If the two shards still agree on an earlier term after that, and no takeover waits in the peer shard's log, no rejoin will ever come.
 func (s *stream) leftOut() bool {
 	return s.leftOutSince != 0 && s.m.Now().Sub(s.leftOutSince) >= lease.Longest.WaitOut()+limits.PeerShardLostAfter
 }
@@ -139,12 +143,22 @@ func (s *stream) leftOut() bool {
 func (s *stream) takeOver(standing lease.Standing, takeover *shardpb.Takeover) {
 	takeover.Term, takeover.Reason = uint64(ownership.TermOf(standing.Term, standing.Survivor)), standing.Reason
 	takeover.Id, takeover.CountedFrom = standing.Skip.ID, standing.Skip.From
+	s.takingOver = true
 	s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 }
 
 func (s *stream) propose(c *shardpb.Command) {
 	s.tending = true
-	s.shard.Propose(c, func(shard.Result) { s.tending = false })
+	s.shard.Propose(c, func(shard.Result) { s.tending, s.takingOver = false, false })
+}
+
+// ledAt is what the peer shard is told of how current this one's term is. A takeover that waits in the log, for hung disks
+// perhaps, will end that term whatever happens meanwhile, so nothing is said. A later leader commits or discards it first.
+func (s *stream) ledAt() machine.Instant {
+	if s.takingOver {
+		return 0
+	}
+	return s.shard.LedAt()
 }
 
 // step proposes one step of a long task after another. It yields to this node's clients.

@@ -37,6 +37,13 @@ type Order struct {
 	Failback bool
 	// DryRun counts and checks, and changes nothing.
 	DryRun bool
-	// Term, unless zero, is the only one in which the shard may carry it out.
+	// Since, unless zero, is how the dry run found the shard. It carries the order out only while it remembers every order since.
+	Since Mark
+}
+
+// Mark is a point in a shard's history of orders.
+type Mark struct {
 	Term Term
+	// LastOrder is the last that the shard had carried out, or zero.
+	LastOrder uint64
 }

@@ -917,7 +917,9 @@ type Move struct {
 	Failback bool                   `protobuf:"varint,4,opt,name=failback,proto3" json:"failback,omitempty"`
 	DryRun   bool                   `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Unless zero, the only term in which it may be carried out.
-	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	// With term: the last order that the shard had carried out by this one's dry run, or zero.
+	LastOrder     uint64 `protobuf:"fixed64,7,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +992,13 @@ func (x *Move) GetDryRun() bool {
 func (x *Move) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
+	}
+	return 0
+}
+
+func (x *Move) GetLastOrder() uint64 {
+	if x != nil {
+		return x.LastOrder
 	}
 	return 0
 }
@@ -3999,14 +4008,16 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0eabove_stranded\x18x \x01(\bR\raboveStranded\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
-	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\xa4\x01\n" +
+	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\xc3\x01\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
 	"\atenants\x18\x03 \x03(\tR\atenants\x12\x1a\n" +
 	"\bfailback\x18\x04 \x01(\bR\bfailback\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"}\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x1d\n" +
+	"\n" +
+	"last_order\x18\a \x01(\x06R\tlastOrder\"}\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +

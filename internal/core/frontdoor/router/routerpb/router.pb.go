@@ -343,6 +343,8 @@ type Answer struct {
 	Tenants uint64 `protobuf:"varint,3,opt,name=tenants,proto3" json:"tenants,omitempty"`
 	// Of a move: the term in which the shard judged it.
 	ShardTerm uint64 `protobuf:"varint,38,opt,name=shard_term,json=shardTerm,proto3" json:"shard_term,omitempty"`
+	// Of a move's dry run: the last order that the shard has carried out.
+	LastOrder uint64 `protobuf:"fixed64,39,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	// Of a survey: the replicas that are ready, and the node's traffic.
 	Shards         []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Traffic        []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
@@ -425,6 +427,13 @@ func (x *Answer) GetTenants() uint64 {
 func (x *Answer) GetShardTerm() uint64 {
 	if x != nil {
 		return x.ShardTerm
+	}
+	return 0
+}
+
+func (x *Answer) GetLastOrder() uint64 {
+	if x != nil {
+		return x.LastOrder
 	}
 	return 0
 }
@@ -556,13 +565,15 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
 	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\f\n" +
 	"\n" +
-	"VouchDisks\"\xca\x04\n" +
+	"VouchDisks\"\xe9\x04\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x12\x1d\n" +
 	"\n" +
-	"shard_term\x18& \x01(\x04R\tshardTerm\x120\n" +
+	"shard_term\x18& \x01(\x04R\tshardTerm\x12\x1d\n" +
+	"\n" +
+	"last_order\x18' \x01(\x06R\tlastOrder\x120\n" +
 	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
 	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12'\n" +

@@ -150,6 +150,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.Declined = m.Declined
 	r.Tenants = m.Tenants
 	r.ShardTerm = m.ShardTerm
+	r.LastOrder = m.LastOrder
 	r.ReplicasBehind = m.ReplicasBehind
 	r.LeaseTerm = m.LeaseTerm
 	r.Floor = m.Floor
@@ -602,6 +603,14 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.LastOrder != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LastOrder))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.ShardTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardTerm))
 		i--
@@ -995,6 +1004,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.ShardTerm != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShardTerm))
+	}
+	if m.LastOrder != 0 {
+		n += 10
 	}
 	if m.ReplicasBehind != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReplicasBehind))
@@ -2023,6 +2035,16 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 39:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastOrder", wireType)
+			}
+			m.LastOrder = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LastOrder = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplicasBehind", wireType)

@@ -35,7 +35,9 @@ type Record struct {
 	// The first refusal by a shard that will never carry it out.
 	Refusal string `protobuf:"bytes,6,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// Of a move or failback: by shard, the term in which its dry run passed. A shard carries the order out in no other.
-	ShardTerms    []uint64 `protobuf:"varint,7,rep,packed,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty"`
+	ShardTerms []uint64 `protobuf:"varint,7,rep,packed,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty"`
+	// By shard, the last order that it had carried out by then.
+	LastOrders    []uint64 `protobuf:"fixed64,8,rep,packed,name=last_orders,json=lastOrders,proto3" json:"last_orders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -119,6 +121,13 @@ func (x *Record) GetShardTerms() []uint64 {
 	return nil
 }
 
+func (x *Record) GetLastOrders() []uint64 {
+	if x != nil {
+		return x.LastOrders
+	}
+	return nil
+}
+
 // Tenants is some of a move's tenants. They have documents of their own, so that progress does not
 // rewrite them.
 type Tenants struct {
@@ -169,7 +178,7 @@ var File_internal_core_region_failover_failoverpb_failover_proto protoreflect.Fi
 
 const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xe2\x01\n" +
+	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\x83\x02\n" +
 	"\x06Record\x124\n" +
 	"\toperation\x18\x01 \x01(\v2\x16.homeport.v1.OperationR\toperation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -178,7 +187,9 @@ const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" 
 	"\apending\x18\x05 \x03(\rR\apending\x12\x18\n" +
 	"\arefusal\x18\x06 \x01(\tR\arefusal\x12\x1f\n" +
 	"\vshard_terms\x18\a \x03(\x04R\n" +
-	"shardTerms\"\x1f\n" +
+	"shardTerms\x12\x1f\n" +
+	"\vlast_orders\x18\b \x03(\x06R\n" +
+	"lastOrders\"\x1f\n" +
 	"\aTenants\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05namesB@Z>tidewell.dev/homeport/internal/core/region/failover/failoverpbb\x06proto3"
 
