@@ -75,6 +75,15 @@ func TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile(t *testing.T) {
 			c.must(west, revokeCredential("stolen"))
 			c.start(east)
 		},
+		"restarted on proved disks": func(c *cluster) {
+			c.crash(east)
+			c.must(west, revokeCredential("stolen"))
+			c.Run(10 * time.Second)
+			c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicTopology })
+			c.start(east)
+			c.watchCredentials(c.nodes[east], 5*time.Second)
+			c.heal()
+		},
 		"frozen": func(c *cluster) {
 			for _, n := range c.nodes[east] {
 				n.machine.Pause()

@@ -107,6 +107,20 @@ func TestAMomentOfLinkRevivesNoRevokedSecret(t *testing.T) {
 	}
 }
 
+// The same, however long a confirmation takes: everything crosses the link but the list of credentials.
+func TestAConfirmedLeaseRecordRevivesNoRevokedSecret(t *testing.T) {
+	c := withCredentials(t, 3)
+	old := c.disks(east)
+	c.must(east, revokeCredential("stolen"))
+	c.Run(3 * time.Second)
+	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicTopology })
+	c.restartWith(east, old)
+	c.watchCredentials(c.nodes[east], 15*time.Second)
+	equal(c, "that East has its lease", c.nodes[east][0].core.Vitals().HoldsLease, true)
+	c.sever()
+	c.watchCredentials(c.nodes[east], 20*time.Second)
+}
+
 func TestARevocationIsProvisionalUntilTheOtherRegionHasIt(t *testing.T) {
 	c := withCredentials(t, 3)
 	provisional := func(request *pb.Request) bool { return c.must(east, request).GetDone().GetProvisional() }

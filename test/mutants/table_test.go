@@ -551,7 +551,7 @@ var mutants = []mutant{
 	{
 		"take a confirmed lease record for a current list of credentials",
 		[]edit{{"region/directory/credential_lease.go", " && (vouched || !st.mayHaveForgotten())", " && (vouched || true)"}},
-		catcher{"internal/core", "TestAMomentOfLinkRevivesNoRevokedSecret"},
+		catcher{"internal/core", "TestAConfirmedLeaseRecordRevivesNoRevokedSecret"},
 	},
 	{
 		"let an earlier vouch cover the credentials of a later absence",
@@ -1112,7 +1112,7 @@ var mutants = []mutant{
 	},
 	{
 		"trust credentials again without asking the other region",
-		[]edit{{"region/directory/credential_lease.go", "case now < g.until && !st.mayHaveForgotten():", "case true:"}},
+		[]edit{{"region/directory/credential_lease.go", "case now < g.until && !st.mayHaveForgotten():", "case !st.mayHaveForgotten():"}},
 		catcher{"internal/core", "TestARegionThatWasAwayNeverHonoursASecretRevokedMeanwhile"},
 	},
 	{
