@@ -111,12 +111,12 @@ func TestAMoveThatWasCarriedOutIsNotSaidToHaveFailed(t *testing.T) {
 	for round := range 130 {
 		var writes []*pb.Request
 		for i := range 100 {
-			writes = append(writes, put("bolt", "a", noise(100*round+i, 1<<10), ""))
+			writes = append(writes, put("bolt", "a", noise(100*round+i, 128), ""))
 		}
 		_, await := c.sendAll(c.next(east), writes...)
 		await()
 	}
-	c.narrowLink(50 << 10)
+	c.narrowLink(10 << 10)
 	c.heal()
 	c.Run(40 * time.Second)
 
