@@ -12,6 +12,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 ### The protocol
 
 - [Why Raft for each shard](decisions/why-raft-for-each-shard.md): consensus inside a region and none across the link, in many small groups
+- [A new format for the fixes](decisions/a-new-format-for-the-fixes.md): why folders of disk format 10 are refused, and not converted
 - [Why a witness with no disk](decisions/why-a-witness-with-no-disk.md): a third site that only breaks ties, and why forgetting is its safest state
 - [Mirroring a log](decisions/log-mirroring.md): order, loop prevention and lag, with the receiver as the only judge (*partly superseded*)
 - [Lag as a proof](decisions/lag-as-a-proof.md): one bound in place of five corrections, and what to say when nothing is known

@@ -14,6 +14,7 @@ A longer name would have mended this bug alone, but not [63](63-a-shared-diction
 
 **The tests.** `TestNoChoiceOfDocumentsHaltsAShard` and `TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces`, in `internal/core`. The tests of repair that need a dictionary
 now write as earlier versions did, with dictionaries from `testdata`. A cluster of 600,000 records that `cd3f5b49` wrote was started on the new binary, and a tenant's export was the same.
+Other fixes then [raised the disk format](../decisions/a-new-format-for-the-fixes.md), so such a folder is now refused, and its records move by a backup.
 
 **What it cost.** Disk, and bytes on the link and in the kernel's cache. After a load of 600,000 of the benchmark's orders, with the logs trimmed, a node's store took 321 MiB
 where it had taken 133: one run each. The figures in `docs/performance.md` were measured before this change.
