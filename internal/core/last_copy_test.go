@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -68,6 +69,40 @@ func TestAWriteThatAStartCouldNotReadIsRescuedWhenTheDiskRecovers(t *testing.T) 
 			c.converge()
 			c.Run(time.Minute)
 			equal(c, "that the ledger has the write", slices.ContainsFunc(c.ledger(east), func(item *pb.StrandedWrite) bool { return item.Ops[0].Key == "x" }), true)
+		})
+	}
+}
+
+// As above, but the disk refuses every read of the log, so the start finds no record of the shard at all. A young shard has no checkpoint either.
+func TestAWriteIsRescuedFromALogOfWhichAStartCouldReadNothing(t *testing.T) {
+	t.Parallel()
+	for _, age := range []string{"young", "saved"} {
+		t.Run(age, func(t *testing.T) {
+			c := oneShard(t)
+			if age == "saved" {
+				c.putFiller(east, 100)
+				c.checkpoint()
+			}
+			c.cut()
+			holder, others := c.leaderOf(east, "acme")
+			others[0].kill()
+			c.eventually("a write", func() bool { return c.doAt(holder, put("acme", "x", scrambled("x"), "")).GetError() == nil })
+			c.kill(east)
+			refuses := true
+			holder.fault = func(op errorfs.Op) error {
+				if refuses && op.Kind == errorfs.OpFileReadAt && strings.HasPrefix(op.Path, logFolder) && strings.HasSuffix(op.Path, ".log") {
+					return syscall.EIO
+				}
+				return nil
+			}
+			others[1].disk = memfs.NewCrashable()
+			c.start(east)
+			c.heal()
+			refuses = false
+			c.converge()
+			c.Run(time.Minute)
+			c.wantInForceOrFiled(west, "acme", "x")
+			equal(c, "the items of the ledger", len(c.ledger(west)), 1)
 		})
 	}
 }

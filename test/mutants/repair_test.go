@@ -83,6 +83,16 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAWriteThatAStartCouldNotReadIsRescuedWhenTheDiskRecovers"},
 	},
 	{
+		"repair: keep nothing for a group of which a start could read no record",
+		[]edit{{"raft/replica/salvage.go", "len(s.unread) > 0", "false"}},
+		catcher{"internal/core", "TestAWriteIsRescuedFromALogOfWhichAStartCouldReadNothing"},
+	},
+	{
+		"repair: salvage without a write that a node which is down may have",
+		[]edit{{"shard/mirror/reseed.go", "if !conclusive {", "if false {"}},
+		catcher{"internal/core", "TestASalvageWaitsForTheOnlyNodeThatHasAStrandedWrite"},
+	},
+	{
 		"repair: take damage before the last write for a tear",
 		[]edit{{"raft/replica/torn.go", " && !w.spoiled", ""}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverAWriteThatAnotherFollowed"},

@@ -80,7 +80,7 @@ func (h *Host) openReplicas() ([]storedReplica, error) {
 func (h *Host) pair(logs map[GroupID]*raftLog, states map[GroupID]*replicapb.Applied, damage map[GroupID]error) (replicas []storedReplica) {
 	for _, id := range slices.Concat(slices.Collect(maps.Keys(states)), slices.Collect(maps.Keys(h.unfiled))) {
 		if logs[id] == nil {
-			logs[id] = newRaftLog(id, h.logs)
+			logs[id] = h.logs.logOfUnseen(id)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(logs)) {

@@ -169,7 +169,7 @@ func (h *Host) Place(id GroupID, nodes []string) {
 		if h.closed || !slices.Contains(nodes, h.name) {
 			return
 		}
-		g = h.openGroup(h.emptyReplica(id))
+		g = h.openGroup(storedReplica{log: h.logs.logOfUnseen(id), applied: &replicapb.Applied{}})
 	}
 	if len(nodes) == 0 || slices.Equal(g.placement, nodes) {
 		return

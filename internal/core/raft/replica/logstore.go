@@ -57,6 +57,8 @@ type logStore struct {
 	appended int64      // bytes, since it was opened
 
 	kept map[GroupID][]*replicapb.Kept // as the latest heads have it
+	// unread is what the disk refused to read when the log was opened. See logOfUnseen.
+	unread []*replicapb.Kept
 	// held says that retired files and spares must stay as they are. See Host.holdsLog.
 	held bool
 

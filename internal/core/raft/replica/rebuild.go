@@ -134,9 +134,10 @@ func (h *Host) tendHeldLog() {
 // holdsLog reports whether no file of the log may be written over or deleted just now. Any of them may have the last sound copy of
 // a value, until the store is known to have that value or the files have been searched for it.
 //
-// The files take only room on the disk. They are let go when that runs short, since a node whose disk fills up repairs nothing.
+// The files take only room on the disk, and clients' writes are refused for it first. They are let go only if the disk goes on
+// filling until half of what those must leave is gone, since a node whose disk fills up stops, and then repairs nothing.
 func (h *Host) holdsLog() bool {
-	if p := h.pressure.Load(); p.DiskFree < 2*leastFreeBytes(p.DiskTotal) {
+	if h.Room().Writes < -int64(leastFreeBytes(h.pressure.Load().DiskTotal)/2) {
 		return false
 	}
 	return slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.repairer.mayNeedItsLog() })

@@ -111,6 +111,9 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 			l.setKept(slices.Concat(found, l.head.Kept))
 		}
 	}
+	for _, u := range r.unread {
+		s.unread = withUnreadable(s.unread, u.at, nil)
+	}
 	return s, logs, nil
 }
 

@@ -210,6 +210,15 @@ func (r *replay) unreadOf(id GroupID) (stretches []*replicapb.Kept) {
 	return stretches
 }
 
+// logOfUnseen returns a log for a group of which the start read no record. All of them may lie where the disk refused to read.
+func (s *logStore) logOfUnseen(id GroupID) *raftLog {
+	l := newRaftLog(id, s)
+	if len(s.unread) > 0 {
+		l.setKept(s.unread)
+	}
+	return l
+}
+
 // withUnreadable adds a place to some stretches. A segment needs only one, so a head stays short however much is damaged.
 func withUnreadable(stretches []*replicapb.Kept, at location, lineage []uint32) []*replicapb.Kept {
 	i := slices.IndexFunc(stretches, func(k *replicapb.Kept) bool {

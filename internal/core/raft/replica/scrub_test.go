@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // startWithoutScrub starts nodes whose scrubs take until the returned function is called, as those of large stores do.
@@ -52,9 +54,21 @@ func TestAReplacedNodeKeepsItsReplicaUntilItsLeaderHasBeenScrubbed(t *testing.T)
 }
 
 // Only the logs have the value whole, and no node knows that yet.
-func TestALogIsKeptUntilTheStoreHasBeenScrubbed(t *testing.T) {
+func TestALogIsKeptUntilTheStoreHasBeenScrubbed(t *testing.T) { keepsItsLogUntilScrubbed(t, nil) }
+
+// The disks have a tenth left, so they still take clients' writes.
+func TestALogIsKeptOnADiskThatIsNearlyFull(t *testing.T) {
+	keepsItsLogUntilScrubbed(t, &vfs.DiskUsage{TotalBytes: 10 << 30, AvailBytes: 1 << 30})
+}
+
+func keepsItsLogUntilScrubbed(t *testing.T, usage *vfs.DiskUsage) {
 	c := stored(t, 1)
 	c.killProcess(c.nodes...)
+	for _, n := range c.nodes {
+		if usage != nil {
+			n.disk.SetDiskUsage(*usage)
+		}
+	}
 	finish := c.startWithoutScrub(c.nodes...)
 	for _, n := range c.nodes {
 		c.spoilValue(n, storeFolder, 0, slices.Max(c.large(0)))
