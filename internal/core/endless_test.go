@@ -176,6 +176,47 @@ func TestAnItemThatOneRegionHasLostCanBeDiscardedInTheOther(t *testing.T) {
 	equal(c, "the open items in East", c.status(east).StrandedOpen, 0)
 }
 
+// withAnItem returns a cluster whose ledger has one item, of which no log has a copy, and that item's id.
+func withAnItem(t *testing.T) (*cluster, string) {
+	c := stocked(t)
+	c.strand("acme", put("acme", "x", scrambled("x"), ""))
+	c.bringBack(east)
+	c.putFiller(west, 100)
+	c.checkpoint()
+	return c, c.ledger(west)[0].Id
+}
+
+// After a rejoin the survivor goes through the ledger, to match older items with their retries.
+func TestAnItemThatBothRegionsHaveLostDoesNotStopTheSurvivorOfATakeover(t *testing.T) {
+	c, _ := withAnItem(t)
+	c.spoilEverywhere("x", east, west)
+	c.restartInTurn(west)
+	c.isolate(east)
+	c.Run(30 * time.Second)
+	c.heal()
+	c.Run(20 * time.Second)
+	for range 20 {
+		c.Run(300 * time.Millisecond)
+		equal(c, "West's shards without a leader", c.status(west).ShardsSilent, 0)
+	}
+}
+
+// The discard is made in a cut, and the item is then lost on all six replicas.
+func TestTheDiscardOfAnItemThatBothRegionsHaveLostDoesNotStopTheLink(t *testing.T) {
+	knownissue.Expect(t, 60, "West's backlog")
+	c, id := withAnItem(t)
+	c.cut()
+	c.do(west, resolve(id, true))
+	c.putFiller(west, 100)
+	c.checkpoint()
+	c.spoilEverywhere("x", east, west)
+	c.restartInTurn(east)
+	c.restartInTurn(west)
+	c.heal()
+	c.Run(40 * time.Second)
+	equal(c, "West's backlog", c.status(west).Link.BacklogEvents, 0)
+}
+
 // An item of over 4 KiB is stored in parts. West's three replicas lose the part with its document, and East loses its disks.
 func TestAReseedGoesOnWithoutALostPartOfAnItem(t *testing.T) {
 	c := stocked(t)

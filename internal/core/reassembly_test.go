@@ -782,6 +782,28 @@ func TestAReplicaThatMissedTheReseedPreservesItsRaftLog(t *testing.T) {
 	c.preservedEverywhere(key)
 }
 
+// Only that node has the reassembled keys, so the shard waits for it. It need not come back with its disk.
+func TestAShardIsReassembledAgainIfTheNodeThatDidSoLosesItsDisk(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.putEach("a", "x", "y")
+	c.kill(east)
+	c.spoilEverywhere("a", east, west)
+	c.start(east)
+	c.heal()
+	c.awaitSurrender()
+	n := c.nodes[east][slices.IndexFunc(c.nodes[east], func(n *node) bool {
+		return slices.ContainsFunc(slices.Collect(n.core.Replicas), func(s *shard.Shard) bool { return s.ShardState().Damaged })
+	})]
+	n.kill()
+	c.Run(time.Minute)
+	equal(c, "that an alarm names the node", c.hasAlarm(east, "wait for "+n.name), true)
+	c.startNode(east, n, memfs.NewCrashable())
+	c.Run(3 * time.Minute)
+	c.must(west, put("acme", "after", "1", ""))
+	equal(c, "the number of stranded writes", len(c.filed()), 3)
+}
+
 func TestEveryReplicaPreservesItsRaftLogIfTheOutboxIsDropped(t *testing.T) {
 	c := stocked(t)
 	key := c.loseADelete()

@@ -413,9 +413,15 @@ func TestAnItemThatAReseedWentWithoutArrivesOnceItIsFound(t *testing.T) {
 	c.restartWith(east, nil)
 	c.Run(2 * time.Minute)
 	equal(c, "that East names the item", c.hasAlarm(east, "came with a re-seed"), true)
+	complete := func() string {
+		page := c.must(east, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{}}}).GetListStranded()
+		return fmt.Sprint(page.Complete, c.status(east).StrandedComplete)
+	}
+	equal(c, "that a page and the status call the ledger complete", complete(), "false false")
 	c.startNode(west, holder, holder.disk)
 	c.eventually("East's alarm ends", func() bool { return !c.hasAlarm(east, "came with a re-seed") })
 	equal(c, "the document of East's item", string(c.ledger(east)[0].Ops[0].Value), scrambled("x"))
+	c.eventually("both call it complete", func() bool { return complete() == "true true" })
 	c.converge()
 }
 

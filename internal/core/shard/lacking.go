@@ -49,7 +49,8 @@ func (bs *banks) reviewLacking(c *change) {
 		return true
 	})
 	for _, portable := range lacking {
-		if c.get(c.local(portable)) != nil {
+		if value := c.get(c.local(portable)); value != nil {
+			bs.restoreLacking(c, portable, bytes.Clone(value)) // The sender may have noted a decision on it.
 			c.delete(c.local(lackingKey(portable)))
 		} else if log := logOfRun(portable, c.shardState.Log); log != nil {
 			log.Trimmed = max(log.Trimmed, offsetOf(portable))
@@ -80,3 +81,16 @@ func (l *ledger) deferResolution(c *change, name []byte, r *shardpb.Resolution, 
 		c.set(key, codec.Encode(note))
 	}
 }
+
+// lacksItems reports whether a re-seed has gone without some item of a tenant, or of any tenant for "".
+func (s *source) lacksItems(tenant string) (lacks bool) {
+	start, end := s.table(tableLedger)
+	if tenant != "" {
+		start, end = s.ofTenant(tableLedger, tenant)
+	}
+	s.scan(s.local(lackingKey(s.portable(start))), s.local(lackingKey(s.portable(end))), func(_, _ []byte) bool { lacks = true; return false })
+	return lacks
+}
+
+// IsItem reports whether a lost value is an item of the ledger.
+func IsItem(l *shardpb.LostValue) bool { return table(l.Key[0]) == tableLedger }

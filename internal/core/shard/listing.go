@@ -86,7 +86,8 @@ func (r *reading) describeListed(name []byte, item *shardpb.Item) *pb.StrandedWr
 }
 
 func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope, start, end []byte) *pb.ListStrandedResponse {
-	list, room, work := &pb.ListStrandedResponse{Complete: r.view.leading && r.view.LedgerComplete()}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
+	complete := r.view.leading && r.view.LedgerComplete() && !r.lacksItems(q.Tenant)
+	list, room, work := &pb.ListStrandedResponse{Complete: complete}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
 	foreign := r.foreignItems(scope, q.Tenant, r.storedRow(q.Tenant))
 	r.scan(start, end, func(key, value []byte) bool {
 		if room.full() || !work.take(len(value)) {

@@ -119,13 +119,13 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	a, state := c.shardState, c.state
 	a.Outbox, a.Inbox, a.ForkOffset = survivor.ShardState.Inbox, survivor.ShardState.Outbox, survivor.ShardState.ForkOffset
 	a.Phase, a.Halted, a.Damaged, a.Incarnation, a.UndoFloor = ownership.Phase_PHASE_SOUND, false, false, state.Snapshot, a.Outbox.End
+	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = survivor.StrandedOpen, survivor.CreationsOpen, survivor.StrandedStates
 	rc.banks.reviewLacking(c)
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A snapshot that passed a lost run has brought the runs before it.
 		rc.logs.drop(c, c.log(origin), 0, a.Log(origin).Trimmed)
 	}
 	a.Entrusted = nil
 	rc.confirm(c)
-	state.StrandedOpen, state.CreationsOpen, state.StrandedStates = survivor.StrandedOpen, survivor.CreationsOpen, survivor.StrandedStates
 	state.Takeovers, state.IdempotencyGeneration, state.HeldGenerations = survivor.Takeovers, survivor.IdempotencyGeneration, nil
 	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
 	rc.ledger.reviewWatches(c)

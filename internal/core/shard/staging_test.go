@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -187,6 +188,60 @@ func TestAClosedItemGivesTheBytesThatItHadWhileOpen(t *testing.T) {
 		west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id, Discard: discard, Force: !discard})
 		if closed := west.source(west.group.Store()).get(west.keys.local(key)); slices.Equal(closed, whileOpen) || !slices.Equal(reopened(closed), whileOpen) {
 			t.Errorf("the item was %x, is %x, and is reopened as %x", whileOpen, closed, reopened(closed))
+		}
+	}
+}
+
+// lackingAnItem returns an East that has been re-seeded without the only item of West's ledger.
+func lackingAnItem(t *testing.T) (east, west *lone, key, value []byte) {
+	east, west = awaitingSeed(t)
+	east.salvageTo(west)
+	pieces := west.pieces()
+	key, value = lose(pieces, tableLedger)
+	east.stage(pieces)
+	return east, west, key, value
+}
+
+// East has only noted the discard when it re-seeds West, which fills the item in as it was while open.
+func TestAReseedThatFillsInAnItemKeepsWhatWasDecidedAboutIt(t *testing.T) {
+	east, west, key, value := lackingAnItem(t)
+	east.deliver(west, east.ShardState().Outbox.End)
+	west.discard(west.ledger()[0])
+	west.deliver(east, west.ShardState().Outbox.End)
+	east.takeOverIn(3)
+	west.beginSalvage(east)
+	west.salvageTo(east)
+	pieces := east.pieces()
+	last := pieces[len(pieces)-1]
+	last.Keys, last.Values = append(last.Keys, key), append(last.Values, value)
+	west.stage(pieces)
+	if state := west.ledger()[0].State; state != discarded || west.State().StrandedOpen != 0 {
+		t.Fatalf("West's item is %v, and it counts %d as open", state, west.State().StrandedOpen)
+	}
+}
+
+func TestAnItemThatAReseedWentWithoutIsNotSaidToBeUnknown(t *testing.T) {
+	east, west, _, _ := lackingAnItem(t)
+	east.deliver(west, east.ShardState().Outbox.End)
+	east.takeOverIn(3)
+	west.rejoin(east)
+	discard := &shardpb.Resolve{Request: &pb.ResolveRequest{Id: west.ledger()[0].Id, Discard: true}}
+	if e := east.do(&shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: discard}}).GetError(); e.GetCode() != pb.Code_CODE_UNAVAILABLE {
+		t.Fatalf("its discard was answered with %v", e)
+	}
+}
+
+// The old bank's outbox was of another branch, and its offsets have been given out again.
+func TestTheRunsOfAKeptBankDoNotPassForUnsentWrites(t *testing.T) {
+	east, west, _, _ := lackingAnItem(t)
+	peer, own := west.ShardState().CloneVT(), east.ShardState().CloneVT()
+	peer.Inbox.End--
+	own.Outbox.End--
+	for bank, want := range map[*keys]bool{&east.keys: true, new(east.keys.otherBank()): false} {
+		unsent := Unsent(0, peer, []*ownership.ShardState{own})
+		unsent.See(east.keys.stateKey(), codec.Encode(east.State()))
+		if unsent.See(bank.log(pb.East).key(own.Outbox.End), nil); unsent.Complete() != want {
+			t.Errorf("with a run of the bank that is in use: %v, all is found: %v", want, !want)
 		}
 	}
 }

@@ -1,13 +1,16 @@
 package shard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -32,8 +35,10 @@ type unsentEntries struct {
 	missing      map[table]*offsetRange
 	dictionaries map[compression.ID]bool
 	unreadable   bool
-	summaries    []*ownership.ShardState
-	entrusted    []byte
+	// kept is the bank that a re-seed has left, if any. Its runs may have the same offsets, and are of another branch.
+	kept      engine.Range
+	summaries []*ownership.ShardState
+	entrusted []byte
 }
 
 // Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. Each summary is the shard state of one checkpoint.
@@ -56,11 +61,18 @@ func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownersh
 // See counts a value that is damaged on every replica as seen. Waiting would not bring it back, and the salvage makes up for it.
 func (u *unsentEntries) See(key, value []byte) {
 	portable := u.portable(key)
+	if state := (&shardpb.State{}); bytes.Equal(key, u.stateKey()) && state.UnmarshalVT(value) == nil && state.OldBankKept {
+		old := keys{u.prefix, secondBank}
+		if state.SecondBank {
+			old = old.otherBank()
+		}
+		u.kept.Start, u.kept.End = old.span()
+	}
 	if table(portable[0]) == tableDictionaries {
 		u.dictionaries[compression.ID(binary.BigEndian.Uint32(portable[1:]))] = true
 	}
 	m := u.missing[table(portable[0])]
-	if m == nil || offsetOf(key) < m.first {
+	if m == nil || offsetOf(key) < m.first || u.kept.Contains(key) {
 		return
 	}
 	items := parseRun(offsetOf(key), value).from(m.first)

@@ -172,7 +172,7 @@ func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 		report.Linked = s.heardWithin(limits.PeerShardLostAfter)
 		report.BacklogEvents = a.Outbox.End - min(s.delivered, a.Outbox.End)
 		report.MissingEvents = s.missing()
-		report.Settled = s.settled()
+		report.Settled, report.StrandedComplete = s.settled(), report.StrandedComplete && !s.mayLackItems()
 		if !s.flowing() {
 			report.TenantsInTransit, report.TenantsInTransitNames = sh.InTransit(s.delivered)
 		}

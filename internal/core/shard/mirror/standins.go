@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard"
@@ -23,6 +24,8 @@ type standIns struct {
 	pass        standInPass
 	// oldBankSpent says that the last pass ended while another re-seed waited, and found that the old bank has nothing that is lacking.
 	oldBankSpent bool
+	// hasAllItems says that the last whole pass found the ledger to lack nothing.
+	hasAllItems bool
 	// unrestored describes some records that the last whole pass did not find.
 	unrestored []string
 }
@@ -32,6 +35,8 @@ type standInPass struct {
 	snapshot uint64
 	cursor   []byte
 	anyLeft  bool
+	// mayLackItems says that an item of the ledger was lacking, or that something could not be read.
+	mayLackItems bool
 	// inDoubt says that some value was found, or may yet be.
 	inDoubt    bool
 	unrestored []string
@@ -61,6 +66,7 @@ func (s *stream) restoreStandIns() {
 	s.restoring = true
 	s.mirror.readers.read(func() { lost, cursor, seenAll = s.shard.StandIns(cursor) }, func() {
 		s.pass.cursor, s.pass.anyLeft = cursor, s.pass.anyLeft || !seenAll || len(lost) > 0
+		s.pass.mayLackItems = s.pass.mayLackItems || !seenAll || slices.ContainsFunc(lost, shard.IsItem)
 		s.pass.inDoubt = s.pass.inDoubt || !s.shard.Status().Ready
 		if len(lost) == 0 || s.ended {
 			s.endRestoreStep(&shardpb.Restore{})
@@ -87,12 +93,18 @@ func (s *stream) endRestoreStep(restore *shardpb.Restore) {
 		if !pass.anyLeft {
 			restore.NoneLeftOf = pass.snapshot
 		}
-		s.oldBankSpent = !pass.inDoubt && s.needsSeed()
+		s.oldBankSpent, s.hasAllItems = !pass.inDoubt && s.needsSeed(), !pass.mayLackItems
 		s.unrestored, s.passEndedAt, s.pass = pass.unrestored, s.m.Now(), standInPass{snapshot: pass.snapshot}
 	}
 	if s.restoring = !s.ended && restore.SizeVT() > 0; s.restoring {
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Restore{Restore: restore}}, func(shard.Result) { s.restoring = false })
 	}
+}
+
+// mayLackItems reports whether a re-seed may have gone without an item of the ledger that has not come since.
+func (s *stream) mayLackItems() bool {
+	state := s.shard.State()
+	return state.MayHaveStandIns && (!s.hasAllItems || state.Snapshot != s.pass.snapshot)
 }
 
 func (s *stream) standInAlarms() (alarms []string) {

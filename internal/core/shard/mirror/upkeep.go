@@ -116,7 +116,7 @@ func (s *stream) routine(standing lease.Standing) {
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
 	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
 		s.tick(standing)
-	case a.Writable() && s.shard.State().MatchFrom != nil:
+	case a.Writable() && s.shard.State().MatchFrom != nil && !s.shard.ItemLost():
 		s.step(shard.MatchStep)
 	}
 }
