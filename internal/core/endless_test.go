@@ -186,8 +186,9 @@ func withAnItem(t *testing.T) (*cluster, string) {
 	return c, c.ledger(west)[0].Id
 }
 
-// After a rejoin the survivor goes through the ledger, to match older items with their retries.
-func TestAnItemThatBothRegionsHaveLostDoesNotStopTheSurvivorOfATakeover(t *testing.T) {
+// rejoinedWithALostItem has East rejoin while an open item is lost on all six replicas. West then goes through the ledger, to match
+// older items with their retries.
+func rejoinedWithALostItem(t *testing.T) *cluster {
 	c, _ := withAnItem(t)
 	c.spoilEverywhere("x", east, west)
 	c.restartInTurn(west)
@@ -195,6 +196,17 @@ func TestAnItemThatBothRegionsHaveLostDoesNotStopTheSurvivorOfATakeover(t *testi
 	c.Run(30 * time.Second)
 	c.heal()
 	c.Run(20 * time.Second)
+	return c
+}
+
+func TestAnItemThatBothRegionsHaveLostDoesNotHoldUpAReinstatement(t *testing.T) {
+	knownissue.Expect(t, 60, "never: East is reinstated")
+	c := rejoinedWithALostItem(t)
+	c.eventually("East is reinstated", func() bool { return !c.status(west).Deposed.Valid() })
+}
+
+func TestAnItemThatBothRegionsHaveLostDoesNotStopTheSurvivorOfATakeover(t *testing.T) {
+	c := rejoinedWithALostItem(t)
 	for range 20 {
 		c.Run(300 * time.Millisecond)
 		equal(c, "West's shards without a leader", c.status(west).ShardsSilent, 0)

@@ -617,6 +617,11 @@ func TestAShardThatStillServesIsReseededIfEveryIndexIsDamaged(t *testing.T) {
 func TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan(t *testing.T) {
 	c := stockedWithBadIndexes(t, east, west)
 	c.Run(50 * time.Second)
+	for _, n := range c.everyNode() { // Reads would not show it, since the other region answers for one that has.
+		for s := range n.core.Replicas {
+			equal(c, "that "+n.name+" has given way", s.ShardState().Damaged, false)
+		}
+	}
 	c.readsEverywhere(east, "a", scrambled("a"))
 	c.readsEverywhere(west, "a", scrambled("a"))
 }

@@ -21,5 +21,15 @@ A run that is found only after the switch is stored for the other region to fetc
 **The tests** are `TestTheOldBankIsKeptUntilTheNewOneIsWhole`, `TestAnItemThatComesAfterItsReseedIsGivenWhatWasDecidedMeanwhile`, `TestAnItemThatAReseedWentWithoutArrivesOnceItIsFound`,
 `TestAReseedKeepsARunOfALogThatTheSenderHasWrittenOff`, `TestAReseedKeepsARecordWhoseHolderStallsDuringTheSearch` and `TestAnOldBankThatHasNothingMakesWayForTheNextReseed`.
 
+**Holes in that fix,** all since mended:
+
+| What went wrong | The test |
+|---|---|
+| A ledger that lacked an item called itself `complete`, and said that the item did not exist. It is now incomplete, and a decision on the item is `unavailable` | `TestAnItemThatAReseedWentWithoutArrivesOnceItIsFound`, `TestAnItemThatAReseedWentWithoutIsNotSaidToBeUnknown` |
+| A note with a decision in it crossed in another re-seed, whose receiver filled the item in and dropped the note. A discarded item was open again | `TestAReseedThatFillsInAnItemKeepsWhatWasDecidedAboutIt` |
+| Before a damaged shard gives way, it checks that it has found its unsent entries. The old bank's runs could pass for those | `TestTheRunsOfAKeptBankDoNotPassForUnsentWrites` |
+
+A shard that has lost its state on all three replicas does not know that it kept a bank, and `endReplay` deletes that without another search.
+
 **What it cost.** A shard whose re-seed lacked something takes up to twice its room on the disk, with an alarm, until the value is found or the record is written again. For an item that no replica will ever have,
-that lasts until the shard's next re-seed. Documents that are deleted meanwhile stay in the old bank. The state has a new field and the bank a new table.
+that lasts until the shard's next re-seed. The ledger is not called complete while it lacks an item. Documents that are deleted meanwhile stay in the old bank. The state has a new field and the bank a new table.

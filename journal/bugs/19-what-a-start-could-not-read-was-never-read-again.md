@@ -10,5 +10,8 @@ One that reports a possible loss reads it every 30 seconds until the disk has re
 
 **The test** is `TestAWriteThatAStartCouldNotReadIsRescuedWhenTheDiskRecovers`.
 
+**A hole in that fix.** "Every group" meant those of which the start had read some record. If the disk refused the whole log, the write was lost as before. The gap is now also kept for a replica that
+has only its store, or that is placed on the node afterwards (`logOfUnseen`). `TestAWriteIsRescuedFromALogOfWhichAStartCouldReadNothing` shows it. A shard that has never been saved is covered only once it has been placed on the node again.
+
 **What it cost.** If the sectors never come back, the node keeps the file and logs an error, and the ledger is said to be incomplete, until an operator
 [moves the file away](../../docs/runbooks/damaged-data.md#a-node-has-given-up-entries-of-its-raft-log).
