@@ -42,7 +42,10 @@ func TestAFormerFolderDoesNotPassForCurrent(t *testing.T) {
 // A machine hangs, and its node is started on another with an empty disk. If the first counted again, each side of a partition would be a majority.
 func TestAMachineThatWasReplacedIsNoSecondVoter(t *testing.T) {
 	for name, meanwhile := range map[string]func(c *cluster, a, old *node){
-		"it wakes":          func(_ *cluster, _, old *node) { old.machine.Resume() },
+		"it wakes": func(c *cluster, _, old *node) {
+			old.machine.Resume()
+			equal(c, "that its process ends", c.RunUntil(2*time.Second, old.machine.Dead), true)
+		},
 		"it wakes too late": func(*cluster, *node, *node) {},
 		"its process restarts": func(c *cluster, _, old *node) {
 			old.crash()

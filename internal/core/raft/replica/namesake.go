@@ -131,9 +131,7 @@ func (h *Host) renameDisk(above diskID) {
 func (h *Host) disksToTell() (own *replicapb.Disk, peers []*replicapb.Disk) {
 	for _, p := range h.peerList {
 		if _, known := h.disks.latest[p.name]; known {
-			d := h.disks.describe(p.name)
-			d.Heard = p.heard
-			peers = append(peers, d)
+			peers = append(peers, h.disks.describe(p.name))
 		}
 	}
 	return h.disks.describe(h.name), peers
@@ -147,7 +145,7 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 		if d.Node != h.name {
 			h.recordDisk(d.Node, diskIDOf(d))
 		} else if recorded = diskIDOf(d); h.ownDisk().before(recorded) {
-			h.outdate(recorded, d.Heard && p.hasAdmittedUs && heartbeat.Hears == h.m.Self().BootID, from.Name)
+			h.outdate(recorded, heartbeat.Refusal && d.Heard && p.hasAdmittedUs && heartbeat.Hears == h.m.Self().BootID, from.Name)
 		}
 	}
 	if heartbeat.Refusal || h.outdated() {
@@ -157,6 +155,10 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 	case claimed.before(latest):
 		refusal := &replicapb.NodeHeartbeat{Wanted: true, Refusal: true, Hears: from.BootID}
 		_, refusal.PeerDisks = h.disksToTell()
+		for _, d := range refusal.PeerDisks {
+			// Only another process can have taken the sender's place. If this is the one that is heard, the record is wrong, and it need only take a new ID.
+			d.Heard = d.Node == p.name && p.heard && p.bootID != from.BootID
+		}
 		h.m.Send(from.Peer, machine.TopicHeartbeat, codec.Encode(refusal))
 		return false
 	case claimed == latest:

@@ -1021,7 +1021,7 @@ type Disk struct {
 	Node       string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Name       uint64                 `protobuf:"fixed64,3,opt,name=name,proto3" json:"name,omitempty"`
-	// In a heartbeat: the sender hears the process that runs on it.
+	// In a refusal: the sender hears another process, on this disk, under the name of the one that it refuses.
 	Heard         bool `protobuf:"varint,4,opt,name=heard,proto3" json:"heard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
