@@ -260,3 +260,114 @@ func TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack(t *testing.T)
 		t.Fatalf("two writes were acknowledged with epoch %d and seq %d", first.Epoch, first.Seq)
 	}
 }
+
+// copyDisksOf returns a function that puts those machines back on their disks as they are now.
+func (c *cluster) copyDisksOf(region pb.Region, machines []*node) (putBack func()) {
+	var old []*memfs.FS
+	for _, n := range machines {
+		old = append(old, n.synced())
+	}
+	return func() {
+		for i, n := range machines {
+			n.kill()
+			c.startNode(region, n, old[i])
+		}
+	}
+}
+
+// The disks that are left are older than the tenant itself, so the takeover has no epoch of it to raise.
+func TestATenantThatOldDisksLackIsCreatedAgainAboveItsEpochs(t *testing.T) {
+	c := newClusterOf(t, 6)
+	tenant, machines := c.tenantApartFromTheDirectory(east)
+	putBack := c.copyDisksOf(east, machines)
+	c.create(tenant, east)
+	c.moveThereAndBack(tenant)
+	before := c.epochOfAWrite(east, tenant)
+	c.kill(west)
+	putBack()
+	c.eventually("East asks for the word", func() bool { return c.hasAlarm(east, "some shards do not take over") })
+	c.must(east, vouch("disks"))
+	c.Run(5 * time.Second)
+	c.must(east, creation(tenant, east))
+	if epoch := c.epochOfAWrite(east, tenant); epoch < before {
+		t.Fatalf("the tenant was written under epoch %d, and then under %d", before, epoch)
+	}
+}
+
+// West is dead for good, and one of East's shards comes back on disks that have the takeover but lack a later write.
+// A vouch for the region would be false.
+func TestASurvivorsShardOnOldDisksGoesOnByTrueWords(t *testing.T) {
+	t.Parallel()
+	for name, configure := range map[string]func(*core.Config){"witness": func(*core.Config) {}, "two sites": twoSites} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterOf(t, 6, configure)
+			tenant, machines := c.tenantApartFromTheDirectory(east)
+			c.create(tenant, west)
+			c.kill(west)
+			c.must(east, confirmDown(west))
+			c.epochOfAWrite(east, tenant)
+			putBack := c.copyDisksOf(east, machines)
+			lost := c.must(east, put(tenant, "lost", "1", "")).GetCommit()
+			putBack()
+			c.Run(20 * time.Second)
+			equal(c, "that the status names the way out", c.hasAlarm(east, "see `homeport failover --confirm-down`"), true)
+
+			c.must(east, confirmDown(west))
+			c.eventually("the shard asks for its word", func() bool { return c.hasAlarm(east, "some shards do not take over") })
+			c.must(east, vouch("disks"))
+			after := c.epochOfAWrite(east, tenant)
+			equal(c, "that the epoch has risen", after > lost.Epoch, true)
+			c.expect(pb.Code_CODE_LOST, east, get(tenant, "lost", lost.Token))
+
+			c.start(west)
+			c.converge()
+			equal(c, "that the epoch has not fallen", c.epochOfAWrite(west, tenant) >= after, true)
+			equal(c, "the items in the ledger", len(c.ledger(east)), 0)
+		})
+	}
+}
+
+// Every word is true, and West's directory never stopped. But one of its shards rebooted, and so adds a margin that East does not pass.
+func TestALaterRivalPassesATakeoverOnVouchedDisks(t *testing.T) {
+	knownissue.Expect(t, 32, "and then the later rival wrote it under")
+	c := newClusterOf(t, 6, twoSites)
+	tenant, machines := c.tenantApartFromTheDirectory(west)
+	c.create(tenant, east)
+	c.crash(east)
+	for _, n := range machines {
+		c.restartNode(west, n)
+	}
+	c.Run(10 * time.Second)
+	c.must(west, confirmDown(east))
+	c.eventually("West asks for the word", func() bool { return c.hasAlarm(west, "some shards do not take over") })
+	c.must(west, vouch("disks"))
+	earlier := c.epochOfAWrite(west, tenant)
+
+	c.crash(west)
+	c.start(east)
+	c.Run(10 * time.Second)
+	c.must(east, confirmDown(west))
+	if later := c.epochOfAWrite(east, tenant); later < earlier {
+		t.Fatalf("the tenant was written under epoch %d, and then the later rival wrote it under %d", earlier, later)
+	}
+}
+
+// West's power loss raises every epoch. West then dies for good, and East's disks from before that are all that is left.
+func TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump(t *testing.T) {
+	knownissue.Expect(t, 33, "and after the takeover under")
+	c := twoSitesWithATenantEach(t)
+	old := c.disks(east)
+	c.restartWith(west, c.disks(west))
+	c.converge()
+	before := c.epochOfAWrite(east, "acme")
+	c.kill(west)
+	c.restartWith(east, old)
+	c.Run(10 * time.Second)
+	c.must(east, vouch("disks"))
+	c.must(east, confirmDown(west))
+	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(east, "some shards do not take over") })
+	c.must(east, vouch("disks"))
+	if epoch := c.epochOfAWrite(east, "acme"); epoch < before {
+		t.Fatalf("acme was written under epoch %d, and after the takeover under %d", before, epoch)
+	}
+}

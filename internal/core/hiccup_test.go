@@ -199,3 +199,24 @@ func TestASurvivorThatLosesPowerForLongWaitsForAVouch(t *testing.T) {
 	c.must(west, vouch("region"))
 	c.epochOfAWrite(west, "acme")
 }
+
+// One machine at a time leaves no doubt, however it comes back.
+func TestMachinesThatRebootInTurnNeedNobodysWord(t *testing.T) {
+	t.Parallel()
+	for name, loseWest := range map[string]func(*cluster){"cut": (*cluster).cut, "dead": func(c *cluster) { c.kill(west) }} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.create("acme", east)
+			loseWest(c)
+			c.Run(10 * time.Second)
+			for _, n := range c.nodes[east] {
+				c.restartNode(east, n)
+				c.Run(4 * time.Second)
+				c.epochOfAWrite(east, "acme")
+				c.replaceDisks(east, []*node{n})
+				c.Run(4 * time.Second)
+				c.epochOfAWrite(east, "acme")
+			}
+		})
+	}
+}

@@ -110,3 +110,28 @@ func TestAnEarlierVouchDoesNotCoverAShardThatGoesOnFromAStaleReplica(t *testing.
 	c.must(east, vouch("region"))
 	c.epochOfAWrite(east, tenant)
 }
+
+// The same, but the replica was out of touch from when it opened until the others had lost their disks, so it saw no restart.
+func TestAnEarlierVouchDoesNotCoverAStaleReplicaThatWasNeverInTouch(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover, func(config *core.Config) { config.Shards = 4 })
+	tenant, machines := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.cut()
+	c.restartWith(east, c.disks(east))
+	c.Run(10 * time.Second)
+
+	cut, stale := c.Blocked, machines[2]
+	c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || from == stale.peer || to == stale.peer }
+	c.restartNode(east, stale)
+	c.Run(10 * time.Second)
+	equal(c, "the vouch's error", c.doAt(machines[0], vouch("region")).GetError(), nil)
+	c.Run(5 * time.Second)
+	equal(c, "the write's error", c.doAt(machines[0], put(tenant, "b", "1", "")).GetError(), nil)
+	c.replaceDisks(east, machines[:2])
+	c.Blocked = cut
+	c.Run(20 * time.Second)
+	c.expect(pb.Code_CODE_FENCED, east, get(tenant, "b", ""))
+
+	c.must(east, vouch("region"))
+	c.epochOfAWrite(east, tenant)
+}

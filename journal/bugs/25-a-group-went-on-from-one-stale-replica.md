@@ -12,3 +12,6 @@ leaves the entries of existing Raft logs to apply as they did. The replica that 
 
 **Cost.** When two of a group's three machines reboot together, or one does while another is missing, the group now waits a round trip for the other region. In a cut it waits for the heal or for `homeport vouch region`.
 One story of the simulator and one of `internal/core` demanded that two rebooted machines go on with no operator, which was this bug. They now give that word, and still demand no operator after a stall or a restart of processes.
+
+**A hole in that fix.** A replica that had been out of touch ever since it opened saw no restart, and so still used the earlier vouch: an acknowledged write read `not_found`. Such a replica now
+uses only a vouch that was given after it first heard the other voters' present boots. `TestAnEarlierVouchDoesNotCoverAStaleReplicaThatWasNeverInTouch` shows it.

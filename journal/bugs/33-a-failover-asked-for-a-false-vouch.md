@@ -1,5 +1,7 @@
 # 33. A failover asked for a false vouch
 
+Still open in part.
+
 **How it showed.** East lost power, and West took over, wrote and died. A failover to East was refused with "vouch for the region first". That word says that West has not taken over, so it was false, and East then wrote under lower epochs than West had.
 
 **Cause.** Only the other region or `vouch region` could end a directory's wait. The vouch also made the region count as never having been down, so its takeover left out too few terms.
@@ -11,4 +13,8 @@ as in [bug 31](31-an-order-to-take-over-stood-in-for-a-vouch.md). `confirm_down`
 
 **Cost.** Three commands in place of two. The witness does not believe a directory that waits, so it must be stopped or restarted for this order.
 
-**What is left.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. The alarm of a region that had been down says that epochs may be lower.
+**A hole in that fix.** If only a shard of a survivor went back, to disks that had the takeover, no takeover was due, and again only `vouch region` ended its wait. A repeated `failover --confirm-down` now
+begins another term when such a shard waits (`failover/takeover.go`), and the shard then asks for `vouch disks`. An alarm says so. `TestASurvivorsShardOnOldDisksGoesOnByTrueWords` shows it.
+
+**What is still open.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. The alarm of a region that had been down says that epochs may be lower.
+`TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump` shows it, and is expected to fail. Nothing that is left bounds the number of bumps, so no margin would be a proof.

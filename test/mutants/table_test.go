@@ -484,6 +484,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAnEarlierVouchDoesNotCoverAShardThatGoesOnFromAStaleReplica"},
 	},
 	{
+		"let a replica that was never in touch use an earlier vouch",
+		[]edit{{"shard/mirror/upkeep.go", "max(k.opened, k.shard.VotersMetAt())", "max(k.opened, 0)"}},
+		catcher{"internal/core", "TestAnEarlierVouchDoesNotCoverAStaleReplicaThatWasNeverInTouch"},
+	},
+	{
 		"confirm a peer shard from memory",
 		[]edit{{"shard/mirror/hello.go", "Echo: s.shard.ShardState().PeerIncarnation", "Echo: s.peerShardIncarnation"}},
 		catcher{"internal/core", "TestAReplacedLeaderDoesNotConfirmARestartedPeerShard"},

@@ -70,7 +70,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		c.edit(e.Tenant).quota = quotaOf(e.MaxBytes)
 	case shardpb.Kind_KIND_TAKEOVER:
 		c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
-			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers), UnixMs: e.UnixMs,
+			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers), UnixMs: e.UnixMs, ForgottenEpochs: e.ForgottenEpochs,
 		})
 		ef.ledger.recordLoss(c, e)
 		ef.ledger.watchTenants(c, e.Term)

@@ -140,6 +140,9 @@ func (s *Shard) Room() replica.Room { return s.group.Room() }
 // LedAt returns the latest instant at which this replica is known to have led, or zero.
 func (s *Shard) LedAt() machine.Instant { return s.group.LedAt() }
 
+// VotersMetAt returns an instant since which no other voter is known to have restarted.
+func (s *Shard) VotersMetAt() machine.Instant { return s.group.VotersMetAt() }
+
 // State returns the shard's state, which must not be changed or kept.
 func (s *Shard) State() *shardpb.State { return s.state }
 

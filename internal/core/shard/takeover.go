@@ -161,6 +161,7 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	c.state.Alarm, c.state.Loss = "", nil
 	rc.confirm(c)
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}
+	e.ForgottenEpochs = forgotten
 	for _, t := range c.allTenants() {
 		if name := t.name; t.owner != c.here || wasDeposed {
 			epoch := ownership.NextEpoch(max(t.raisedEpoch(a.Outbox.EpochBumps)+missed, c.undoneEpoch(name)), c.here)
@@ -191,15 +192,16 @@ func termsBetween(last, next ownership.Term) uint64 {
 
 // epochsOfTakeovers bounds what takeovers can have added to the epoch of a tenant that is unknown here. It counts
 // the terms that were left out too, since a rival may have created or raised that tenant in one of them, and the
-// epoch bumps, which stand for takeovers that may have been forgotten.
+// epoch bumps, which stand for takeovers that may have been forgotten. Old records may lack the tenant itself, and all its moves.
 func (c *change) epochsOfTakeovers() uint64 {
-	var count uint64
+	var count, forgotten uint64
 	last := ownership.FirstTerm
 	for _, t := range c.state.Takeovers {
 		count += 1 + termsBetween(last, ownership.Term(t.Term))
+		forgotten += t.ForgottenEpochs
 		last = ownership.Term(t.Term)
 	}
-	return 2*count + c.shardState.Outbox.EpochBumps*epochsPerBump
+	return 2*count + forgotten + c.shardState.Outbox.EpochBumps*epochsPerBump
 }
 
 func (ef *effects) forgetTakeover(c *change, term uint64) {

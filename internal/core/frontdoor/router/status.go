@@ -139,6 +139,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(standing.Waiting || shards["waiting"] > 0, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
 	raise(standing.Waiting && !standing.LinkUp, "if %[2]s may have taken over, do not vouch for the region %[1]s; if %[2]s is down, "+
 		"see `homeport vouch disks` and then `homeport failover --confirm-down`", here, other)
+	raise(!standing.Waiting && shards["waiting"] > 0 && standing.Deposed == r.region.Other() && !standing.LinkUp,
+		"if the disks of the shards that wait may be old, do not vouch for the region %s; if %s is down, see `homeport failover --confirm-down`", here, other)
 	raise(standing.Stranger, "%[2]s has been founded again on other machines, and %[1]s ignores those until it has taken over from the earlier ones; "+
 		"start the earlier ones, or if they are down and no witness votes, see `homeport failover --confirm-down`", here, other)
 	raise(standing.Disowned, "%[2]s knows another directory of %[1]s than this one, and gives this one no lease; "+

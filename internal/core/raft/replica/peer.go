@@ -23,6 +23,8 @@ type peer struct {
 	id      uint64
 	address machine.Peer
 	bootID  uint64
+	// metAt is when that boot was first heard.
+	metAt machine.Instant
 
 	// heardAt is where that boot runs. admitsUs says that it has recorded this node's disk, and has told of the disks
 	// that it knows since this process started. hasAdmittedUs says that any boot ever has. See namesake.go.
@@ -166,12 +168,23 @@ func (p *peer) reborn(bootID uint64) {
 	h.turn()
 	p.update(false, false)
 	p.bootID, p.admitsUs, p.link, p.punctuality = bootID, false, link{}, punctuality{}
+	p.metAt = h.m.Now()
 	for _, g := range h.sorted {
 		delete(g.verifier.reports, p.name)
 		if g.lead != nil {
 			g.replicator.resetFollower(p.name)
 		}
 	}
+}
+
+// VotersMetAt returns an instant since which no other voter is known to have restarted.
+func (g *Group) VotersMetAt() (latest machine.Instant) {
+	for _, name := range g.membership().GetVoters() {
+		if p := g.host.peers[raftID(name)]; p != nil {
+			latest = max(latest, p.metAt)
+		}
+	}
+	return latest
 }
 
 // update notes the peer's latest heartbeat, or that it has fallen silent.

@@ -66,7 +66,7 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 				reply(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the order was held up, and may no longer be meant; send it again").Response())
 				return
 			}
-			if standing := l.lease.Standing(); l.gaveTenantsBack(standing, shards) {
+			if standing := l.lease.Standing(); l.gaveTenantsBack(standing, shards) || word != lease.NoWord && l.mayHaveForgottenItsWrites(standing, shards) {
 				l.lease.Miscounted(standing.Term)
 			}
 			l.lease.TakeOver(reason, word, func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
@@ -79,6 +79,14 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 func (l *leadership) gaveTenantsBack(standing lease.Standing, shards []*pb.ShardStatus) bool {
 	return standing.Deposed == l.region.Other() && standing.RemoteDirectoryUp && slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
 		return s.GetTerm() >= standing.Term && s.GetTenantsOwned() < s.GetTenants()
+	})
+}
+
+// mayHaveForgottenItsWrites reports whether some shard of this survivor has restarted since it took over, and cannot be confirmed. If its
+// disks are old, a vouch for the region is false. It can go on as all that is left only by a takeover, which raises its epochs.
+func (l *leadership) mayHaveForgottenItsWrites(standing lease.Standing, shards []*pb.ShardStatus) bool {
+	return standing.Deposed == l.region.Other() && !standing.RemoteDirectoryUp && slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
+		return s.GetTerm() >= standing.Term && s.GetState() == "waiting"
 	})
 }
 

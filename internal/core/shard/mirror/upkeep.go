@@ -53,7 +53,12 @@ func (mr *Mirror) VouchDisks() {
 // noticeRestart keeps a replica that stayed up from using a vouch that was given before its shard lost entries.
 func (k *lagProbes) noticeRestart(now machine.Instant) {
 	if a := k.shard.ShardState(); k.shard.Status().Ready {
-		if a.Waiting && k.incarnation != 0 && k.incarnation != a.Incarnation {
+		switch {
+		case !a.Waiting || k.incarnation == a.Incarnation:
+		case k.incarnation == 0:
+			// This replica has been out of touch since it opened. The others may have used the vouch meanwhile, and then lost their disks.
+			k.opened = max(k.opened, k.shard.VotersMetAt())
+		default:
 			k.opened = now
 		}
 		k.incarnation = a.Incarnation

@@ -2167,6 +2167,8 @@ type Entry struct {
 	Reason     string                 `protobuf:"bytes,13,opt,name=reason,proto3" json:"reason,omitempty"`
 	ForkOffset uint64                 `protobuf:"varint,14,opt,name=fork_offset,json=forkOffset,proto3" json:"fork_offset,omitempty"`
 	Loss       *homeportv1.LossWindow `protobuf:"bytes,15,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Of a takeover: what it added to every epoch, because its records may be old.
+	ForgottenEpochs uint64 `protobuf:"varint,130,opt,name=forgotten_epochs,json=forgottenEpochs,proto3" json:"forgotten_epochs,omitempty"`
 	// Of a raise, a takeover or a creation: the count of epoch bumps that its epochs allow for.
 	EpochBumps uint64 `protobuf:"varint,50,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
 	// Of a write: how it changed the size of its tenant.
@@ -2357,6 +2359,13 @@ func (x *Entry) GetLoss() *homeportv1.LossWindow {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *Entry) GetForgottenEpochs() uint64 {
+	if x != nil {
+		return x.ForgottenEpochs
+	}
+	return 0
 }
 
 func (x *Entry) GetEpochBumps() uint64 {
@@ -3546,14 +3555,16 @@ func (x *HeldGenerations) GetEnd() uint32 {
 }
 
 type TakeoverRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
-	Tenants       uint64                 `protobuf:"varint,3,opt,name=tenants,proto3" json:"tenants,omitempty"`
-	UnixMs        int64                  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	Loss          *homeportv1.LossWindow `protobuf:"bytes,5,opt,name=loss,proto3" json:"loss,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Reason  string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	Tenants uint64                 `protobuf:"varint,3,opt,name=tenants,proto3" json:"tenants,omitempty"`
+	UnixMs  int64                  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	Loss    *homeportv1.LossWindow `protobuf:"bytes,5,opt,name=loss,proto3" json:"loss,omitempty"`
+	// As in its entry.
+	ForgottenEpochs uint64 `protobuf:"varint,130,opt,name=forgotten_epochs,json=forgottenEpochs,proto3" json:"forgotten_epochs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TakeoverRecord) Reset() {
@@ -3619,6 +3630,13 @@ func (x *TakeoverRecord) GetLoss() *homeportv1.LossWindow {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *TakeoverRecord) GetForgottenEpochs() uint64 {
+	if x != nil {
+		return x.ForgottenEpochs
+	}
+	return 0
 }
 
 type OrderRecord struct {
@@ -4112,7 +4130,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xec\a\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\x98\b\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -4136,7 +4154,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06reason\x18\r \x01(\tR\x06reason\x12\x1f\n" +
 	"\vfork_offset\x18\x0e \x01(\x04R\n" +
 	"forkOffset\x12+\n" +
-	"\x04loss\x18\x0f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1f\n" +
+	"\x04loss\x18\x0f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12*\n" +
+	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\x12\x1f\n" +
 	"\vepoch_bumps\x182 \x01(\x04R\n" +
 	"epochBumps\x12#\n" +
 	"\rrecords_added\x18\x13 \x01(\x12R\frecordsAdded\x12\x1f\n" +
@@ -4267,13 +4286,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fHeldGenerations\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\rR\x03end\"\x9c\x01\n" +
+	"\x03end\x18\x03 \x01(\rR\x03end\"\xc8\x01\n" +
 	"\x0eTakeoverRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12\x18\n" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12+\n" +
-	"\x04loss\x18\x05 \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\"\x9a\x01\n" +
+	"\x04loss\x18\x05 \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12*\n" +
+	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\"\x9a\x01\n" +
 	"\vOrderRecord\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x16\n" +

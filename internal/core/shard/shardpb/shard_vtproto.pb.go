@@ -844,6 +844,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.Term = m.Term
 	r.Reason = m.Reason
 	r.ForkOffset = m.ForkOffset
+	r.ForgottenEpochs = m.ForgottenEpochs
 	r.EpochBumps = m.EpochBumps
 	r.RecordsAdded = m.RecordsAdded
 	r.BytesAdded = m.BytesAdded
@@ -1302,6 +1303,7 @@ func (m *TakeoverRecord) CloneVT() *TakeoverRecord {
 	r.Reason = m.Reason
 	r.Tenants = m.Tenants
 	r.UnixMs = m.UnixMs
+	r.ForgottenEpochs = m.ForgottenEpochs
 	if rhs := m.Loss; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.LossWindow }); ok {
 			r.Loss = vtpb.CloneVT()
@@ -3531,6 +3533,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ForgottenEpochs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenEpochs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Restored {
 		i--
 		if m.Restored {
@@ -4838,6 +4847,13 @@ func (m *TakeoverRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForgottenEpochs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenEpochs))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Loss != nil {
 		if vtmsg, ok := interface{}(m.Loss).(interface {
@@ -6209,6 +6225,9 @@ func (m *Entry) SizeVT() (n int) {
 	if m.Restored {
 		n += 3
 	}
+	if m.ForgottenEpochs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenEpochs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6664,6 +6683,9 @@ func (m *TakeoverRecord) SizeVT() (n int) {
 			l = proto.Size(m.Loss)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ForgottenEpochs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenEpochs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11771,6 +11793,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Restored = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenEpochs", wireType)
+			}
+			m.ForgottenEpochs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenEpochs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14567,6 +14608,25 @@ func (m *TakeoverRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenEpochs", wireType)
+			}
+			m.ForgottenEpochs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenEpochs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20240,6 +20300,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Restored = bool(v != 0)
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenEpochs", wireType)
+			}
+			m.ForgottenEpochs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenEpochs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23046,6 +23125,25 @@ func (m *TakeoverRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForgottenEpochs", wireType)
+			}
+			m.ForgottenEpochs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForgottenEpochs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
