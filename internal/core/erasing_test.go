@@ -205,7 +205,7 @@ func (c *cluster) wantInForceOrFiled(region pb.Region, tenant, key string) {
 	isIt := func(item *pb.StrandedWrite) bool {
 		return len(item.Ops) > 0 && string(item.Ops[0].Value) == scrambled(key)
 	}
-	if read := c.do(region, get(tenant, key, "")); string(read.GetGet().GetValue()) != scrambled(key) && !slices.ContainsFunc(c.ledger(region), isIt) {
+	if read := c.do(region, get(tenant, key, "")); string(read.GetGet().GetValue()) != scrambled(key) && !slices.ContainsFunc(wholeLedger(c, region), isIt) {
 		c.Fatalf("the acknowledged write is neither in force (%v) nor in the ledger of %s", read.GetError().GetCode(), region.Name())
 	}
 }

@@ -13,4 +13,7 @@ At first only the leader searched, and then every replica that applied a command
 
 **The tests** are `TestAStrandedWriteThatOnlyAReplacedNodeHasReachesTheLedger` and `TestTheCommandOfADeleteWhoseEntryIsLostReachesTheLedger` in `internal/core`.
 
-**The cost.** A write may be in the ledger twice, once `incomplete` and once whole. Each salvage that lacks a command has the shard's replicas read their Raft logs twice more, by a new command. Each leaves an empty file in `copies/searched`.
+**A hole in the fix.** A write may be in the ledger twice, once `incomplete` and once whole, and forcing both made it twice. Now the whole item, which is listed first, supersedes the other once it has been made again
+(`TestAWriteThatIsFiledIncompleteAndWholeIsReplayedOnce`). The reverse is allowed, since only the whole item has the deletes. A command from a Raft log has no `seq`, so nothing links it to an `incomplete` item, and it is listed after the takeover's items.
+
+**The cost.** Each salvage that lacks a command has the shard's replicas read their Raft logs twice more, by a new command. Each leaves an empty file in `copies/searched`.

@@ -17,6 +17,13 @@ We did not let the leader judge by Raft terms whether an entry was committed. A 
 
 **The tests** are `TestAnOldDiskFilesNoWriteThatIsInForce`, `TestARegionThatWasVouchedForFilesNoWriteThatTheOtherHas`, `TestAnItemSaysThatItMayBeInForceIfNothingTells` and `TestARuinedDiskFilesNothingIfItsGroupHasLostNothing` in `internal/core`.
 
+**A hole in the fix.** Seed 1006600022 of the simulator, at `0ad1e098`, filed a record that had long been overwritten, and did not mark it. A replica that could not read its state was left behind, and dropped its log's summary of that state as well.
+All its entries and records then seemed to be of incarnation zero, which no log has, so all passed for writes that were out of force. Now the summary is kept, and the entries themselves say what it does not. A write whose incarnation
+is still unknown is left out if its records show it, and otherwise has `may_be_in_force`. The tests are `TestAnOldDiskThatHasLostItsStateFilesNoWriteThatIsInForce` and `TestARecordOfAnUnknownIncarnationIsNotFiledAsOutOfForce`.
+
+The checker had caught that by luck: it demanded that every item of unknown outcome be a whole request, which an `incomplete` one rightly is not. It now demands that such an item be part of one.
+
 **The cost.** Rescued writes wait on their nodes' disks while the link is cut or the other region is down. A head is six bytes longer. Many items that follow a lost entry have `may_be_in_force` though they are not in force.
 
 **What is left.** After a restart that lists a possible loss, a replica cannot tell whether the last writes of its log were acknowledged, and they are filed as `outcome_unknown`.
+That cannot be avoided in general. It could be where an ordinary election overruled them before that restart, which is still open: see the marked test `TestAWriteThatAnElectionOverruledIsNotFiled`.

@@ -58,6 +58,7 @@ func TestAllowed(t *testing.T) {
 			s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN)
 			s.fault(LostDisks, "west")
 		},
+		"a record that is all that is left of a request": func(s *story) { s.filesRecord("5") },
 		"an unanswered request that a restart could not tell from a lost write": func(s *story) {
 			s.hasListedLoss("another")
 			s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
@@ -248,6 +249,7 @@ var violations = []struct {
 		s.filesRequest("6", pb.StrandedState_STRANDED_STATE_OPEN)
 		s.fault(LostDisks, "west")
 	}},
+	{ruleAsked, "the ledger has a record that nobody sent", func(s *story) { s.filesRecord("6") }},
 	{ruleResolution, "a request is replayed without force", func(s *story) {
 		s.filesRequest("5", pb.StrandedState_STRANDED_STATE_REPLAYED)
 		s.fault(LostDisks, "west")

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -100,6 +101,9 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 				attempts = append(attempts, in.attempts...)
 			}
 		}
+		if item.Incomplete {
+			attempts = t.callsWith(opsOf(item))
+		}
 		if len(attempts) == 0 {
 			t.violate(ruleAsked, "the ledger has a request that no client sent", item)
 			continue
@@ -117,6 +121,16 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 			t.violate(ruleResolution, "an item whose outcome is unknown was replayed without force", item)
 		}
 	}
+}
+
+// callsWith returns the commits that had all these operations. An incomplete item is a record, which is all that was left of its write.
+func (t *tenant) callsWith(ops []*pb.Op) []*Call {
+	return slices.DeleteFunc(slices.Clone(t.calls), func(call *Call) bool {
+		return len(ops) == 0 || slices.ContainsFunc(ops, func(op *pb.Op) bool {
+			same := func(sent *pb.Op) bool { return sent.Key == op.Key && bytes.Equal(sent.Value, op.Value) }
+			return !slices.ContainsFunc(call.Request.GetCommit().GetOps(), same)
+		})
+	})
 }
 
 func (t *tenant) replaysOf(w *write) []*Call {

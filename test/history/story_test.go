@@ -151,6 +151,16 @@ func (s *story) filesRequest(value string, state pb.StrandedState) {
 	})
 }
 
+// filesRecord is filesRequest for an item that was made up from a record after a loss of disks, and so has no idempotency key.
+func (s *story) filesRecord(value string) {
+	s.filesRequest(value, pb.StrandedState_STRANDED_STATE_OPEN)
+	s.fault(LostDisks, "west")
+	s.inBoth(func(e *ending) {
+		item := e.ledger[len(e.ledger)-1]
+		item.IdempotencyKey, item.Incomplete = "", true
+	})
+}
+
 // filesUnansweredRequest is filesRequest for a write whose client was told no outcome, and lists a possible loss.
 func (s *story) filesUnansweredRequest(window *pb.LossWindow) {
 	s.commit(pb.West, "k5", put("c", "5"), unknown())

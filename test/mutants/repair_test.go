@@ -190,7 +190,7 @@ var repairMutants = []mutant{
 	{
 		"repair: erase a replica that has moved away while the shard has a stand-in",
 		[]edit{{"shard/standins.go", "return s.state.MayHaveStandIns", "return false"}},
-		catcher{"internal/core", "TestAReplacedNodeKeepsItsReplicaWhileTheShardHasAStandIn"},
+		catcher{"internal/core", "TestAnOldDiskThatHasMovedAwayKeepsItsKeysWhileTheShardHasAStandIn"},
 	},
 	{
 		"repair: take a snapshot that has a stand-in for a sound record",
@@ -356,6 +356,16 @@ var repairMutants = []mutant{
 		"repair: destroy keys without setting their writes aside",
 		[]edit{{"raft/replica/erase.go", "if !er.mayOwe(next.holdings) {", "if true {"}},
 		catcher{"internal/core", "TestDisksThatArePutBackOneAtATimeGiveTheLedgerTheirOutboxes"},
+	},
+	{
+		"repair: forget the summary of abandoned keys that cannot be read",
+		[]edit{{"raft/replica/erase.go", "len(er.applied.Summary) == 0 {", "false {"}},
+		catcher{"internal/core", "TestAnOldDiskThatHasLostItsStateFilesNoWriteThatIsInForce"},
+	},
+	{
+		"repair: take a write of an unknown incarnation to be out of force",
+		[]edit{{"shard/owed.go", "MayBeInForce: p.Incarnation == 0, ", ""}},
+		catcher{"internal/core", "TestARecordOfAnUnknownIncarnationIsNotFiledAsOutOfForce"},
 	},
 	{
 		"repair: destroy keys whose writes could not be set aside",

@@ -132,6 +132,9 @@ func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
 	if original := s.original(item); original.RemadeBy != 0 {
 		return verdict{made: true, madeBy: original.RemadeBy, replaced: original.Replaced}
 	}
+	if whole := s.wholeOf(item); whole.GetRemadeBy() != 0 {
+		return verdict{made: true, madeBy: whole.RemadeBy, replaced: whole.Replaced}
+	}
 	holder := now.findIdempotencyRecord(w.Tenant, key)
 	retry := holder
 	if holder == nil {

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 
@@ -107,7 +108,8 @@ func (a *audit) checked() bool {
 
 func (a *audit) openCheckpoint(s *Shard, summary []byte) {
 	state := &shardpb.State{}
-	if stored := a.load(a.stateKey(), state); a.checked() && stored {
+	hasState := a.load(a.stateKey(), state)
+	if hasState = a.checked() && hasState; hasState {
 		a.keys, a.own = s.bank(state), state.ShardState
 	} else {
 		a.own = s.decodeState(summary)
@@ -119,8 +121,28 @@ func (a *audit) openCheckpoint(s *Shard, summary []byte) {
 	}
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		log := a.own.Log(origin)
-		log.End = a.end(a.log(origin), log.End)
-		a.checked()
+		known := log.End
+		log.End = a.end(a.log(origin), known)
+		if a.checked(); !hasState {
+			a.nameEntriesAfter(known, origin)
+		}
+	}
+}
+
+// nameEntriesAfter finds the incarnations of the entries that the summary does not reach. Only the first entry of each says it, so those
+// that follow a missing entry have none: zero, which no log has.
+func (a *audit) nameEntriesAfter(known uint64, origin pb.Region) {
+	log, entries := a.own.Log(origin), &cursor{series: a.log(origin)}
+	a.survives(storage.ScanPastDamage(a.from, entries.series.key(0), entries.series.key(math.MaxUint64), func(key, value []byte, _ *engine.Damage) bool {
+		log.Trimmed = max(log.Trimmed, offsetOf(key)-uint64(len(parseRun(offsetOf(key), value).items)))
+		return false
+	}))
+	for offset := known + 1; offset <= log.End; offset = max(offset, log.Trimmed) + 1 {
+		e, raw := &shardpb.Entry{}, a.itemAt(entries, offset)
+		a.check(e.UnmarshalVT(raw))
+		if missing := !a.checked() || raw == nil; e.Incarnation != 0 || missing && log.Head().Incarnation != 0 {
+			log.Spans = append(log.Spans, &ownership.Span{First: offset, Incarnation: e.Incarnation, Term: e.Term})
+		}
 	}
 }
 
@@ -251,9 +273,10 @@ func (a *audit) setAside(item *shardpb.Item) {
 	}
 }
 
-// placedItem makes a rescued item of a write or a creation. Its name sorts by its offset.
+// placedItem makes a rescued item of a write or a creation. Its name sorts by its offset. A place without an incarnation is in no log,
+// and so says nothing of whether the write is in force.
 func placedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
-	return &shardpb.Item{Origin: p.Origin, Offset: p.Incarnation, LogIncarnation: p.Incarnation, LogOffset: p.Offset, Write: &shardpb.Entry{
+	return &shardpb.Item{Origin: p.Origin, Offset: p.Incarnation, LogIncarnation: p.Incarnation, LogOffset: p.Offset, MayBeInForce: p.Incarnation == 0, Write: &shardpb.Entry{
 		Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: p.Offset, Term: uint64(p.Term), Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Handovers: e.Handovers,
 		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete,
 	}}

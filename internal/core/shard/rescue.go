@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -177,7 +178,7 @@ func (r *reading) has(item *shardpb.Item) (has bool) {
 	if !isPlaced(item) {
 		return false
 	}
-	if accountsFor(r.view.Log(item.Origin), item.LogIncarnation, item.LogOffset) {
+	if accountsFor(r.view.Log(item.Origin), item.LogIncarnation, item.LogOffset) || item.LogIncarnation == 0 && r.showsWrite(item) {
 		return true
 	}
 	w := item.Write // A shard that was reassembled may have given it another incarnation.
@@ -190,6 +191,33 @@ func (r *reading) has(item *shardpb.Item) (has bool) {
 		return !has && w.Seq != 0
 	})
 	return has
+}
+
+// wholeOf returns the item that a returning replica has added for a write which a takeover filed incomplete, or nil.
+func (s *source) wholeOf(item *shardpb.Item) (whole *shardpb.Item) {
+	w := item.Write
+	if !w.Incomplete || isRescued(item) {
+		return nil
+	}
+	s.scan(s.item(itemPrefix(w.Tenant, w.Epoch, w.Seq)), s.item(itemPrefix(w.Tenant, w.Epoch, w.Seq+1)), func(_, value []byte) bool {
+		other := &shardpb.Item{}
+		s.check(other.UnmarshalVT(value))
+		if s.err == nil && !other.Write.Incomplete && other.LogIncarnation == w.Incarnation && other.LogOffset == item.Offset {
+			whole = other
+		}
+		return whole == nil
+	})
+	return whole
+}
+
+// showsWrite reports whether each record that an item wrote is still just as it left it. It reads through a source of its own, so
+// that a damaged record holds up no item.
+func (r *reading) showsWrite(item *shardpb.Item) bool {
+	s, w := source{keys: r.keys, from: r.from}, item.Write
+	return len(w.Ops) > 0 && !slices.ContainsFunc(w.Ops, func(op *pb.Op) bool {
+		now := parseRecord(s.get(s.record(w.Tenant, op.Key)))
+		return now.origin != item.Origin || now.place() != itemPlace{w.Epoch, w.Seq, item.LogOffset} || !bytes.Equal(now.compressed, op.Value)
+	})
 }
 
 // mayYetArrive reports whether an item is of the other region's log, and that region may still have it to send.

@@ -147,7 +147,9 @@ func (er *eraser) abandon(why string, caughtUp bool) {
 	}
 	next, inherits := er.closeLog(why)
 	if abandons {
-		next.log.head.Abandoned, next.applied.Summary = true, er.applied.Summary
+		if next.log.head.Abandoned, next.applied.Summary = true, er.applied.Summary; len(er.applied.Summary) == 0 {
+			next.applied.Summary = l.state.GetSummary() // The keys cannot be read, so nothing else names their entries.
+		}
 	}
 	if next.log.head.CaughtUp = caughtUp; caughtUp {
 		next.log.adoptTerm(er.term())
