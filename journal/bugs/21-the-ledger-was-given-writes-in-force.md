@@ -21,7 +21,7 @@ We did not let the leader judge by Raft terms whether an entry was committed. A 
 All its entries and records then seemed to be of incarnation zero, which no log has, so all passed for writes that were out of force. Now the summary is kept, and the entries themselves say what it does not. A write whose incarnation
 is still unknown is left out if its records show it, and otherwise has `may_be_in_force`. The tests are `TestAnOldDiskThatHasLostItsStateFilesNoWriteThatIsInForce` and `TestARecordOfAnUnknownIncarnationIsNotFiledAsOutOfForce`.
 
-The checker had caught that by luck: it demanded that every item of unknown outcome be a whole request, which an `incomplete` one rightly is not. It now demands that such an item be part of one.
+The checker had caught that by luck: it demanded that every item of unknown outcome be a whole request, which an `incomplete` one rightly is not. It now demands that such an item be part of one, and have `may_be_in_force` if that write survived.
 
 **The cost.** Rescued writes wait on their nodes' disks while the link is cut or the other region is down. A head is six bytes longer. Many items that follow a lost entry have `may_be_in_force` though they are not in force.
 

@@ -250,6 +250,10 @@ var violations = []struct {
 		s.fault(LostDisks, "west")
 	}},
 	{ruleAsked, "the ledger has a record that nobody sent", func(s *story) { s.filesRecord("6") }},
+	{ruleLedger, "the record of a write that survived is filed", func(s *story) {
+		s.filesRecord("5")
+		s.inBoth(func(e *ending) { e.ledger[len(e.ledger)-1].Ops = []*pb.StrandedOp{{Key: "a", Value: []byte("1")}} })
+	}},
 	{ruleResolution, "a request is replayed without force", func(s *story) {
 		s.filesRequest("5", pb.StrandedState_STRANDED_STATE_REPLAYED)
 		s.fault(LostDisks, "west")

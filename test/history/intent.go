@@ -103,6 +103,9 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 		}
 		if item.Incomplete {
 			attempts = t.callsWith(opsOf(item))
+			if !item.MayBeInForce && len(attempts) > 0 && !slices.ContainsFunc(attempts, t.mayBeOutOfForce) {
+				t.violate(ruleLedger, "a record of a write that survived is filed, and not as one that may be in force", item)
+			}
 		}
 		if len(attempts) == 0 {
 			t.violate(ruleAsked, "the ledger has a request that no client sent", item)
@@ -121,6 +124,11 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 			t.violate(ruleResolution, "an item whose outcome is unknown was replayed without force", item)
 		}
 	}
+}
+
+func (t *tenant) mayBeOutOfForce(call *Call) bool {
+	w := t.tokens[call.Response.GetCommit().GetToken()]
+	return w == nil || w.fate != survived
 }
 
 // callsWith returns the commits that had all these operations. An incomplete item is a record, which is all that was left of its write.
