@@ -10,6 +10,10 @@ different dictionaries with one name. A replica also cached dictionaries by that
 Records, entries and Raft logs that need a dictionary are read as they were. For those, the cache now belongs to one opening of one bank of keys, and a re-seed or
 a snapshot starts a new one (`shard/documents.go`).
 
+The rescue of writes from a damaged Raft log also went by the name alone. An old log that held both dictionaries gave the ledger one tenant's write with the other's text. It now keeps each region's apart
+(`TestARescuedWriteIsReadWithItsOwnRegionsDictionary`, in `internal/core/shard`). A rescue can still take the wrong one if an earlier version was made to train two of one name in one region, or if the log
+no longer has the dictionary and a re-seed has brought the other. Nothing in a document says more than the name.
+
 A longer name would have mended this bug alone, but not [63](63-a-shared-dictionary-showed-a-neighbours-data.md). A dictionary for each tenant would take 100 KB of memory for each of 40,000.
 
 **The tests.** `TestNoChoiceOfDocumentsHaltsAShard` and `TestAReseedForgetsTheDictionariesOfTheBankThatItReplaces`, in `internal/core`. The tests of repair that need a dictionary

@@ -14,7 +14,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
-	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -218,7 +217,7 @@ func (a *audit) auditCommands(proposals []replica.Proposal) {
 	trimmed := a.own.Position(here, a.own.Outbox.Trimmed)
 	a.writesIn(here, trimmed.Offset+1, func(_ uint64, e *shardpb.Entry) { retained[requestOf(e)] = true })
 	a.checked()
-	x := extraction{stored: map[compression.ID][]byte{}}
+	x := extraction{stored: map[regionsDictionary][]byte{}}
 	for _, p := range proposals {
 		for _, item := range x.itemsOf(p, here) {
 			if !isPlaced(item) && !retained[requestOf(item.Write)] {

@@ -38,16 +38,19 @@ func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
 // It decompresses the documents whose dictionary is among the proposals, and leaves the others to the leader. It must not need
 // this replica's store: one that was erased and is then placed elsewhere is never sent another.
 func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, write []byte)) error {
-	x := extraction{stored: map[compression.ID][]byte{}}
+	x := extraction{stored: map[regionsDictionary][]byte{}}
 	// All dictionaries are gathered first, since the intact copy of one may come after its first use.
 	items := make([][]*shardpb.Item, len(proposals))
 	for i, p := range proposals {
 		items[i] = x.itemsOf(p, s.region)
 	}
-	decompress := x.decompressor(func(id compression.ID) []byte { return x.stored[id] })
+	decompress := map[pb.Region]func(*shardpb.Item){}
+	for _, origin := range []pb.Region{pb.East, pb.West} {
+		decompress[origin] = x.decompressor(func(id compression.ID) []byte { return x.stored[regionsDictionary{origin, id}] })
+	}
 	for i := range items {
 		for _, item := range items[i] {
-			decompress(item)
+			decompress[item.Origin](item)
 			yield(i, codec.Encode(item))
 		}
 	}
@@ -57,7 +60,13 @@ func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, w
 // extraction has the dictionaries that were given up with the writes. Its source has no store, and only keeps the first error.
 type extraction struct {
 	source
-	stored map[compression.ID][]byte
+	stored map[regionsDictionary][]byte
+}
+
+// regionsDictionary names one by its region too. A Raft log may hold a batch that was never applied, because its dictionary has the ID of one of this region's.
+type regionsDictionary struct {
+	origin pb.Region
+	id     compression.ID
 }
 
 // itemsOf returns the writes and the creations in a command. Those of a batch have their positions in the other region's log.
@@ -74,7 +83,7 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 	case *shardpb.Command_Batch:
 		return x.itemsOfBatch(body.Batch)
 	case *shardpb.Command_Dictionary:
-		x.stored[compression.IDOf(body.Dictionary)] = body.Dictionary
+		x.stored[regionsDictionary{here, compression.IDOf(body.Dictionary)}] = body.Dictionary
 		return nil
 	default:
 		return nil
@@ -88,7 +97,7 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 		var e shardpb.Entry
 		x.check(e.UnmarshalVTUnsafe(raw))
 		for _, stored := range e.Dictionaries {
-			x.stored[compression.IDOf(stored)] = stored
+			x.stored[regionsDictionary{b.Origin, compression.IDOf(stored)}] = stored
 		}
 		if incarnation = cmp.Or(e.Incarnation, incarnation); e.Kind == shardpb.Kind_KIND_CREATION {
 			e.Tenant = e.Handovers[0].Tenant
