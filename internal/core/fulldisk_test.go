@@ -130,3 +130,68 @@ func (c *cluster) noise(size int) string {
 	}
 	return `"` + base64.StdEncoding.EncodeToString(noise) + `"`
 }
+
+// Leadership goes to the one node that has room. If that took writes for as long as it had room itself, the other two would stop.
+func TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority(t *testing.T) {
+	for name, oneHasStopped := range map[string]bool{"both are up": false, "one has stopped": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+			c.create("acme", east)
+			c.create("far", west)
+			c.converge()
+			leader, followers := c.leaderOf(east, "acme")
+			leave := func(bytes uint64) {
+				for _, n := range followers {
+					n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 8 << 30})
+				}
+				c.Run(5 * time.Second)
+			}
+			write := func(document string) pb.Code {
+				return c.doAt(leader, put("acme", "a", document, "")).GetError().GetCode()
+			}
+			if oneHasStopped {
+				followers[0].kill()
+			}
+			leave(400 << 20)
+			equal(c, "the answer to a put", write("1"), pb.Code_CODE_DISK_FULL)
+			equal(c, "the answer to a delete", write(""), 0)
+
+			leave(floorBytes / 4)
+			equal(c, "the answer to a delete below the floor", write(""), pb.Code_CODE_DISK_FULL)
+			c.must(west, put("far", "a", "1", ""))
+			c.Run(5 * time.Second)
+			equal(c, "the writes that East has of West's", c.tenant(east, "far").Seq, 0)
+
+			leave(4 << 30)
+			equal(c, "the answer to a put once there is room", write("1"), 0)
+			c.eventually("East has West's write", func() bool { return c.tenant(east, "far").Seq == 1 })
+		})
+	}
+}
+
+func TestTheRepeatOfAWriteGetsItsFirstAnswerThoughThereIsNoRoom(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	c.must(east, setQuota("acme", new(uint64(1_100_000))))
+	c.leaveRoom(east, 8<<30/16+16<<20)
+	c.cut()
+	c.Run(3 * time.Second)
+	first := c.must(east, put("acme", "a", "1", "key")).GetCommit()
+	repeat := func(when string) {
+		if r := c.do(east, put("acme", "a", "1", "key")); r.GetCommit().GetToken() != first.Token {
+			t.Errorf("%s, the repeat got %v", when, r)
+		}
+	}
+	c.overwrite("acme", c.noise(700_000), 30, time.Second)
+	c.expect(pb.Code_CODE_OVERLOADED, east, put("acme", "b", "1", "another"))
+	repeat("past the bound on its backlog")
+
+	c.leaveRoom(east, 400<<20)
+	c.expect(pb.Code_CODE_DISK_FULL, east, put("acme", "b", "1", "another"))
+	repeat("on a full disk")
+
+	c.leaveRoom(east, floorBytes/2)
+	if e := c.do(east, put("acme", "a", "1", "key")).GetError(); e.GetCode() != pb.Code_CODE_DISK_FULL || !e.OutcomeUnknown {
+		t.Errorf("below the floor, the repeat got %v", e)
+	}
+}

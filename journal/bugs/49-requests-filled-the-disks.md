@@ -17,9 +17,15 @@ Deletes were paced by the room that was left, but never refused, and in a cut ea
 The last is there because the other region's clients could otherwise do the same. It is lowest so that two regions which both filled up in a cut can still drain to each other.
 A write that only the estimate keeps out waits for the next measurement.
 
-A follower still takes whatever its leader sends. So a node whose disk is fuller than its leaders' can stop, which to the others is the failure of one machine.
+**Two holes in the first fix.** Only the leader's disk was judged, and leadership [goes to a node that has room](50-one-nearly-full-disk-refused-all-puts.md). So where two disks of three were fuller than the third, clients
+could fill both and stop the shard. A nearly full follower now says in its heartbeats what room it has, and the three limits hold for the leader and for its roomiest follower that is up (`Group.Space`).
+One follower whose disk is fuller than both others can still stop, which to them is the failure of one machine. To refuse writes for its sake would bring bug 50 back.
+
+And the repeat of an acknowledged write was refused as `not_applied`, as in [46](46-a-repeat-for-both-regions-was-refused-in-a-cut.md). The leader now looks for the key before it refuses for want of room, or for
+[a tenant's backlog](68-a-quota-did-not-bound-a-cut.md). A repeat is paced like a delete, and gets its first answer. Below the floor it is refused with an unknown outcome.
 
 **The tests.** `TestWritesThatAreNotYetOnTheDiskCountAsUsed`, `TestDeletesAreRefusedBelowAFloor` and `TestTheOtherRegionsWritesDoNotTakeTheLastOfADisk`, in `internal/core`.
+The holes have `TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority` and `TestTheRepeatOfAWriteGetsItsFirstAnswerThoughThereIsNoRoom`.
 `TestDeletesTakeAFullDisksRoomOnlySlowly` now has its 4 MiB of room above the floor.
 
-**What it cost.** Writes are refused sooner, by what is unsaved. Below the floor a client can no longer make room by deleting, and an operator must.
+**What it cost.** Writes are refused sooner, by what is unsaved. Below the floor a client can no longer make room by deleting, and an operator must. A shard with one nearly full disk refuses puts while another of its machines is down.

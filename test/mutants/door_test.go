@@ -13,6 +13,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestWritesThatAreNotYetOnTheDiskCountAsUsed"},
 	},
 	{
+		"door: judge only the leader's disk",
+		[]edit{{"raft/replica/room.go", "if roomiest == nil {", "if roomiest == nil || !space.Full {"}},
+		catcher{"internal/core", "TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority"},
+	},
+	{
 		"door: forget what a tenant has written that the other region lacks",
 		[]edit{{"shard/undelivered.go", "u.bytes += int64(result.WrittenBytes)", ""}},
 		catcher{"internal/core", "TestATenantWithAQuotaCannotFillTheDisksDuringACut"},

@@ -134,8 +134,8 @@ func (s *Shard) Barrier(done func(error)) { s.group.Barrier(done) }
 // DiskFull reports whether this node's disk has no room to spare.
 func (s *Shard) DiskFull() bool { return s.group.Pressure().DiskFull }
 
-// Room returns what this node's disk can still take.
-func (s *Shard) Room() replica.Room { return s.group.Room() }
+// Space returns what this replica, the leader, may still put on the shard's disks.
+func (s *Shard) Space() replica.Space { return s.group.Space() }
 
 // LedAt returns the latest instant at which this replica is known to have led, or zero.
 func (s *Shard) LedAt() machine.Instant { return s.group.LedAt() }

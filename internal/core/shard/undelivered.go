@@ -75,7 +75,7 @@ func (s *Shard) TooMuchUndelivered(tenant string) *pb.Error {
 		return nil
 	}
 	earned := limits.UndeliveredBytes + limits.UndeliveredBytesPerSecond*int64(s.m.Now().Sub(u.since)/time.Second)
-	if u.bytes < earned && u.bytes/2 < s.Room().Writes {
+	if u.bytes < earned && u.bytes/2 < s.Space().Room.Writes {
 		return nil
 	}
 	return pb.Errorf(pb.Code_CODE_OVERLOADED, "the tenant has a quota, and has written %d MiB that %s may not have yet; wait a second and send less",

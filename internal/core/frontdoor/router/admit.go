@@ -48,7 +48,7 @@ func (c *candidate) Admit(pass admission.Pass) {
 		return
 	}
 	w.m.Observe(machine.StageAdmission, w.m.Now().Sub(j.began))
-	tookRoom := w.takeRoom(j.GetRequest(), c.mayRead)
+	tookRoom := w.takeRoom(j.GetRequest(), c.shard, c.mayRead)
 	commit := j.GetRequest().GetCommit()
 	w.propose(j, c.shard, func(result shard.Result) {
 		if tookRoom(result); commit != nil {

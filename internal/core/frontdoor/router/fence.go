@@ -44,16 +44,21 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 		_, epoch, _ := s.Owner(create.Tenant)
 		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
 	}
-	switch {
+	switch noRoom, passing := w.lackOfRoom(j, s); {
 	case !w.fence.leaseCovers(s, standing) || s.ShardState().Outbox.EpochBumps < standing.EpochBumps:
 		w.hesitate(j, w.fence.errFenced(), standing.Deposed != w.region)
-	case !w.hasRoom(j) || !w.withinBacklog(j, s):
-	case needsLink && !w.mirror.Linked(s.ID) && !j.lookedForRepeat && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
+	case (noRoom != nil || needsLink && !w.mirror.Linked(s.ID)) && !j.lookedForRepeat && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		// A repeat writes nothing, and both regions may have the first already.
 		w.reads.lookUp(j, func() bool { return s.Remembers(commit.Tenant, commit.IdempotencyKey) }, func(repeats bool) {
 			j.lookedForRepeat, j.repeats = true, repeats
 			w.jobs.advance(j)
 		})
+	case noRoom != nil:
+		if noRoom.OutcomeUnknown = j.repeats; passing {
+			w.jobs.later(j, noRoom)
+		} else {
+			w.jobs.refuse(j, noRoom)
+		}
 	case needsLink && !w.mirror.Linked(s.ID):
 		w.hesitate(j, pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this write must reach %s, which cannot be reached; try again later", w.region.Other().Name()), standing.LinkUp)
 	case w.m.Now() >= j.deadline:

@@ -17,51 +17,40 @@ import (
 // roomLasts is several times as long as it takes for a write to show in the disk's measured room.
 const roomLasts = 8 * time.Second
 
-// hasRoom reports whether the disk can take a write now. If it says no, it has dealt with the job.
-func (w *writer) hasRoom(j *job) bool {
+// lackOfRoom returns why the disks cannot take a write now, or nil, and whether a moment's wait may help.
+//
+// A repeat adds only to the Raft log, so it goes as a delete does.
+func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool) {
 	request := j.GetRequest()
 	if request == nil || request.GetSetQuota() != nil { // A quota is what keeps a runaway tenant from taking the room again.
-		return true
+		return nil, false
 	}
-	p, room, name := w.host.Pressure(), w.host.Room(), w.m.Self().Name
+	space := s.Space()
 	switch needs := int64(replica.DiskCopies * request.SizeVT()); {
-	case !p.DiskFull && room.Writes >= needs:
-		return true
-	case !request.GetCommit().OnlyDeletes():
-		why := pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", name)
-		if p.DiskFull {
-			w.jobs.refuse(j, why)
-		} else {
-			w.jobs.later(j, why) // The next measurement may find that earlier writes took less than they were counted for.
-		}
-	case p.MeasuredRoom().Deletes < 0:
-		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is too full even for deletes; have an operator make room", name))
-	case w.m.Now() < w.nextDelete || room.Deletes < 0:
-		w.jobs.later(j, pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s is freeing the room of earlier deletes; wait a second and try again", name))
-	default:
-		return true
+	case !space.Full && space.Room.Writes >= needs:
+	case !request.GetCommit().OnlyDeletes() && !j.repeats:
+		// The next measurement may find that earlier writes took less than they were counted for.
+		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", space.Node), !space.Full
+	case space.Measured.Deletes < 0:
+		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is too full even for deletes; have an operator make room", space.Node), false
+	case w.m.Now() < w.nextDelete || space.Room.Deletes < 0:
+		return pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s is freeing the room of earlier deletes; wait a second and try again", space.Node), true
 	}
-	return false
-}
-
-// withinBacklog reports whether a commit's tenant may add to the outbox. If it says no, it has refused the job.
-func (w *writer) withinBacklog(j *job, s *shard.Shard) bool {
-	refusal := s.TooMuchUndelivered(j.GetRequest().GetCommit().GetTenant())
-	if refusal != nil {
-		w.jobs.refuse(j, refusal)
+	if j.repeats {
+		return nil, false
 	}
-	return refusal == nil
+	return s.TooMuchUndelivered(request.GetCommit().GetTenant()), false
 }
 
 // takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The
 // function that it returns corrects that, once the write has been applied.
-func (w *writer) takeRoom(request *pb.Request, mayReplace int) (applied func(shard.Result)) {
-	p := w.host.Pressure()
-	if !p.DiskFull {
+func (w *writer) takeRoom(request *pb.Request, s *shard.Shard, mayReplace int) (applied func(shard.Result)) {
+	space := s.Space()
+	if !space.Full {
 		return func(shard.Result) {}
 	}
 	timeFor := func(bytes int) time.Duration {
-		return time.Duration(float64(roomLasts) * min(float64(bytes)/float64(max(p.MeasuredRoom().Deletes, 1)), 1))
+		return time.Duration(float64(roomLasts) * min(float64(bytes)/float64(max(space.Measured.Deletes, 1)), 1))
 	}
 	own := request.SizeVT()
 	most := timeFor(own + mayReplace)

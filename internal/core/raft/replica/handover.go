@@ -42,9 +42,14 @@ func (h *Host) reviewFitness() {
 func (h *Host) handicapsFor(p *peer) (list []*replicapb.Handicap) {
 	for _, g := range h.sorted {
 		if own := g.elector.fitness.handicap; (own != handicap{} || g.elector.fitness.lagging) && slices.Contains(g.placement, p.name) {
-			list = append(list, &replicapb.Handicap{
+			declared := &replicapb.Handicap{
 				Group: uint32(g.id), DiskFull: own.diskFull, NearlyFull: own.nearlyFull, LinkFaults: own.linkFaults, Slow: own.slow, Lagging: g.elector.fitness.lagging,
-			})
+			}
+			if own.nearlyFull {
+				room := h.Room()
+				declared.RoomForDeletes, declared.RoomForInbox = room.Deletes, room.Inbox
+			}
+			list = append(list, declared)
 		}
 	}
 	return list

@@ -52,5 +52,41 @@ func (h *Host) Room() Room {
 	return p.roomWithout(max(p.accepted.unsaved+DiskCopies*logged, now.unsaved+logged))
 }
 
-// Room is that of the replica's node.
-func (g *Group) Room() Room { return g.host.Room() }
+// Space is what a group's leader may still put on the disks.
+type Space struct {
+	// Node has the disk that sets the limit.
+	Node string
+	// Full is as Pressure.DiskFull.
+	Full bool
+	// Measured leaves out what has been accepted since the last measurement, and Room does not.
+	Measured, Room Room
+}
+
+// Space is that of the leader's own disk, or of its roomiest follower's if that has less. A follower takes whatever it is sent, and
+// stops when its disk is full. The group can spare one, but not its majority.
+func (g *Group) Space() Space {
+	h := g.host
+	pressure := h.pressure.Load()
+	space := Space{Node: h.name, Full: pressure.DiskFull, Measured: pressure.MeasuredRoom(), Room: h.Room()}
+	var roomiest *peer
+	for _, node := range g.membership().GetVoters() {
+		switch p := h.peers[raftID(node)]; {
+		case node == h.name || p == nil || !p.up():
+		case !p.handicaps[g.id].GetNearlyFull():
+			return space
+		case roomiest == nil || p.handicaps[g.id].RoomForDeletes > roomiest.handicaps[g.id].RoomForDeletes:
+			roomiest = p
+		}
+	}
+	if roomiest == nil {
+		return space
+	}
+	declared := roomiest.handicaps[g.id]
+	if !space.Full || declared.RoomForDeletes < space.Room.Deletes {
+		space.Node = roomiest.name
+	}
+	lessen := func(r Room) Room {
+		return Room{Writes: min(r.Writes, 0), Deletes: min(r.Deletes, declared.RoomForDeletes), Inbox: min(r.Inbox, declared.RoomForInbox)}
+	}
+	return Space{Node: space.Node, Full: true, Measured: lessen(space.Measured), Room: lessen(space.Room)}
+}

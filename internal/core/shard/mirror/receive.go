@@ -78,7 +78,7 @@ func (s *stream) accept(b *mirrorpb.Beat) {
 			s.peer.data.Kick()
 			return
 		}
-		if s.shard.Room().Inbox < 0 {
+		if s.shard.Space().Room.Inbox < 0 {
 			return // The peer shard keeps it, and sends it again. Should its own disks fill, it refuses its clients.
 		}
 		s.accepted = expected + uint64(len(batch.Entries)) - 1

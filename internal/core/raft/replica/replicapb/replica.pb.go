@@ -1236,15 +1236,18 @@ func (x *Standing) GetRestartId() uint32 {
 
 // Handicap is what makes a replica a poor leader. See succession.go.
 type Handicap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	LinkFaults    uint32                 `protobuf:"varint,2,opt,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
-	DiskFull      bool                   `protobuf:"varint,3,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	Slow          bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`
-	Lagging       bool                   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	NearlyFull    bool                   `protobuf:"varint,15,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	LinkFaults uint32                 `protobuf:"varint,2,opt,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
+	DiskFull   bool                   `protobuf:"varint,3,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Slow       bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`
+	Lagging    bool                   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	NearlyFull bool                   `protobuf:"varint,15,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	// With nearly_full, the bytes that its disk can still take of each kind.
+	RoomForDeletes int64 `protobuf:"zigzag64,16,opt,name=room_for_deletes,json=roomForDeletes,proto3" json:"room_for_deletes,omitempty"`
+	RoomForInbox   int64 `protobuf:"zigzag64,17,opt,name=room_for_inbox,json=roomForInbox,proto3" json:"room_for_inbox,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Handicap) Reset() {
@@ -1317,6 +1320,20 @@ func (x *Handicap) GetNearlyFull() bool {
 		return x.NearlyFull
 	}
 	return false
+}
+
+func (x *Handicap) GetRoomForDeletes() int64 {
+	if x != nil {
+		return x.RoomForDeletes
+	}
+	return 0
+}
+
+func (x *Handicap) GetRoomForInbox() int64 {
+	if x != nil {
+		return x.RoomForInbox
+	}
+	return 0
 }
 
 // RollCall asks a node which of the sender's groups it follows.
@@ -2639,7 +2656,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
 	"\amissing\x18\x06 \x03(\tR\amissing\x12\x1d\n" +
 	"\n" +
-	"restart_id\x18\a \x01(\aR\trestartId\"\xad\x01\n" +
+	"restart_id\x18\a \x01(\aR\trestartId\"\xfd\x01\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vlink_faults\x18\x02 \x01(\rR\n" +
@@ -2648,7 +2665,9 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04slow\x18\x04 \x01(\bR\x04slow\x12\x18\n" +
 	"\alagging\x18\x05 \x01(\bR\alagging\x12\x1f\n" +
 	"\vnearly_full\x18\x0f \x01(\bR\n" +
-	"nearlyFull\"\n" +
+	"nearlyFull\x12(\n" +
+	"\x10room_for_deletes\x18\x10 \x01(\x12R\x0eroomForDeletes\x12$\n" +
+	"\x0eroom_for_inbox\x18\x11 \x01(\x12R\froomForInbox\"\n" +
 	"\n" +
 	"\bRollCall\":\n" +
 	"\n" +

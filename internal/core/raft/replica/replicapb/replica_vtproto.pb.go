@@ -383,6 +383,8 @@ func (m *Handicap) CloneVT() *Handicap {
 	r.Slow = m.Slow
 	r.Lagging = m.Lagging
 	r.NearlyFull = m.NearlyFull
+	r.RoomForDeletes = m.RoomForDeletes
+	r.RoomForInbox = m.RoomForInbox
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1926,6 +1928,20 @@ func (m *Handicap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoomForInbox != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.RoomForInbox)<<1)^uint64((m.RoomForInbox>>63))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.RoomForDeletes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.RoomForDeletes)<<1)^uint64((m.RoomForDeletes>>63))))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.NearlyFull {
 		i--
@@ -3539,6 +3555,12 @@ func (m *Handicap) SizeVT() (n int) {
 	}
 	if m.NearlyFull {
 		n += 2
+	}
+	if m.RoomForDeletes != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.RoomForDeletes))
+	}
+	if m.RoomForInbox != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.RoomForInbox))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6794,6 +6816,48 @@ func (m *Handicap) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NearlyFull = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoomForDeletes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.RoomForDeletes = int64(v)
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoomForInbox", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.RoomForInbox = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
