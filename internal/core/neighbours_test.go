@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -76,6 +77,37 @@ func TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded(t *testing.T) {
 		}
 		read.Mark, total = page.Mark, total+ops
 	}
+}
+
+// A follower reads a page, finds that the leader should answer, and passes the read on. The request is charged about a kilobyte meanwhile.
+func TestAFollowerKeepsNoPagesWhileItAsksTheLeader(t *testing.T) {
+	const reads, recordBytes = 200, 700_000
+	c := startCluster(t, 3, func(config *core.Config) { config.Shards = 1 }) // It runs alone, since it measures the heap.
+	c.create("acme", east)
+	c.must(east, put("acme", "a", c.noise(recordBytes), ""))
+	c.converge()
+	leader, followers := c.leaderOf(east, "acme")
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	before, served := heap(), 0
+	leader.kill()
+	for range reads {
+		read := &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: east}}}
+		followers[0].core.Submit("hog", []*pb.Request{read}, func(r *pb.Response) {
+			if r.GetReadLog().SizeVT() > recordBytes {
+				served++
+			}
+		})
+	}
+	c.Run(100 * time.Millisecond)
+	if held := heap() - before; served > 0 || held > reads*recordBytes/4 {
+		t.Errorf("the follower has answered %d reads, and holds %d MiB for the rest", served, held>>20)
+	}
+	c.eventually("the reads are served without the leader that was", func() bool { return served == reads })
 }
 
 // overwrite puts one record until that is refused, and returns how often it was not.

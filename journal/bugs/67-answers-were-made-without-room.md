@@ -13,6 +13,12 @@ end of the page and in its charge.
 An answer is still made before it is weighed, since its size is not known until then. The gate's slots bound how many reads are made at once, and admission lets a credential have two replays or discards
 under way at a leader. We did not reserve 12 MiB for each of those beforehand, since a small node could then serve only one at a time, however small its item.
 
-**The tests.** `TestUnreadAnswersStayWithinTheirTenantsShare` in `internal/node/api`, and `TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded` in `internal/core`.
+**A hole in the first fix.** A follower reads a page of the ledger or of a log, finds that the leader should answer, and passes the read on. It kept its own page meanwhile, in case the leader was silent,
+and nobody was charged for that. With one tenant's token, 400 listings of a large item on each of a few streams took nodes of 512 MiB to 1,950 MiB. A region that was catching up did the same with records that it asked the
+other region for. A read now keeps only an answer of up to 2 KiB, and is otherwise made again if it has to be (`fallbackFor` in `router/read.go`). The same attack then took 280 MiB.
+
+**What is left.** The bound on replays and discards is for each credential. Eight tokens that each sent hundreds of discards of one item of 9.6 MB took its leader of 512 MiB to 609 and 649 MiB, in two runs. One token took it to 463.
+
+**The tests.** `TestAFollowerKeepsNoPagesWhileItAsksTheLeader` in `internal/core`, for the hole. `TestUnreadAnswersStayWithinTheirTenantsShare` in `internal/node/api`, and `TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded` in `internal/core`.
 
 **What it cost.** A page of a log has about 16,000 operations at most.

@@ -18,6 +18,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority"},
 	},
 	{
+		"door: keep a page while the leader is asked for it",
+		[]edit{{"frontdoor/router/read.go", "local.SizeVT() > mostKept", "local.SizeVT() < -mostKept"}},
+		catcher{"internal/core", "TestAFollowerKeepsNoPagesWhileItAsksTheLeader"},
+	},
+	{
 		"door: forget what a tenant has written that the other region lacks",
 		[]edit{{"shard/undelivered.go", "u.bytes += int64(result.WrittenBytes)", ""}},
 		catcher{"internal/core", "TestATenantWithAQuotaCannotFillTheDisksDuringACut"},

@@ -111,13 +111,23 @@ func (r *reader) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 	case j.source == remoteRegion && (doubtful && j.confirmed == 0 || answer == shard.Unfit):
 		r.jobs.decline(j, response)
 	case doubtful && j.hops == 0 && j.source == client && s.Status().Leader != "":
-		r.relay.pass(j, s, response)
-	case answer == shard.Outdated && r.remote.passRemote(j, response):
+		r.relay.pass(j, s, fallbackFor(j, response))
+	case answer == shard.Outdated && r.remote.passRemote(j, fallbackFor(j, response)):
 	case answer == shard.Unfit:
 		r.considerUnfit(j, s, response)
 	default:
 		r.jobs.respond(j, response)
 	}
+}
+
+// fallbackFor returns what a read keeps while another replica is asked. Nobody is charged for that, so it is the local answer only if
+// that is small. Should no other replica answer, the read is made here again.
+func fallbackFor(j *job, local *pb.Response) *pb.Response {
+	const mostKept = 2 << 10
+	if local.SizeVT() > mostKept {
+		return errNotHere(j)
+	}
+	return local
 }
 
 // damagedHops is enough to ask each of the other replicas twice.
