@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"strings"
@@ -108,6 +109,42 @@ func TestAFollowerKeepsNoPagesWhileItAsksTheLeader(t *testing.T) {
 		t.Errorf("the follower has answered %d reads, and holds %d MiB for the rest", served, held>>20)
 	}
 	c.eventually("the reads are served without the leader that was", func() bool { return served == reads })
+}
+
+// The answer to a discard shows its item, and is made before anybody is charged for it.
+func TestManyCredentialsHaveNoMoreDiscardsUnderWayThanOne(t *testing.T) {
+	const credentials = 24
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	c.converge()
+	c.strand("acme", put("acme", "a", "1", ""))
+	c.bringBack(east)
+	id := c.wantLedger("a:open")[0].Id
+	leader, usual := c.leader(west, 0), c.Delay
+	c.Delay = func(from, to machine.Peer) time.Duration { // A round of Raft takes a twentieth of a second.
+		if from == leader.peer && to != from && to.Site == from.Site {
+			return 50 * time.Millisecond
+		}
+		return usual(from, to)
+	}
+	proposed := func() (n uint64) {
+		for s := range leader.core.Replicas {
+			n += s.Requests()
+		}
+		return n
+	}
+	before, discarded := proposed(), 0
+	for i := range credentials {
+		leader.core.Submit(fmt.Sprint("token", i), []*pb.Request{resolve(id, true)}, func(r *pb.Response) {
+			if r.GetResolved() != nil {
+				discarded++
+			}
+		})
+	}
+	if c.Run(40 * time.Millisecond); proposed()-before > 4 { // The shard may propose a tick of its own.
+		t.Errorf("%d discards are under way", proposed()-before)
+	}
+	c.eventually("each is answered", func() bool { return discarded == credentials })
 }
 
 // overwrite puts one record until that is refused, and returns how often it was not.

@@ -17,8 +17,10 @@ under way at a leader. We did not reserve 12 MiB for each of those beforehand, s
 and nobody was charged for that. With one tenant's token, 400 listings of a large item on each of a few streams took nodes of 512 MiB to 1,950 MiB. A region that was catching up did the same with records that it asked the
 other region for. A read now keeps only an answer of up to 2 KiB, and is otherwise made again if it has to be (`fallbackFor` in `router/read.go`). The same attack then took 280 MiB.
 
-**What is left.** The bound on replays and discards is for each credential. Eight tokens that each sent hundreds of discards of one item of 9.6 MB took its leader of 512 MiB to 609 and 649 MiB, in two runs. One token took it to 463.
+**Another.** The bound on replays and discards was only for each credential. With 24 tokens, discards of one item of 9.6 MB took a node of 512 MiB to 900 MiB, and a neighbour's requests failed.
+A node now proposes two at a time, whoever asks, and the rest take turns (`router/admit.go`). The same attack then took under 490 MiB, in two runs.
 
-**The tests.** `TestAFollowerKeepsNoPagesWhileItAsksTheLeader` in `internal/core`, for the hole. `TestUnreadAnswersStayWithinTheirTenantsShare` in `internal/node/api`, and `TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded` in `internal/core`.
+**The tests.** `TestAFollowerKeepsNoPagesWhileItAsksTheLeader` and `TestManyCredentialsHaveNoMoreDiscardsUnderWayThanOne` in `internal/core`, for the holes.
+`TestUnreadAnswersStayWithinTheirTenantsShare` in `internal/node/api`, and `TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded` in `internal/core`.
 
-**What it cost.** A page of a log has about 16,000 operations at most.
+**What it cost.** A page of a log has about 16,000 operations at most. Replays and discards under several credentials no longer go faster than under one.

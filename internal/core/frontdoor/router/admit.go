@@ -47,6 +47,10 @@ func (c *candidate) Admit(pass admission.Pass) {
 	if !w.compress(j, c.shard, func() { c.Admit(pass) }) {
 		return
 	}
+	resolves := j.GetRequest().GetResolve() != nil
+	if resolves && !w.resolving.begin(func() { c.Admit(pass) }) {
+		return
+	}
 	w.m.Observe(machine.StageAdmission, w.m.Now().Sub(j.began))
 	tookRoom := w.takeRoom(j.GetRequest(), c.shard, c.mayRead)
 	commit := j.GetRequest().GetCommit()
@@ -60,7 +64,38 @@ func (c *candidate) Admit(pass admission.Pass) {
 		}
 		pass.Settle(result.ReadBytes + result.WrittenBytes)
 		pass.End(result.Response.GetCommit() != nil)
+		if resolves {
+			w.m.Soon(w.resolving.end)
+		}
 	})
+}
+
+// mostResolving bounds the replays and discards that a node has proposed. The answer to each may have 12 MiB, and nobody is charged for
+// that until it has been made. Admission lets through two for each credential, so those that wait here take fair turns.
+const mostResolving = 2
+
+// resolving is the replays and discards that have been admitted.
+type resolving struct {
+	proposed int
+	waiting  []func()
+}
+
+// begin reports whether one may be proposed now. If not, it calls again once one may.
+func (r *resolving) begin(again func()) bool {
+	if r.proposed == mostResolving {
+		r.waiting = append(r.waiting, again)
+		return false
+	}
+	r.proposed++
+	return true
+}
+
+func (r *resolving) end() {
+	for r.proposed--; r.proposed < mostResolving && len(r.waiting) > 0; {
+		again := r.waiting[0]
+		r.waiting[0], r.waiting = nil, r.waiting[1:]
+		again()
+	}
 }
 
 func (c *candidate) MayRead() int { return c.mayRead }

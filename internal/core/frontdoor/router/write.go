@@ -45,6 +45,7 @@ type writer struct {
 	relay *relay
 
 	nextDelete machine.Instant // on a full disk (fulldisk.go)
+	resolving  resolving
 }
 
 // write takes a write or a move to the shard's leader, and there decides where it goes.
