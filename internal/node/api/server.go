@@ -141,9 +141,8 @@ func New(config Config) *Server {
 		memory: quota.NewMemory(config.MemoryBytes), operatorMemory: quota.NewMemory(operatorBytes),
 		memoryLines: newMemoryLines(),
 	}
-	// Four reads to a processor keep a disk busy.
 	usage, processors := cmp.Or(config.Usage, &quota.Usage{}), runtime.GOMAXPROCS(0)
-	s.gate = gate.New(usage, processors, max(2, min(4*processors, config.MemoryBytes/readBytes)))
+	s.gate = gate.New(usage, processors, config.readsAtOnce())
 	if config.Upstream != nil {
 		s.gate = gate.Wide(usage, processors)
 	}
@@ -199,4 +198,9 @@ func (s *Server) Traffic() *pb.NodeTraffic {
 	traffic := s.meter.traffic()
 	traffic.Node = s.config.Node
 	return traffic
+}
+
+// readsAtOnce is how many reads may have a slot at the gate. Four to a processor keep a disk busy.
+func (c *Config) readsAtOnce() int {
+	return max(2, min(4*runtime.GOMAXPROCS(0), c.MemoryBytes/readBytes))
 }

@@ -17,7 +17,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -202,16 +201,15 @@ func TestATenantThatWaitsForMemoryHoldsUpNobodyOnItsStream(t *testing.T) {
 // Nothing counts the memory of a connection that has been closed, so its work must not go on waiting.
 func TestAClosedConnectionsCallsStopWaitingForTheirTurns(t *testing.T) {
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
-	for s.gate.Waiting(gate.Reading) == 0 { // These reads are stuck on the disk for good.
-		go s.gate.NewTurn(t.Context().Done()).Begin(gate.Reading, quota.Account{})
-		time.Sleep(time.Millisecond)
+	for range s.config.readsAtOnce() { // These reads are stuck on the disk for good, and have every slot that the gate will ever add.
+		s.gate.NewTurn(t.Context().Done()).Begin(gate.Reading, quota.Account{})
 	}
-	conn, stuck := dial(t, s), s.gate.Waiting(gate.Reading)
+	conn := dial(t, s)
 	const calls = 100
 	for range calls {
 		go pb.NewHomeportClient(conn).Get(bearing(t, tenantToken), &pb.GetRequest{Tenant: "acme", Key: "k"})
 	}
-	await(func() bool { return s.gate.Waiting(gate.Reading) >= stuck+calls })
+	await(func() bool { return s.gate.Waiting(gate.Reading) >= calls })
 	conn.Close()
 	await(func() bool { return s.memory.Held() == 0 })
 }
