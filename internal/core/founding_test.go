@@ -18,6 +18,12 @@ import (
 func foundedTwice(t *testing.T, configure ...func(*core.Config)) (c *cluster, founders, later []*node) {
 	c = newClusterOf(t, 6, configure...)
 	c.create("acme", east)
+	founders, later = c.foundAgain()
+	return c, founders, later
+}
+
+// drainFounders moves East from its first three nodes to the others.
+func (c *cluster) drainFounders() (founders, later []*node) {
 	all := c.nodes[east]
 	founders, later = all[:3], all[3:]
 	for _, n := range founders {
@@ -27,6 +33,11 @@ func foundedTwice(t *testing.T, configure ...func(*core.Config)) (c *cluster, fo
 		return !slices.ContainsFunc(founders, func(n *node) bool { return len(n.core.Vitals().Replicas) > 0 })
 	})
 	c.Run(2 * time.Second)
+	return founders, later
+}
+
+func (c *cluster) foundAgain() (founders, later []*node) {
+	founders, later = c.drainFounders()
 	isLater := func(p machine.Peer) bool {
 		return slices.ContainsFunc(later, func(n *node) bool { return n.peer == p })
 	}
@@ -35,12 +46,12 @@ func foundedTwice(t *testing.T, configure ...func(*core.Config)) (c *cluster, fo
 	}
 	c.nodes[east] = founders // so that their settings name only themselves
 	c.restartWith(east, nil)
-	t.Cleanup(func() {
+	c.Cleanup(func() {
 		for _, n := range later {
 			n.kill()
 		}
 	})
-	return c, founders, later
+	return founders, later
 }
 
 // writeThrough writes at each node in turn for a while, and demands that acme's epoch never falls. It returns the last node to succeed.

@@ -23,7 +23,10 @@ import (
 //     has fallen silent, and its lease is waited out. The failover term then fences its shards for good.
 //
 // The lease record lists those that were replaced, and the witness, which reads it, serves them no more. No shard takes over
-// for a re-seed until their leases have run out.
+// for a re-seed until the witness has read that, and their leases have run out.
+//
+// The first way is not proof. The old directory may have moved since this region last heard it, and if it grants its own
+// lease nothing stops it. That is an open bug: see journal/bugs/26-a-region-was-founded-twice.md.
 
 // rememberedFoundings bounds that list. Every power loss adds one.
 const rememberedFoundings = 16
@@ -41,6 +44,8 @@ type foundings struct {
 	named machine.Instant
 	// predecessorUntil is when the leases of the founding before that are over.
 	predecessorUntil machine.Instant
+	// witnessTold says that the witness has read which founding that was, so that predecessorUntil covers its grants too.
+	witnessTold bool
 	// disownedUntil is a little after the other region last answered that it deals with another founding than this.
 	disownedUntil machine.Instant
 	// remoteStamp is that of its latest answer.
@@ -54,7 +59,7 @@ func (k *keeper) dealsWith(incarnation uint64) bool {
 }
 
 func (k *keeper) ownFounding() *leasepb.Founding {
-	return &leasepb.Founding{Incarnation: k.incarnation, Seats: k.seats}
+	return &leasepb.Founding{Incarnation: k.incarnation, Seats: k.seats, Empty: k.leaseRecord.GetIncarnation() == 0}
 }
 
 // observeFounding runs before the keeper takes another lease record.
@@ -63,11 +68,22 @@ func (k *keeper) observeFounding(now machine.Instant, c *leasepb.LeaseRecord) {
 	case k.leaseRecord == nil:
 		k.named, k.predecessorUntil = now, now.Add(Longest.WaitOut())
 	case c.GetRemoteFounding().GetIncarnation() != k.leaseRecord.GetRemoteFounding().GetIncarnation():
-		k.named, k.predecessorUntil, k.answerer = now, k.outstanding, nil
-		if k.witnessOutstanding > now { // the witness may go on granting until it has read this
-			k.predecessorUntil = max(k.predecessorUntil, k.witnessOutstanding.Add(Longest.overdue()))
-		}
+		k.named, k.predecessorUntil, k.answerer, k.witnessTold = now, k.outstanding, nil, false
 	}
+}
+
+// noteWitnessTold runs after each answer of the witness. Until it has read of a replacement, it renews the lease of the founding that was replaced.
+func (k *keeper) noteWitnessTold() {
+	if !k.witnessTold && k.registered() && k.witnessHeard > k.named && k.witness.GetReplacements() == k.leaseRecord.GetReplacements() {
+		k.witnessTold, k.predecessorUntil = true, max(k.predecessorUntil, k.witnessOutstanding)
+	}
+}
+
+// predecessorsOver reports whether the foundings that were replaced have had their last grant, and it has run out. A takeover
+// ends the witness's grants too, and a survivor does not need them.
+func (k *keeper) predecessorsOver(now machine.Instant) bool {
+	tookOver := k.current() && k.isSurvivor() && now >= k.outstanding
+	return now >= k.predecessorUntil && (k.witnessTold || k.twoSites() || tookOver || k.leaseRecord.GetFailoverTerm().Deposed() == k.region)
 }
 
 // counts notes what an answer says of foundings, and reports whether the two regions deal with each other.
@@ -114,7 +130,7 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		c.Replacements++
 		return &amendment{leaseRecord: c, what: "took a new incarnation of the other region's directory in place of the last"}
 	}
-	if c.GetPredecessorLingers() && now >= k.predecessorUntil {
+	if c.GetPredecessorLingers() && k.predecessorsOver(now) {
 		c.PredecessorLingers = false
 		return &amendment{leaseRecord: c}
 	}
@@ -131,8 +147,7 @@ func (k *keeper) mayReplace(now machine.Instant) bool {
 
 // isStranger reports whether the answerer may be running beside the founding that the lease record names.
 //
-// One that does not wait was vouched for, or was confirmed by this region at a time that it has forgotten. And while this
-// directory waits, what it has of the other's seats may be long out of date.
+// One that does not wait was vouched for, or was confirmed by this region at a time that it has forgotten.
 func (k *keeper) isStranger() bool {
 	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) {
 		return false
@@ -140,7 +155,7 @@ func (k *keeper) isStranger() bool {
 	if slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) {
 		return true
 	}
-	return !hasMostSeats(k.answerer.GetSeats(), k.leaseRecord.GetRemoteFounding()) && k.answererWaits && !k.waiting()
+	return !hasMostSeats(k.answerer.GetSeats(), k.leaseRecord.GetRemoteFounding()) && k.answererWaits
 }
 
 // strangerAnswers reports whether a stranger has lately answered in the other region's name.
@@ -149,8 +164,12 @@ func (k *keeper) strangerAnswers(now machine.Instant) bool {
 }
 
 // mustMakeWay reports whether the named founding is to be taken over, since only a stranger has answered for a long time.
-// That needs no order even where takeovers are manual, as the re-seed that follows would take the tenants over in any case.
+// Where takeovers are manual that is so only for an empty stranger, whose re-seed would take the tenants over in any case.
+// Any other may be the named one itself, which has moved during a cut and then lost power.
 func (k *keeper) mustMakeWay(now machine.Instant) bool {
+	if k.leaseRecord.GetSettings().GetManualFailover() && !k.answerer.GetEmpty() {
+		return false
+	}
 	return k.strangerAnswers(now) && now.Sub(max(k.awake, k.remoteHeard, k.answererSince)) >= Longest.Silence()
 }
 

@@ -204,6 +204,7 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	}
 	k.witness, k.witnessHeard = a, asked
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
+	k.noteWitnessTold()
 	if a.GetGranted() && k.registered() {
 		k.share.extend(asked, k.config.Length.lasts())
 		k.share.extendUptime(asked, uptimeLasts)

@@ -114,6 +114,7 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 			a.Replaces = s.replaces
 		}
 		a.Voted = s.voted // no late ask can release it now
+		a.Replacements = s.replacements
 	}
 	s.backlog, a.OtherBacklog = ask.Backlog, other.backlog
 	a.FailoverTerm, a.Active, a.Attempt = l.failoverTerm, l.active(), s.attempt

@@ -393,7 +393,9 @@ type Founding struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The addresses of its voters, sorted.
-	Seats         []string `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	Seats []string `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	// It was founded on empty disks, and has yet to be confirmed.
+	Empty         bool `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +442,13 @@ func (x *Founding) GetSeats() []string {
 		return x.Seats
 	}
 	return nil
+}
+
+func (x *Founding) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
 }
 
 // Settings are those that bear on the right to write.
@@ -1083,7 +1092,9 @@ type WitnessAnswer struct {
 	// Nanoseconds until every lease that any boot of the witness gave the other region is surely over.
 	Outstanding int64 `protobuf:"varint,11,opt,name=outstanding,proto3" json:"outstanding,omitempty"`
 	// From the other region's latest ask.
-	OtherBacklog  *uint64 `protobuf:"varint,30,opt,name=other_backlog,json=otherBacklog,proto3,oneof" json:"other_backlog,omitempty"`
+	OtherBacklog *uint64 `protobuf:"varint,30,opt,name=other_backlog,json=otherBacklog,proto3,oneof" json:"other_backlog,omitempty"`
+	// As in the latest of the asker's lease records that the witness has read. It tells of none unless it believes the ask.
+	Replacements  uint64 `protobuf:"varint,50,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1191,6 +1202,13 @@ func (x *WitnessAnswer) GetOutstanding() int64 {
 func (x *WitnessAnswer) GetOtherBacklog() uint64 {
 	if x != nil && x.OtherBacklog != nil {
 		return *x.OtherBacklog
+	}
+	return 0
+}
+
+func (x *WitnessAnswer) GetReplacements() uint64 {
+	if x != nil {
+		return x.Replacements
 	}
 	return 0
 }
@@ -1563,10 +1581,11 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0fremote_founding\x182 \x01(\v2\x18.homeport.lease.FoundingR\x0eremoteFounding\x12-\n" +
 	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12/\n" +
-	"\x13predecessor_lingers\x185 \x01(\bR\x12predecessorLingers\"B\n" +
+	"\x13predecessor_lingers\x185 \x01(\bR\x12predecessorLingers\"X\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
-	"\x05seats\x18\x02 \x03(\tR\x05seats\"k\n" +
+	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
+	"\x05empty\x18\x03 \x01(\bR\x05empty\"k\n" +
 	"\bSettings\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12'\n" +
 	"\x0fmanual_failover\x18\x02 \x01(\bR\x0emanualFailover\x12\x1c\n" +
@@ -1615,7 +1634,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\awaiting\x183 \x01(\bR\awaiting\x12\x18\n" +
 	"\adisowns\x184 \x01(\bR\adisowns\x12+\n" +
 	"\x05stamp\x185 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xb0\x03\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xd4\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1627,7 +1646,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05voted\x18\b \x01(\bR\x05voted\x12\x14\n" +
 	"\x05quiet\x18\t \x01(\x03R\x05quiet\x12 \n" +
 	"\voutstanding\x18\v \x01(\x03R\voutstanding\x12(\n" +
-	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01B\v\n" +
+	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01\x12\"\n" +
+	"\freplacements\x182 \x01(\x04R\freplacementsB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlog\"\xd1\x01\n" +
 	"\bShareAsk\x12+\n" +

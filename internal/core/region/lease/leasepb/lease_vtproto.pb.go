@@ -90,6 +90,7 @@ func (m *Founding) CloneVT() *Founding {
 	}
 	r := new(Founding)
 	r.Incarnation = m.Incarnation
+	r.Empty = m.Empty
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -324,6 +325,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.Voted = m.Voted
 	r.Quiet = m.Quiet
 	r.Outstanding = m.Outstanding
+	r.Replacements = m.Replacements
 	if rhs := m.Replaces; rhs != nil {
 		tmpVal := *rhs
 		r.Replaces = &tmpVal
@@ -735,6 +737,16 @@ func (m *Founding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Empty {
+		i--
+		if m.Empty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Seats) > 0 {
 		for iNdEx := len(m.Seats) - 1; iNdEx >= 0; iNdEx-- {
@@ -1450,6 +1462,13 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Replacements != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replacements))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.OtherBacklog != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.OtherBacklog))
 		i--
@@ -2019,6 +2038,9 @@ func (m *Founding) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Empty {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2341,6 +2363,9 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 	}
 	if m.OtherBacklog != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.OtherBacklog))
+	}
+	if m.Replacements != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Replacements))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3262,6 +3287,26 @@ func (m *Founding) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Seats = append(m.Seats, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Empty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Empty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4993,6 +5038,25 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OtherBacklog = &v
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replacements", wireType)
+			}
+			m.Replacements = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replacements |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
