@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // A node runs for a while on a copy of its folder, and is then started on the original, beside the watermark that was left there.
@@ -37,6 +38,38 @@ func TestAFormerFolderDoesNotPassForCurrent(t *testing.T) {
 	c.Run(10 * time.Second)
 	c.converge()
 	equal(c, "the record", string(c.must(east, get("acme", "x", "")).GetGet().Value), "1")
+}
+
+// The same, but the copy runs on another machine, and the third node is down for all that time. Both words are true when given.
+func TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor(t *testing.T) {
+	knownissue.Expect(t, 3, "two writes were acknowledged as epoch 1, seq 1")
+	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
+	c.create("acme", east)
+	leader, followers := c.leaderOf(east, "acme")
+	moved, third := followers[0], followers[1]
+	c.cut()
+	third.crash()
+	c.Run(3 * time.Second)
+	moved.crash()
+	formerDisk, formerMemory := moved.synced(), moved.watermark
+	c.restartNode(east, moved)
+	for _, what := range []string{"disks", "region"} {
+		c.Run(10 * time.Second)
+		equal(c, "that the word is taken", c.doAt(leader, vouch(what)).GetError() == nil, true)
+	}
+	c.Run(10 * time.Second)
+	first := c.doAt(leader, put("acme", "x", "1", "")).GetCommit()
+	equal(c, "that the write is acknowledged", first != nil, true)
+
+	leader.crash()
+	moved.crash()
+	moved.watermark = formerMemory
+	c.startNode(east, moved, formerDisk)
+	c.startNode(east, third, third.disk)
+	c.Run(20 * time.Second)
+	if second := c.doAt(third, put("acme", "y", "1", "")).GetCommit(); second.GetEpoch() == first.Epoch && second.GetSeq() == first.Seq {
+		t.Fatalf("two writes were acknowledged as epoch %d, seq %d", first.Epoch, first.Seq)
+	}
 }
 
 // A machine hangs, and its node is started on another with an empty disk. If the first counted again, each side of a partition would be a majority.

@@ -1,5 +1,7 @@
 # 03. A former data folder passed for current
 
+Still open in part: see the end.
+
 **How it showed.** A node ran on a copy of its folder, and it and one peer acknowledged a write. While that peer was down, the node was started on the original folder again. The shard went on without the write, and listed no loss.
 
 **Cause.** The watermark in `/dev/shm` proves that a disk has all that ran *with that memory*. The one beside the original knew nothing of the copy, and no peer remembered it.
@@ -15,3 +17,10 @@ The new timing showed an older hole. A replica that had ruled a loss out, and th
 An ID starts from the calendar. If that has gone back, and a voter that was left out returns with a higher ID of an earlier disk, the node compares its logs once more, and a possible loss may be listed needlessly.
 
 **What failed.** At first a replica that compared again for a new ID counted as a disk that had just turned up, and a rival history then won over the one that was running. It now keeps its weight.
+
+**A hole in that fix.** A voter that was down for all the time that the copy ran, which takes a `vouch disks`, has no record of it. That voter and the former folder then both have their proof, and go on as a majority.
+On one machine this is closed: a node that starts frees the memory that it left for any other folder (`TestANodeThatMovesLeavesNoMemoryWithItsFormerFolder`, in `internal/system/shm`).
+
+**What is still open.** The same, if the copy ran on another machine and the former one has not rebooted. If the other region heard from the copy, it fences the two. If the link was cut throughout, they give out an epoch and a `seq` again.
+The earlier write goes to the ledger, with a loss window, once its holder returns. `TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` shows it.
+The two nodes are, to the last byte, as after a restart of two processes beside a dead machine. So only giving up the watermark would close it, and that restart would then need an operator.

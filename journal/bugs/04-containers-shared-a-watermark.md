@@ -4,7 +4,7 @@
 
 **Cause.** The memory was named after the folder's path alone. Each start also deleted the memory of any folder that it could not see.
 
-**Fix.** The name includes the cluster's and the node's, and the process locks the file (`system/shm`). A second process with the same names and path gets no memory, and so no proof. A node deletes nothing. Only `homeport local` does, for the clusters that it made.
+**Fix.** The name includes the cluster's and the node's, and the process locks the file (`system/shm`). A second process with the same names and path gets no memory, and so no proof. A node deletes no other node's memory. Only `homeport local` does, for the clusters that it made.
 
 **Tests.** `TestNodesWithOnePathKeepTheirMemoryApart` and `TestOnlyMemoryThatWasMarkedIsFreedWithItsFolder`, in `internal/system/shm`.
 

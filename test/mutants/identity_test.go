@@ -18,6 +18,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestBetweenTwoSitesASecondFoundingWaitsForAWord"},
 	},
 	{
+		"identity: re-seed before the witness has heard of the new founding",
+		[]edit{{"region/lease/founding.go", "(k.witnessTold || k.twoSites()", "(true || k.twoSites()"}},
+		catcher{"internal/core", "TestAReseedWaitsUntilTheWitnessHasHeardOfTheSecondFounding"},
+	},
+	{
 		"identity: re-seed while the last founding's lease may run",
 		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
 		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},

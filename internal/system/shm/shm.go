@@ -20,12 +20,23 @@ const ownerSuffix = ".owner"
 // Map returns the memory that belongs to a node and its folder. It is all zeros the first time after a boot, and stays
 // mapped until the process ends. The path alone would not do, since containers on one machine may all use the same.
 // Should even the node's name be the same, the second process is refused.
+//
+// What the node has left for any other folder is freed. That proved the other folder current, which it no longer is.
 func Map(folder, node string, size int) (_ []byte, err error) {
 	prefix, err := locate(folder)
 	if err != nil {
 		return nil, err
 	}
-	path := fmt.Sprintf("%s-%.16x", prefix, sha256.Sum256([]byte(node)))
+	suffix := fmt.Sprintf("-%.16x", sha256.Sum256([]byte(node)))
+	path := prefix + suffix
+	files, _ := filepath.Glob(filepath.Join(filepath.Dir(prefix), "*"+suffix)) // the pattern is well formed
+	for _, file := range files {
+		if file != path {
+			if err := os.RemoveAll(file); err != nil {
+				return nil, err
+			}
+		}
+	}
 	// The descriptor is never closed, so that the lock lasts as long as the process.
 	fd, err := unix.Open(path, unix.O_RDWR|unix.O_CREAT|unix.O_CLOEXEC, 0o600)
 	if err != nil {

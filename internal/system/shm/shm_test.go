@@ -59,3 +59,13 @@ func TestOnlyMemoryThatWasMarkedIsFreedWithItsFolder(t *testing.T) {
 		t.Errorf("the neighbour has %d files, and the folder that is gone %d; want 1 and 0", kept, left)
 	}
 }
+
+// Otherwise the former folder would still be proved current, and only a peer that had heard the later one could say that it is not.
+func TestANodeThatMovesLeavesNoMemoryWithItsFormerFolder(t *testing.T) {
+	former := t.TempDir()
+	mapped(t, former, "east-7")
+	mapped(t, t.TempDir(), "east-7")
+	if left := filesOf(t, former); left != 0 {
+		t.Errorf("the former folder still has %d files", left)
+	}
+}
