@@ -97,3 +97,15 @@ func (c *cluster) startWestBeside(later []*node) {
 	c.start(west)
 	c.nodes[east] = founders
 }
+
+// The second founding's shards reach West, and its directory does not. The witness has no reason to stop serving the first.
+func TestAReseedWaitsUntilTheDirectoriesHaveMet(t *testing.T) {
+	c, founders, later := foundedTwiceUnseen(t, manualFailover)
+	apart, isGrant := c.Blocked, false
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) { isGrant = topic == machine.TopicGrant }
+	c.Blocked = func(from, to machine.Peer) bool {
+		return apart(from, to) || isGrant && to.Site == machine.West && slices.ContainsFunc(founders, func(n *node) bool { return n.peer == from })
+	}
+	var epoch uint64
+	c.writeThrough(30*time.Second, &epoch, later[0], c.nodes[west][0])
+}

@@ -197,11 +197,14 @@ func (s *Service) Disowns(incarnation uint64) bool {
 }
 
 // PredecessorsExpired reports whether no founding of the other region can hold a lease but this one, which has been heard of for so long.
-// That does not need the directories to have met, if it has the last one's seats. Safe from any goroutine.
+// The directories must have met, or the witness would go on renewing the last one's lease. If there is no witness, or this directory
+// has missed a takeover, the last one may be granting its own, and having its seats is all that can be asked. Safe from any goroutine.
 func (s *Service) PredecessorsExpired(incarnation uint64, seats []string, heardFor time.Duration) bool {
-	b := s.published.Load().share.bulletin
+	share := s.published.Load().share
+	b := share.bulletin
 	if named := b.GetRemoteFounding(); named.GetIncarnation() != incarnation {
-		return hasMostSeats(seats, named) && heardFor >= Longest.WaitOut()
+		unfenced := b.GetSettings().TwoSites() || share.shardsTerm > share.failoverTerm.GetTerm()
+		return unfenced && hasMostSeats(seats, named) && heardFor >= Longest.WaitOut()
 	}
 	return incarnation != 0 && !b.GetPredecessorLingers()
 }
