@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/core/region/witness"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -66,6 +67,16 @@ func TestNoEpochFallsThoughAVouchCutsAnAgreementShort(t *testing.T) {
 			c.restartWith(west, nil)
 			c.heal()
 			c.thaw(east)
+			// West's re-seed waits for the witness, which East cannot tell from one that still serves West's earlier machines.
+			for end := c.Now() + 20*time.Second; c.Now() < end; c.Run(200 * time.Millisecond) {
+				for _, tenant := range []string{"acme", "bolt"} {
+					if commit := c.do(east, put(tenant, "a", "1", "")).GetCommit(); commit != nil && commit.Epoch <= forgotten[tenant] {
+						t.Fatalf("%s was written under epoch %d, and then under %d", tenant, forgotten[tenant], commit.Epoch)
+					}
+				}
+			}
+			c.witness = c.Start("witness", machine.Peer{Site: machine.Witness, Address: c.config.Witness}, 0)
+			witness.New(c.witness)
 			c.demandHigherEpochs(east, forgotten)
 		})
 	}

@@ -18,6 +18,7 @@ A region that has moved its directory unseen and then lost power is a stranger t
 
 - A region that itself awaited confirmation accepted any founding, so a power loss in West let the second East in. It now accepts no more than at any other time.
 - The re-seed waited a fixed time for the witness to hear of the replacement. If West could not reach the witness, that went on renewing the first East's lease. The re-seed now waits until the witness answers that it has read the lease record.
+  `TestNoEpochFallsThoughAVouchCutsAnAgreementShort` relied on a re-seed beside a dead witness. It now checks every write for 20 s without one, and then starts one.
 - Shards took over for a re-seed before the two directories had met, and so before the witness could be told. With a witness they now wait for that.
 - With `manual-failover`, an East that had moved during a cut and then lost power was taken over unasked, though its disks were current. Only a founding on empty disks now starts that takeover.
 
