@@ -102,7 +102,9 @@ func (c *cluster) startWestBeside(later []*node) {
 func TestAReseedWaitsUntilTheDirectoriesHaveMet(t *testing.T) {
 	c, founders, later := foundedTwiceUnseen(t, manualFailover)
 	apart, isGrant := c.Blocked, false
-	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) { isGrant = topic == machine.TopicGrant }
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		isGrant = topic == machine.TopicGrant
+	}
 	c.Blocked = func(from, to machine.Peer) bool {
 		return apart(from, to) || isGrant && to.Site == machine.West && slices.ContainsFunc(founders, func(n *node) bool { return n.peer == from })
 	}
