@@ -11,7 +11,7 @@ One on other machines waits until the named one has been taken over like any sil
 
 **Tests.** `TestOnlyOneFoundingOfARegionHoldsTheLease`, `TestBetweenTwoSitesASecondFoundingWaitsForAWord` and `TestAReseedWaitsOutTheLeaseOfTheFoundingBefore`, in `internal/core`.
 
-**Cost.** A re-seed begins up to 4 s later if the region held a lease just before. A region that is founded again on other machines waits 6 s and is then taken over, even with `manual-failover` if its disks are empty. Between two sites that needs `failover --confirm-down`.
+**Cost.** A re-seed begins up to 4 s later if the region held a lease just before. A region that is founded again on other machines waits 6 s and is then taken over, even with `manual-failover` if its disks are empty or it was itself replaced. Between two sites that needs `failover --confirm-down`.
 A region that has moved its directory unseen and then lost power is a stranger too. With `manual-failover`, between two sites, or if both regions lost power, it waits for `vouch region` or a failover. A re-seed after a power loss or lost disks waits for the witness, if there is one.
 
 **Four holes in that fix,** each with its test in `internal/core/second_founding_test.go`:
@@ -20,7 +20,7 @@ A region that has moved its directory unseen and then lost power is a stranger t
 - The re-seed waited a fixed time for the witness to hear of the replacement. If West could not reach the witness, that went on renewing the first East's lease. The re-seed now waits until the witness answers that it has read the lease record.
   `TestNoEpochFallsThoughAVouchCutsAnAgreementShort` relied on a re-seed beside a dead witness. It now checks every write for 20 s without one, and then starts one.
 - Shards took over for a re-seed before the two directories had met, and so before the witness could be told. With a witness they now wait for that.
-- With `manual-failover`, an East that had moved during a cut and then lost power was taken over unasked, though its disks were current. Only a founding on empty disks now starts that takeover.
+- With `manual-failover`, an East that had moved during a cut and then lost power was taken over unasked, though its disks were current. Only a founding on empty disks, or one that was replaced and has come back, now starts that takeover.
 
 **What is still open.** A second founding at the addresses that the other region knows is taken for a loss of disks, and is re-seeded. If the region has moved its directory while the other was cut off or down, the first founding may still run.
 Between two sites, or as the survivor, it grants its own lease, and both write. Nobody has given a false word. `TestBetweenTwoSitesASecondFoundingAtTheKnownAddressesMakesNoSecondWriter` and `TestASecondFoundingOfTheSurvivorMakesNoSecondWriter` show it.

@@ -164,10 +164,11 @@ func (k *keeper) strangerAnswers(now machine.Instant) bool {
 }
 
 // mustMakeWay reports whether the named founding is to be taken over, since only a stranger has answered for a long time.
-// Where takeovers are manual that is so only for an empty stranger, whose re-seed would take the tenants over in any case.
+// Where takeovers are manual that is so only for a stranger that is empty or was replaced, whose re-seed would take the tenants over in any case.
 // Any other may be the named one itself, which has moved during a cut and then lost power.
 func (k *keeper) mustMakeWay(now machine.Instant) bool {
-	if k.leaseRecord.GetSettings().GetManualFailover() && !k.answerer.GetEmpty() {
+	needsReseed := k.answerer.GetEmpty() || slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation())
+	if k.leaseRecord.GetSettings().GetManualFailover() && !needsReseed {
 		return false
 	}
 	return k.strangerAnswers(now) && now.Sub(max(k.awake, k.remoteHeard, k.answererSince)) >= Longest.Silence()
