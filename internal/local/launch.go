@@ -23,7 +23,7 @@ func (c *Cluster) launchMembers(s *state, members []member) error {
 	var err error
 	for _, m := range members {
 		if err == nil && !c.Running(m.name) {
-			_ = shm.FreeOnceGone(c.path("data", m.name), c.dir) // a failure costs only a page of memory until the next boot
+			_ = shm.FreeOnceGone(c.path("data", m.name), s.Name+"/"+m.name) // a failure costs only a page of memory until the next boot
 			command := exec.Command(s.Binary, c.arguments(s, m)...)
 			command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
 			err = c.launch(m.name, command)

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ownerSuffix names the symbolic link to a folder without which some memory may be freed.
+// ownerSuffix names the symbolic link from a file of memory to its folder. Tools that stand in for a reboot find the file by it.
 const ownerSuffix = ".owner"
 
 // Map returns the memory that belongs to a node and its folder. It is all zeros the first time after a boot, and stays
@@ -66,23 +66,25 @@ func Forget(folder string) error {
 	return remove(prefix)
 }
 
-// FreeOnceGone lets a folder's memory be freed after its parent has been deleted, and frees that of earlier such folders.
+// FreeOnceGone lets a node's memory be freed after its folder's parent has been deleted, and frees that of earlier such folders.
 // It is for clusters that come and go on one machine. A node must not call it, since it may be in a container, from which
 // its neighbours' folders seem to be gone.
-func FreeOnceGone(folder, parent string) error {
+func FreeOnceGone(folder, node string) error {
 	prefix, err := locate(folder)
 	if err == nil {
-		parent, err = filepath.Abs(parent)
+		folder, err = filepath.Abs(folder)
 	}
 	if err != nil {
 		return err
 	}
 	removeOrphans(filepath.Dir(prefix))
-	if err := os.Symlink(parent, prefix+ownerSuffix); !errors.Is(err, fs.ErrExist) {
+	if err := os.Symlink(folder, prefix+nodeSuffix(node)+ownerSuffix); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return nil
 }
+
+func nodeSuffix(node string) string { return fmt.Sprintf("-%.16x", sha256.Sum256([]byte(node))) }
 
 // locate returns how the paths of the files which hold a folder's memory begin.
 func locate(folder string) (prefix string, err error) {
@@ -122,8 +124,9 @@ func privateDir() (string, error) {
 func removeOrphans(dir string) {
 	links, _ := filepath.Glob(filepath.Join(dir, "*"+ownerSuffix)) // the pattern is well formed
 	for _, link := range links {
-		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
-			_ = errors.Join(remove(strings.TrimSuffix(link, ownerSuffix)), os.Remove(link)) // another process may be first
+		folder, _ := os.Readlink(link)
+		if _, err := os.Stat(filepath.Dir(folder)); errors.Is(err, fs.ErrNotExist) {
+			_ = errors.Join(os.Remove(strings.TrimSuffix(link, ownerSuffix)), os.Remove(link)) // another process may be first
 		}
 	}
 }

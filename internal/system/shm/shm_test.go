@@ -42,7 +42,7 @@ func TestNodesWithOnePathKeepTheirMemoryApart(t *testing.T) {
 func TestOnlyMemoryThatWasMarkedIsFreedWithItsFolder(t *testing.T) {
 	parent := t.TempDir()
 	unseen, marked := filepath.Join(parent, "unseen"), filepath.Join(parent, "marked")
-	if err := FreeOnceGone(marked, parent); err != nil {
+	if err := FreeOnceGone(marked, "east-1"); err != nil {
 		t.Fatal(err)
 	}
 	mapped(t, unseen, "east-0")
@@ -52,7 +52,7 @@ func TestOnlyMemoryThatWasMarkedIsFreedWithItsFolder(t *testing.T) {
 	}
 	next := t.TempDir()
 	mapped(t, next, "east-2")
-	if err := FreeOnceGone(next, next); err != nil {
+	if err := FreeOnceGone(next, "east-2"); err != nil {
 		t.Fatal(err)
 	}
 	if kept, left := filesOf(t, unseen), filesOf(t, marked); kept != 1 || left != 0 {
