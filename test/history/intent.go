@@ -103,7 +103,7 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 		}
 		if item.Incomplete {
 			attempts = t.callsWith(opsOf(item))
-			if !item.MayBeInForce && len(attempts) > 0 && !slices.ContainsFunc(attempts, t.mayBeOutOfForce) {
+			if !item.MayBeInForce && t.onlySurvived(attempts) {
 				t.violate(ruleLedger, "a record of a write that survived is filed, and not as one that may be in force", item)
 			}
 		}
@@ -126,9 +126,20 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 	}
 }
 
-func (t *tenant) mayBeOutOfForce(call *Call) bool {
-	w := t.tokens[call.Response.GetCommit().GetToken()]
-	return w == nil || w.fate != survived
+// onlySurvived reports whether some calls made one write, which survived, and can have made no other.
+func (t *tenant) onlySurvived(calls []*Call) bool {
+	made := func(call *Call) *write { return t.tokens[call.Response.GetCommit().GetToken()] }
+	i := slices.IndexFunc(calls, func(call *Call) bool { return call.OK() && made(call) != nil && made(call).fate == survived })
+	if i < 0 {
+		return false
+	}
+	key := calls[i].Request.GetCommit().IdempotencyKey
+	return !slices.ContainsFunc(calls, func(call *Call) bool {
+		if call.OK() {
+			return made(call) != made(calls[i])
+		}
+		return !call.NotApplied() && (key == "" || call.Request.GetCommit().IdempotencyKey != key)
+	})
 }
 
 // callsWith returns the commits that had all these operations. An incomplete item is a record, which is all that was left of its write.
