@@ -145,6 +145,8 @@ func TestAllowed(t *testing.T) {
 		},
 		"a later branch that follows the replay of an earlier one": func(s *story) { s.replaysBeforeStrandedDelete(0) },
 		"a discard that closes its stranded replay":                func(s *story) { s.discardsAfterStrandedReplay(discarded) },
+		"a conflict with a write that a replay has replaced":       func(s *story) { s.forcesOverLaterWrite(pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN) },
+		"a stranded replay with its original's conflict":           func(s *story) { s.strandsForcedReplay(pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN) },
 		"a discard of a request that closes its stranded replay": func(s *story) {
 			s.discardsRequestAfterStrandedReplay("request", "rescued:7:f", "5")
 		},
@@ -209,6 +211,8 @@ var violations = []struct {
 		s.replaysBeforeStrandedDelete(0)
 		s.ledgerSays(superseded)
 	}},
+	{ruleConflict, "a forced replay clears the next item's conflict", func(s *story) { s.forcesOverLaterWrite(0) }},
+	{ruleConflict, "a stranded replay lacks its original's conflict", func(s *story) { s.strandsForcedReplay(0) }},
 	{ruleResolution, "a discard leaves its stranded replay open", func(s *story) { s.discardsAfterStrandedReplay(pb.StrandedState_STRANDED_STATE_OPEN) }},
 	{ruleResolution, "a discard closes a different write", func(s *story) {
 		s.commit(pb.West, "k5", put("a", "3"), acknowledged(2, 5))

@@ -14,6 +14,9 @@ func (t *tenant) checkReplay(w, replay *write) {
 		return
 	}
 	for _, op := range w.item.Ops {
+		if later := t.writeUnderReplays(w, op.Key, replay.seq-1); later != nil {
+			t.violate(ruleResolution, "a replay without force followed one that had replaced a later write to "+op.Key, w, replay, later)
+		}
 		if t.mayFollowEarlierBranch(w, op.Key, replay.seq-1) {
 			continue
 		}
@@ -40,6 +43,25 @@ func (t *tenant) laterWrite(w *write, key string, seq uint64) *write {
 	return last.write
 }
 
+// writeUnderReplays returns a client's write to a record since w's branch left the trunk, if only replays have
+// replaced it up to a position of the trunk. Whoever forced those has not looked at w.
+func (t *tenant) writeUnderReplays(w *write, key string, seq uint64) *write {
+	for underReplay := false; !t.doubtful(w.line); underReplay = true {
+		last, sure := t.trunk.at(key, seq)
+		switch {
+		case !sure || last.seq() <= w.line.fork:
+			return nil
+		case t.replayedItem(last.write) != nil:
+			seq = last.seq() - 1
+		case underReplay && len(t.itemsLike(last.write)) == 0:
+			return last.write
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
 // mayRepeat reports whether two writes may be of one intent.
 func (w *write) mayRepeat(other *write) bool {
 	return contentOf(w.ops) == contentOf(other.ops) && (w.intent == nil || other.intent == nil || w.intent == other.intent)
@@ -63,33 +85,52 @@ func (t *tenant) mayFollowEarlierBranch(w *write, key string, seq uint64) bool {
 	})
 }
 
-// replaysEarlierEpoch reports whether a surviving write is surely an operator's replay of a write from before w's epoch, and of no other.
-func (t *tenant) replaysEarlierEpoch(survivor, w *write) bool {
+// replayedItem returns the stranded write of which a surviving one is surely an operator's replay, if it is of no other.
+func (t *tenant) replayedItem(survivor *write) *write {
 	items := t.itemsLike(survivor)
-	return len(items) == 1 && survivor.intent != nil && items[0].intent == survivor.intent && items[0].epoch < w.epoch &&
-		items[0].item.State == pb.StrandedState_STRANDED_STATE_REPLAYED
+	if len(items) == 1 && survivor.intent != nil && items[0].intent == survivor.intent && items[0].item.State == pb.StrandedState_STRANDED_STATE_REPLAYED {
+		return items[0]
+	}
+	return nil
 }
 
-// replacesNothingLater reports whether a surviving write is surely a replay of a write from before w's epoch, and
-// so is every write that it replaced since w's branch left the trunk, and every write that those replaced. A forced one
-// must have replaced nothing since, because it may have been made out of order, or over a delete that only the winner of two rivals saw.
+// replacesNothingLater reports whether a surviving write is surely a replay of a write from before w's epoch, and every
+// write that it replaced since w's branch left the trunk is surely the replay of a still earlier one, of which the same holds.
+// After rivals, a replay that was forced over an absent record may have replaced a delete that only the winner saw.
 func (t *tenant) replacesNothingLater(survivor, w *write) bool {
 	for pending, seen := []*write{survivor}, map[*write]bool{}; len(pending) > 0; pending = pending[1:] {
-		next := pending[0]
-		if !t.replaysEarlierEpoch(next, w) {
+		next, item := pending[0], t.replayedItem(pending[0])
+		if item == nil || item.epoch >= w.epoch {
 			return false
 		}
 		for _, op := range next.ops {
 			replaced, sure := t.trunk.at(op.Key, next.seq-1)
-			if !sure || next.intent.forced() && (replaced.seq() > w.line.fork || t.rivalMayFollow(0)) {
+			if !sure || next.intent.forced() && len(replaced.value) == 0 && t.rivalMayFollow(0) {
 				return false
 			}
-			if replaced.seq() > w.line.fork && !seen[replaced.write] {
+			if replaced.seq() <= w.line.fork {
+				continue
+			}
+			if under := t.replayedItem(replaced.write); under == nil || under.epoch > item.epoch || under.epoch == item.epoch && under.seq > item.seq {
+				return false
+			}
+			if !seen[replaced.write] {
 				pending, seen[replaced.write] = append(pending, replaced.write), true
 			}
 		}
 	}
 	return true
+}
+
+// mayBeReplayOf reports whether a stranded write may be an operator's replay of another, which is open too.
+func (t *tenant) mayBeReplayOf(w, of *write) bool {
+	return of.item.GetState() == pb.StrandedState_STRANDED_STATE_OPEN && of.epoch < w.epoch && len(t.replaysOf(of)) > 0 && of.mayRepeat(w)
+}
+
+// isReplayOf reports whether it surely is, since the other accounts for all that their client sent.
+func (t *tenant) isReplayOf(w, of *write) bool {
+	unaccounted := func(c *Call) bool { return !c.NotApplied() && !slices.Contains(of.acks, c) }
+	return t.mayBeReplayOf(w, of) && w.intent != nil && w.intent == of.intent && !slices.ContainsFunc(w.intent.attempts, unaccounted)
 }
 
 // checkConflict judges what the final ledger says a replay of an item would meet.
@@ -101,12 +142,16 @@ func (t *tenant) checkConflict(w *write) {
 		}
 		return
 	}
+	hidesWrites := says == 0 || says == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && w.item.ConflictKey != ""
 	for _, op := range w.item.Ops {
+		if later := t.writeUnderReplays(w, op.Key, t.trunk.end()); later != nil && hidesWrites {
+			t.violate(ruleConflict, "an item does not say that a replay has replaced a later write to "+op.Key, w.item, later)
+		}
 		if t.mayFollowEarlierBranch(w, op.Key, t.trunk.end()) {
 			continue
 		}
 		later := t.laterWrite(w, op.Key, t.trunk.end())
-		if later != nil && (says == 0 || says == pb.StrandedConflict_STRANDED_CONFLICT_EARLIER && w.item.ConflictKey != "") {
+		if later != nil && hidesWrites {
 			t.violate(ruleConflict, "an item does not say that "+op.Key+" has been written since", w.item, later)
 		} else if says == 0 && !bytes.Equal(op.Before, op.Current) {
 			t.violate(ruleConflict, "an item has no conflict, though "+op.Key+" is not as it found it", w.item)
@@ -115,11 +160,20 @@ func (t *tenant) checkConflict(w *write) {
 	if says == 0 && t.info == nil {
 		t.violate(ruleConflict, "an item has no conflict, though its tenant does not exist", w.item)
 	}
-	// A stranded replay has the conflicts of the item that was replayed, as well as its own.
-	original := func(of *write) bool {
-		return of.item != nil && of.epoch < w.epoch && len(t.resolves[of.item.Id]) > 0 && of.mayRepeat(w) && t.mayConflict(of, says, w.item.ConflictKey)
+	// A stranded replay with no conflict of its own has that of the item that was replayed. Only one about that item's key hides it.
+	inherited := false
+	for _, of := range t.writes {
+		if !t.mayBeReplayOf(w, of) {
+			continue
+		}
+		hidden := of.item.Conflict == pb.StrandedConflict_STRANDED_CONFLICT_KEY
+		if says == 0 && of.item.Conflict != 0 && !hidden && t.isReplayOf(w, of) {
+			t.violate(ruleConflict, "a stranded replay has no conflict, though the item that was replayed has", w.item, of.item)
+		}
+		same := of.item.Conflict == says && of.item.ConflictKey == w.item.ConflictKey
+		inherited = inherited || (same || hidden) && t.mayConflict(of, says, w.item.ConflictKey)
 	}
-	if !t.mayConflict(w, says, w.item.ConflictKey) && !slices.ContainsFunc(t.writes, original) {
+	if !inherited && !t.mayConflict(w, says, w.item.ConflictKey) {
 		t.violate(ruleConflict, "an item has a conflict that nothing accounts for", w.item)
 	}
 }

@@ -213,6 +213,26 @@ func (s *story) replaysBeforeStrandedDelete(conflict pb.StrandedConflict) {
 	s.inBoth(func(e *ending) { e.logs[pb.West][2].Epoch, e.ledger[1].Ops[0].Current = 4, []byte("3") })
 }
 
+// forcesOverLaterWrite is like replaysBeforeStrandedDelete, but a client has put a=6 since the delete, and a=3 is forced over that.
+func (s *story) forcesOverLaterWrite(conflict pb.StrandedConflict) {
+	s.commit(pb.West, "k5", put("a", ""), acknowledged(2, 5))
+	s.strandsInWest("k5", "", pb.StrandedState_STRANDED_STATE_OPEN, conflict)
+	s.commit(pb.West, "k6", put("a", "6"), unknown())
+	s.survives(put("a", "6"))
+	s.resolve(&pb.ResolveRequest{Force: true}, replayed)
+	s.survives(put("a", "3"))
+	s.ledgerSays(replayed)
+	s.inBoth(func(e *ending) {
+		e.logs[pb.West][2].Epoch, e.logs[pb.West][3].Epoch, e.ledger[1].Ops[0].Current = 4, 4, []byte("3")
+	})
+}
+
+// strandsForcedReplay strands a replay of a=3, which had been forced over a=4. The record is as the replay found it, but not as its original did.
+func (s *story) strandsForcedReplay(conflict pb.StrandedConflict) {
+	s.call(pb.West, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: "item", Force: true}}}, unknown())
+	s.strandsInWest("k3", "3", pb.StrandedState_STRANDED_STATE_OPEN, conflict)
+}
+
 // discardsAfterStrandedReplay strands a replay of a=3, and then has a=3 discarded. The replay ends in that state.
 func (s *story) discardsAfterStrandedReplay(state pb.StrandedState) {
 	s.call(pb.West, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: "item", Force: true}}}, unknown())
