@@ -10,5 +10,6 @@ whether or not its idempotency key is still known. `shard/order.go` now holds al
 
 **The tests.** `TestAStrandedReplayIsNoNewerThanItsOriginal`. `TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger` compares 300 stories of writes, retries, replays, discards and takeovers with a model that
 knows only when clients made their writes. A second test of that model demands that writes which were all stranded replay in order with no force, so that the rule cannot be met by refusing everything.
+A third adds rival takeovers and re-seeds. The checker of histories demands this rule too, and [that of bug 47](47-the-ledger-misjudged-replays.md) about what a replay replaced.
 
 **What it cost.** A stranded replay that had been forced must be forced again. An item stores the seq of the write that closed it.
