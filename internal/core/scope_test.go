@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // tokenOf makes a tenant's own credential, and returns what gives requests its scope, as a node does on admitting them.
@@ -75,4 +76,37 @@ func TestANameThatIsCreatedAgainMixesNoTwoClients(t *testing.T) {
 		c.must(west, force(c.ledger(west)[0].Id))
 		equal(c, "the items that Bob sees", len(c.must(west, bob(listing())).GetListStranded().Items), 2)
 	})
+}
+
+// readsANamesake has Alice sign up in East and Bob, after a takeover, under the same name in West. Both are told that they created the tenant.
+func readsANamesake(t *testing.T, bobsHome pb.Region, tokenFirst bool) {
+	const name = "shop"
+	c := newCluster(t, withOneLog)
+	c.create("acme", east)
+	c.cut()
+	var alice func(*pb.Request) *pb.Request
+	if tokenFirst {
+		alice = c.tokenOf(east, "alice", name)
+	}
+	if c.must(east, creation(name, east)); !tokenFirst {
+		alice = c.tokenOf(east, "alice", name)
+	}
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	equal(c, "that Bob is told that the name was free", c.must(west, creation(name, bobsHome)).GetCreateTenant().Created, true)
+	c.must(west, c.tokenOf(west, "bob", name)(put(name, "bank", `"bob"`, "")))
+	c.bringBack(east)
+	if got := c.do(east, alice(get(name, "bank", ""))).GetGet().GetValue(); got != nil {
+		t.Fatalf("Alice's token reads %s", got)
+	}
+}
+
+func TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed(t *testing.T) {
+	knownissue.Expect(t, 64, `Alice's token reads "bob"`)
+	readsANamesake(t, east, false)
+}
+
+func TestATokenThatIsOlderThanItsTenantIsNoGoodForAnotherOfThatName(t *testing.T) {
+	knownissue.Expect(t, 64, `Alice's token reads "bob"`)
+	readsANamesake(t, west, true)
 }

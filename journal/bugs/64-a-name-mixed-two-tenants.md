@@ -1,5 +1,7 @@
 # 64. A name that was created again mixed two clients
 
+Still open, if both creations have one home, or if the token is older than its tenant.
+
 **How it showed.** In a cut, Alice signed up as `acme` in East. A takeover undid that, and Bob signed up under the same name in West. After the heal Alice's token read Bob's records, and Bob's listed Alice's stranded documents.
 
 **The cause.** Tokens and items of the ledger went by the tenant's name alone.
@@ -9,7 +11,8 @@
 
 We did not tie a secret to the creation itself. A client that repeats its creation after a takeover, as it should, would then lose its token.
 
-**What is left.** Two different clients who create one name with the same home are one tenant to Homeport, which cannot tell the second from a retry. A secret that was made before its tenant existed in that region, or before this fix, is tied to nothing.
+**What is open.** Two different clients who create one name with the same home are one tenant to Homeport, which cannot tell the second from a retry. A secret that was made before its tenant existed in that region, or before this fix, is tied to nothing.
+`TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed` and `TestATokenThatIsOlderThanItsTenantIsNoGoodForAnotherOfThatName` show these, and are expected to fail.
 
 **The test.** `TestANameThatIsCreatedAgainMixesNoTwoClients`.
 
