@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // strandUnderAnExpiredKey has a client send a=1 under a key, then a=2, and 80 minutes later another write under that key or a fresh one.
@@ -126,4 +127,30 @@ func TestTheRetryOfAFiledWriteIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) 
 	c.must(west, put("acme", "a", "1", "hourly-job"))
 	equal(c, "the record", c.document("acme", "a"), "1")
 	equal(c, "the ledger", c.outline(), "superseded")
+}
+
+// West has the item and the older use of its key, but has given the tenant back. It must not answer for the owner.
+func TestARegionThatIsCutOffFromTheOwnerAnswersNoRetryFromAnOlderUseOfItsKey(t *testing.T) {
+	c, _ := strandUnderAnExpiredKey(t, put("acme", "a", "1", "hourly-job"))
+	c.bringBack(east)
+	c.must(west, failback(east))
+	c.awaitOwner("acme", east)
+	c.cut()
+	c.expect(pb.Code_CODE_OWNER_UNREACHABLE, west, put("acme", "a", "1", "hourly-job"))
+	c.heal()
+	c.converge()
+	c.must(west, put("acme", "a", "1", "hourly-job"))
+	c.converge()
+	equal(c, "the record", c.document("acme", "a"), "1")
+	equal(c, "the ledger", c.outline(), "superseded")
+}
+
+// docs/api.md: "If the first was stranded and not replayed, the repeat is a new write". West cannot yet know that East used the key again.
+func TestARetryBeforeTheRejoinIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
+	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
+	c, _ := strandUnderAnExpiredKey(t, put("acme", "a", "1", "hourly-job"))
+	retry := c.must(west, put("acme", "a", "1", "hourly-job")).GetCommit()
+	if got := string(c.must(west, get("acme", "a", retry.Token)).GetGet().Value); got != "1" {
+		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, got)
+	}
 }

@@ -24,13 +24,17 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
-	if first := c.findIdempotencyRecord(r.Tenant, r.IdempotencyKey); first != nil && !cm.ledger.outlived(c, r, fingerprint, first) {
+	first := c.findIdempotencyRecord(r.Tenant, r.IdempotencyKey)
+	if first != nil && !cm.ledger.outlived(c, r, fingerprint, first) {
 		if first.fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
 		return cm.answer(c, r.Tenant, first)
 	}
 	if c.authority(r.Tenant).owner != c.here {
+		if first != nil {
+			return refused(errRetryElsewhere(r, c.authority(r.Tenant)))
+		}
 		return Result{Elsewhere: true}
 	}
 	t := c.current(r.Tenant)
@@ -62,6 +66,15 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	}, before, added)
 	t = c.current(r.Tenant)
 	return cm.answer(c, r.Tenant, &idempotencyRecord{origin: c.here, offset: offset, epoch: t.epoch, seq: t.seq})
+}
+
+// errRetryElsewhere refuses the retry of a stranded write in a region that does not own its tenant. Such a write is proposed only because
+// its key is known here, and its epoch is stale or its owner out of reach. If it were passed on, it would be proposed again.
+func errRetryElsewhere(r *pb.CommitRequest, t *row) *pb.Error {
+	if r.Epoch != 0 && r.Epoch < t.epoch {
+		return StaleEpoch(r.Epoch, t.epoch, t.owner)
+	}
+	return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "this repeats a stranded write, and only %s can make it; write there, or try again later", t.owner.Name())
 }
 
 func (cm *committer) unmet(c *change, op *pb.Op, stored []byte) *pb.Error {

@@ -164,7 +164,7 @@ func (s *source) isOtherUse(r *idempotencyRecord, item *shardpb.Item) bool {
 // outlived reports whether a commit repeats an open item that was written after the write which has its key here. The other
 // region had let the key expire, so the commit is the retry of the item, and must not get the answer of the older write.
 func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, first *idempotencyRecord) bool {
-	if c.state.StrandedOpen == 0 || c.authority(r.Tenant).owner != c.here {
+	if c.state.StrandedOpen == 0 {
 		return false
 	}
 	return slices.ContainsFunc(l.openRepeats(c, &shardpb.Entry{Tenant: r.Tenant, Fingerprint: fingerprint}, r.IdempotencyKey, nil), func(name []byte) bool {
