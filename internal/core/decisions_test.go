@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -166,4 +168,43 @@ func TestAnItemThatWouldPassAQuotaSaysSo(t *testing.T) {
 	c.expect(pb.Code_CODE_QUOTA_EXCEEDED, west, force(c.ledger(west)[0].Id))
 	c.must(west, setQuota("acme", nil))
 	equal(c, "the ledger", c.outline(), "open")
+}
+
+// West has an item of an earlier takeover, and discards it while East is deposed. East then takes over without having heard of that.
+func TestADiscardIsNotAcknowledgedWhileADeposedRegionCouldStillReplayItsWrite(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.strand("acme", put("acme", "refund", "100", ""))
+	c.bringBack(east)
+	id := c.ledger(west)[0].Id
+	c.isolate(east)
+	c.eventually("East is deposed again", func() bool { return c.status(west).Deposed == east })
+	c.Run(5 * time.Second)
+	acknowledged := c.do(west, resolve(id, true)).GetError() == nil
+	equal(c, "the item in West", c.ledger(west)[0].State, pb.StrandedState_STRANDED_STATE_DISCARDED)
+
+	c.kill(west)
+	c.witness.Kill()
+	c.heal()
+	c.Run(30 * time.Second)
+	c.must(east, confirmWitnessStoppedToo(west))
+	c.awaitOwner("acme", east)
+	if replayed := c.do(east, resolve(id, false)).GetError() == nil; acknowledged && replayed {
+		t.Fatal("the discard was acknowledged, and a replay without force has made the write")
+	}
+}
+
+// A takeover names only the first few tenants of a shard whose settings it undid. The others get theirs back all the same.
+func TestStrandedQuotasAreMadeAgainForMoreTenantsThanATakeoverNames(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	var quotas []*pb.Request
+	for i := range limits.NamedTenants + 5 {
+		c.create(fmt.Sprint("shop-", i), east)
+		quotas = append(quotas, setQuota(fmt.Sprint("shop-", i), new(uint64(10))))
+	}
+	c.strand("shop-0", quotas...)
+	c.bringBack(east)
+	for i := range quotas {
+		equal(c, "the quota", c.tenant(east, fmt.Sprint("shop-", i)).GetMaxBytes(), 10)
+	}
 }

@@ -171,7 +171,12 @@ func TestAnItemThatOneRegionHasLostCanBeDiscardedInTheOther(t *testing.T) {
 	c.putFiller(west, 100)
 	c.checkpoint()
 	c.heal()
+	c.Run(90 * time.Second)
+	if status := c.status(east); status.ShardsSilent > 0 || status.Link.LagSeconds > 5 {
+		t.Fatalf("East is %s, and West has %d events to send: %q", status.State, c.status(west).Link.BacklogEvents, status.Alarms)
+	}
 	c.converge()
+	c.must(west, resolve(id, true))
 	c.eventually("no damage is left", c.undamaged)
 	equal(c, "the open items in East", c.status(east).StrandedOpen, 0)
 }

@@ -94,6 +94,17 @@ func TestAStrandedReplayKeepsItsWritesPlaceInTheOrder(t *testing.T) {
 	equal(c, "the record", c.document("acme", "a"), "")
 }
 
+// discardInEast discards an item. If West is away, the discard is saved but cannot be acknowledged until West has been brought back.
+func (c *cluster) discardInEast(id string, westAway bool) {
+	c.Helper()
+	if westAway {
+		equal(c, "that the discard is in doubt", c.expect(pb.Code_CODE_UNAVAILABLE, east, resolve(id, true)).GetError().GetOutcomeUnknown(), true)
+		c.bringBack(west)
+		equal(c, "the item in West", c.ledger(west)[0].State, pb.StrandedState_STRANDED_STATE_DISCARDED)
+	}
+	c.must(east, resolve(id, true)) // A repeat writes nothing.
+}
+
 func TestADiscardClosesEveryItemOfItsWrite(t *testing.T) {
 	for _, key := range []string{"", "once"} {
 		for _, which := range []string{"the first, before its replay is filed", "the first", "its replay"} {
@@ -110,10 +121,7 @@ func TestADiscardClosesEveryItemOfItsWrite(t *testing.T) {
 				if which == "its replay" {
 					item = c.ledger(east)[1]
 				}
-				c.must(east, resolve(item.Id, true))
-				if which == "the first, before its replay is filed" {
-					c.bringBack(west)
-				}
+				c.discardInEast(item.Id, which == "the first, before its replay is filed")
 				equal(c, "the ledger", c.outline(), "discarded, discarded")
 				for _, item := range c.ledger(west) {
 					equal(c, "who discarded it", item.ResolvedBy, "test")
@@ -136,10 +144,7 @@ func TestADiscardedCreationIsNotMadeByItsStrandedReplay(t *testing.T) {
 			if filed {
 				c.bringBack(west)
 			}
-			c.must(east, resolve(first, true))
-			if !filed {
-				c.bringBack(west)
-			}
+			c.discardInEast(first, !filed)
 			c.converge()
 			equal(c, "what was refused", c.replayAll(west), "a a b")
 			equal(c, "that the tenant exists", c.tenant(east, name) != nil, false)

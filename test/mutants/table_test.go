@@ -192,7 +192,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge a discard that the other region lacks",
-		[]edit{{"frontdoor/router/write.go", "body.Resolve.Discard && !otherDeposed", "false"}},
+		[]edit{{"frontdoor/router/write.go", "AwaitDelivery: body.Resolve.Discard", "AwaitDelivery: false"}},
 		catcher{"internal/core", "TestAStrandedDiscardIsMadeAgain"},
 	},
 	{

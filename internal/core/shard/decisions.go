@@ -9,8 +9,8 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 )
 
-// A takeover can strand an operator's acknowledged decisions as it does writes: a discard that was made while the other region was
-// deposed, a quota that was set in a cut, or a move that changed only a tenant's home. None of them touches a record, so
+// A takeover can strand an operator's decisions as it does writes: a discard that was saved but could not be
+// acknowledged, a quota that was set in a cut, or a move that changed only a tenant's home. None of them touches a record, so
 // the survivor makes them again as it files them, unless somebody has decided otherwise since the takeover.
 
 // noteStrandedDiscards marks the items that a stranded entry discarded. Both regions do, so whichever owns the tenant can close them.

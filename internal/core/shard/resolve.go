@@ -49,7 +49,7 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 		return Result{}
 	}
 	answer := Result{Response: c.describeResolved(name, r.Request.Brief)}
-	if r.AwaitDelivery && !c.shardState.ForkOpen() {
+	if r.AwaitDelivery {
 		answer.Offset = c.shardState.Outbox.End // If it is a repeat, the first may still be on its way.
 	}
 	return answer

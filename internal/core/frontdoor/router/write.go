@@ -233,8 +233,8 @@ func (w *writer) command(j *job) *shardpb.Command {
 		change := &shardpb.SetQuota{Request: body.SetQuota, AwaitDelivery: !otherDeposed && !cut}
 		return &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: change}}
 	case *pb.Request_Resolve:
-		// A region that took over without the discard would find the item open, and could replay it.
-		resolve := &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor, AwaitDelivery: body.Resolve.Discard && !otherDeposed}
+		// A region that took over without the discard would find the item open, and could replay it. Even a deposed one may yet take over.
+		resolve := &shardpb.Resolve{Request: body.Resolve, Actor: j.Actor, AwaitDelivery: body.Resolve.Discard}
 		return &shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: resolve}, Scope: j.GetRequest().Scope}
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}

@@ -1007,7 +1007,7 @@ type Resolve struct {
 	state   protoimpl.MessageState     `protogen:"open.v1"`
 	Request *homeportv1.ResolveRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	Actor   string                     `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
-	// The other region is not deposed, so the answer to a discard is to wait until it has that.
+	// It is a discard, whose answer is to wait until the other region has it.
 	AwaitDelivery bool `protobuf:"varint,120,opt,name=await_delivery,json=awaitDelivery,proto3" json:"await_delivery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
