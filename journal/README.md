@@ -153,6 +153,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 Reviews of `cd3f5b49` reproduced 70 bugs, and later ones are numbered from 71. Each page says how its bug showed, what caused it, how it was fixed,
 what that cost and which test shows it.
 
+- [72. A cut leaves a tenant that is being moved with no writer](bugs/72-a-cut-leaves-a-moving-tenant-with-no-writer.md)
 - [13. A returning replica was erased with its unsent writes](bugs/13-a-returning-replica-was-erased-with-its-unsent-writes.md)
 - [14. A replaced node deleted its keys without asking](bugs/14-a-replaced-node-deleted-its-keys-without-asking.md)
 - [10. A restore trusted a stale copy](bugs/10-restore-trusted-a-stale-copy.md)

@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestAMoveSentJustAfterACutChangesNothing(t *testing.T) {
@@ -59,6 +60,18 @@ func (n *node) hasMoved() (moved bool) {
 		return !moved
 	})
 	return moved
+}
+
+// Both regions still reach the witness, which could say whether the move has happened.
+func TestATenantThatACutCaughtInTransitGetsAWriter(t *testing.T) {
+	knownissue.Expect(t, 72, "neither region takes a write")
+	c, tenants := newShops(t, 1)
+	c.cutAsTenantsAreGivenUp(east, tenants...)
+	c.Run(time.Minute)
+	write := put(tenants[0], "a", "1", "")
+	if c.do(east, write.CloneVT()).GetCommit() == nil && c.do(west, write).GetCommit() == nil {
+		t.Error("a minute into the cut, neither region takes a write")
+	}
 }
 
 func TestTheStatusNamesTenantsThatACutCaughtInTransit(t *testing.T) {
