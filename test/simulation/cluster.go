@@ -51,6 +51,10 @@ type process struct {
 	// unproved says that it has restarted without the watermark's proof, or on another disk.
 	unproved bool
 	boots    int
+	// founders, if set, replaces the usual ones, which are all the nodes of its region.
+	founders []*process
+	// misconfigure, if set, changes the settings that it starts with.
+	misconfigure func(*core.Config)
 
 	// machine and core are nil between boots.
 	machine *sim.Machine
@@ -105,7 +109,11 @@ func (r *run) config(p *process) core.Config {
 	if r.damaging {
 		c.MemoryBytes = damagedMemoryBytes
 	}
-	for _, near := range r.nodes[p.region()] {
+	founders := p.founders
+	if founders == nil {
+		founders = r.nodes[p.region()]
+	}
+	for _, near := range founders {
 		c.Founders = append(c.Founders, near.name+"="+near.peer.Address)
 	}
 	for _, remote := range r.nodes[p.region().Other()] {
@@ -113,6 +121,9 @@ func (r *run) config(p *process) core.Config {
 	}
 	if r.witness != nil {
 		c.Witness = r.witness.peer.Address
+	}
+	if p.misconfigure != nil {
+		p.misconfigure(&c)
 	}
 	return c
 }

@@ -23,6 +23,8 @@ type disk struct {
 	failing atomic.Bool
 	// filler, if set, has taken all the room that there was.
 	filler atomic.Pointer[filler]
+	// beforeSync, if set, is told of each file that is about to be synced.
+	beforeSync func(path string)
 }
 
 // filler is some other program's files.
@@ -54,6 +56,9 @@ func (p *process) mount(watch func(errorfs.Op)) vfs.FS {
 	return d.files.Faulty(func(op errorfs.Op) error {
 		watch(op)
 		syncs := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+		if syncs && d.beforeSync != nil {
+			d.beforeSync(op.Path)
+		}
 		if syncs && d.failing.Load() && strings.HasSuffix(op.Path, ".log") {
 			return errorfs.ErrInjected
 		}

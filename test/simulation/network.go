@@ -14,6 +14,10 @@ type network struct {
 	impairments []impairment
 	// quiet is when the last message that was delayed arrives, and linkQuiet the last between the regions.
 	quiet, linkQuiet time.Duration
+	// sending is the topic of the message whose fate is being decided.
+	sending machine.Topic
+	// tap, if set, sees every message as it is sent.
+	tap func(machine.Topic, []byte)
 }
 
 // impairment is what happens to messages on some routes, until a time.
@@ -41,6 +45,17 @@ func newNetwork(w *sim.World) *network {
 func (n *network) impair(i impairment) {
 	over := func(i impairment) bool { return i.until <= n.world.Now() }
 	n.impairments = append(slices.DeleteFunc(n.impairments, over), i)
+}
+
+func (n *network) see(topic machine.Topic, body []byte) {
+	if n.sending = topic; n.tap != nil {
+		n.tap(topic, body)
+	}
+}
+
+// carrying narrows a route to the messages of one topic.
+func (n *network) carrying(topic machine.Topic, r route) route {
+	return func(from, to machine.Peer) bool { return n.sending == topic && r(from, to) }
 }
 
 func (n *network) calm() { n.impairments = nil }

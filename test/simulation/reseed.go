@@ -23,7 +23,7 @@ func drawPieceBytes(r *rand.Rand) int { return pick(r, 0, 1<<10, 2<<10, 8<<10) }
 // log's budget, and the survivor loses its disks while it sends the snapshots. The history declares
 // only that loss, so the checker demands every write that the returning region held.
 func (r *run) orphanReseed(plan *rand.Rand) {
-	if r.logBudgetBytes != tinyBudgetBytes || r.twoSites || r.manualFailover || plan.IntN(2) == 0 {
+	if r.logBudgetBytes != tinyBudgetBytes || r.twoSites || r.manualFailover || r.regionLost.Valid() || plan.IntN(2) == 0 {
 		return
 	}
 	f := &fault{run: r, rand: plan, region: pick(plan, regions[:]...)}

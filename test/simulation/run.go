@@ -29,6 +29,9 @@ const recoveryLimit = 90 * time.Second
 // larger, which would change the runs of all the seeds that are kept.
 const firstDamagingSeed = 1_000_000_000
 
+// The seeds from firstStorySeed up to endOfStorySeeds open with one of the stories in stories.go, and have further kinds of fault.
+const firstStorySeed, endOfStorySeeds = 2_000_000_000, 3_000_000_000
+
 var regions = [...]pb.Region{pb.East, pb.West}
 
 // Result is what one run showed.
@@ -85,6 +88,9 @@ func drawRun(seed uint64, logs slog.Handler) *run {
 	r := newRun(seed, logs, func(plan *rand.Rand) setting {
 		s := drawSetting(plan)
 		s.damaging = seed >= firstDamagingSeed && seed < 2*firstDamagingSeed
+		if seed >= firstStorySeed && seed < endOfStorySeeds {
+			s.openWith(&stories[(seed-firstStorySeed)%uint64(len(stories))])
+		}
 		return s
 	})
 	r.vouchAfter = r.drawVouchAfter(rand.New(rand.NewPCG(seed, 60)))
@@ -95,6 +101,9 @@ func drawRun(seed uint64, logs slog.Handler) *run {
 func Run(seed uint64, logs slog.Handler) Result {
 	r := drawRun(seed, logs)
 	ordeals := []func(){r.suffer}
+	if r.story != nil {
+		ordeals = []func(){r.tellStory, func() { r.reopen(); r.suffer() }}
+	}
 	if plan := rand.New(rand.NewPCG(seed, 43)); !r.twoSites && plan.IntN(2) == 0 {
 		ordeals = append(ordeals, func() { r.encore(plan) })
 	}
@@ -200,7 +209,9 @@ func (r *run) form() {
 
 // suffer runs the clients through the plan of faults, until the last has been undone.
 func (r *run) suffer() {
-	r.watch()
+	if r.story == nil { // or else the watch has begun
+		r.watch()
+	}
 	r.watchLag(rand.New(rand.NewPCG(r.seed, 9)))
 	r.clients.start()
 	r.orphanReseed(rand.New(rand.NewPCG(r.seed, 21)))
@@ -212,6 +223,7 @@ func (r *run) suffer() {
 	r.planNoRoom(rand.New(rand.NewPCG(r.seed, 5)))
 	r.planRareDisasters(rand.New(rand.NewPCG(r.seed, 41)))
 	r.planDamage(rand.New(rand.NewPCG(r.seed, 61)))
+	r.planFurtherFaults(rand.New(rand.NewPCG(r.seed, 71)))
 	r.world.Run(r.duration)
 	r.calmDown()
 }

@@ -33,6 +33,9 @@ type setting struct {
 	// damaging says that the disks damage what they hold.
 	damaging bool
 
+	// story is nil unless the run opens with one, and has the further faults that go with that.
+	story *faultKind
+
 	// charged says that work takes processor time.
 	charged bool
 
@@ -92,6 +95,9 @@ func (s setting) String() string {
 	}
 	if s.damaging {
 		mode += ", damaged disks"
+	}
+	if s.story != nil {
+		mode += ", opening with " + s.story.name
 	}
 	mode += fmt.Sprintf(", leases of %v", s.leases)
 	var kinds []string

@@ -21,6 +21,7 @@ var (
 	from   = flag.Uint64("from", 1, "the first seed")
 	seeds  = flag.Uint64("seeds", 20, "how many seeds to run")
 	loaded = flag.Uint64("loaded", uint64(len(outages)), "how many seeds to run under load")
+	told   = flag.Uint64("told", 15, "how many times to tell each story alone")
 	replay = flag.Uint64("seed", 0, "run only this seed, with the nodes' logs")
 	tenant = flag.String("tenant", "", "with -seed, also print this tenant's timeline")
 )
@@ -48,6 +49,26 @@ func TestSeedsWithDamagedDisks(t *testing.T) {
 		list = append(list, firstDamagingSeed+*from+i)
 	}
 	runAll(t, list)
+}
+
+func TestSeedsWithStories(t *testing.T) {
+	var list []uint64
+	for i := range max(*seeds/2, uint64(len(stories))) {
+		list = append(list, firstStorySeed+*from+i)
+	}
+	runAll(t, list)
+}
+
+// A story alone takes a fraction of a run's time, so each can be told several times over.
+func TestStories(t *testing.T) {
+	for i := range *told * uint64(len(stories)) {
+		seed := firstStorySeed + *from + i
+		r := drawRun(seed, slog.DiscardHandler)
+		t.Run(fmt.Sprint(r.story.name, "/", seed), func(t *testing.T) {
+			t.Parallel()
+			judge(t, seed, r.through(r.tellStory))
+		})
+	}
 }
 
 func TestSeedsWithOneTenantCached(t *testing.T) {

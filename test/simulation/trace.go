@@ -16,6 +16,7 @@ func (r *run) traceBytes(b []byte) {
 	r.trace.sum = ((r.trace.sum^uint64(r.world.Now()))*prime ^ uint64(crc32.Checksum(b, castagnoli))) * prime
 }
 
-func (r *run) traceMessage(_ machine.Sender, _ machine.Peer, _ machine.Topic, body []byte) {
+func (r *run) traceMessage(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
 	r.traceBytes(body)
+	r.network.see(topic, body)
 }

@@ -33,6 +33,8 @@ type Machine struct {
 	dead     bool
 	paused   bool
 	held     []func()
+	hung     bool
+	hanging  []func() // the work that waits for a hung disk
 
 	executing, working bool // an event of its own; one that is off the loop
 }
@@ -87,6 +89,18 @@ func (m *Machine) Resume() {
 	}
 	for _, f := range held {
 		m.run(f)
+	}
+}
+
+// HangDisk holds back all work that is given to Go from now on, until FreeDisk. The loop runs on.
+func (m *Machine) HangDisk() { m.hung = true }
+
+// FreeDisk lets that work begin.
+func (m *Machine) FreeDisk() {
+	hanging := m.hanging
+	m.hung, m.hanging = false, nil
+	for _, begin := range hanging {
+		begin()
 	}
 }
 
@@ -174,7 +188,13 @@ func (m *Machine) Soon(f func()) { m.schedule(0, f) }
 func (m *Machine) Post(f func()) { m.schedule(0, f) }
 
 // Go lets time pass before the work and after it, so that a crash can fall on either side.
-func (m *Machine) Go(work, done func()) { m.offLoop(m.Slowness, work, 200*time.Microsecond, done) }
+func (m *Machine) Go(work, done func()) {
+	if m.hung {
+		m.hanging = append(m.hanging, func() { m.Go(work, done) })
+		return
+	}
+	m.offLoop(m.Slowness, work, 200*time.Microsecond, done)
+}
 
 // Compute lets most of its time pass after the work, while the loop must not yet see what that did.
 func (m *Machine) Compute(work, done func()) { m.offLoop(0, work, m.ComputeTime, done) }

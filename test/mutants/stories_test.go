@@ -1,0 +1,49 @@
+package mutants
+
+var stories = catcher{"test/simulation", "TestStories"}
+
+// storyMutants each bring back a bug that the simulator once missed, and that one of its stories must now find.
+var storyMutants = []mutant{
+	{
+		"story: trust a stale replica because it stayed up",
+		[]edit{{"raft/replica/propose.go", "owed.whole || owed.lossy", "owed.whole"}},
+		stories,
+	},
+	{
+		"story: let the witness serve a founding that was replaced",
+		[]edit{{"region/witness/witness.go", " || w.boot.disowned(region, ask)", ""}},
+		stories,
+	},
+	{
+		"story: confirm a second founding on other machines",
+		[]edit{{"region/lease/founding.go", "!k.isStranger() || k.current()", "true || k.current()"}},
+		stories,
+	},
+	{
+		"story: confirm a peer shard that has more to come",
+		[]edit{{"shard/mirror/hello.go", "Echo: s.shard.ShardState().PeerIncarnation", "Echo: s.peerShardIncarnation"}},
+		stories,
+	},
+	{
+		"story: take a batch from before the peer shard's restart",
+		[]edit{{"shard/inbox.go", "case b.InboxKey != a.InboxKey:", "case false:"}},
+		stories,
+	},
+	{
+		"story: let the leader's own setting say that there is no witness",
+		[]edit{{"region/lease/settings.go", "return k.leaseRecord.GetSettings().TwoSites()", "return k.config.Witness == \"\""}},
+		stories,
+	},
+	{
+		"story: concede while the log holds a takeover",
+		[]edit{{"region/lease/uptime.go", " && k.wordProposed == 0", ""}},
+		stories,
+	},
+	{
+		"story: take a torn write for damage",
+		[]edit{{"raft/replica/torn.go", "case mayBeTorn && ", "case false && "}},
+		stories,
+	},
+}
+
+func init() { mutants = append(mutants, storyMutants...) }
