@@ -225,6 +225,7 @@ what that cost and which test shows it.
 - [50. One nearly full disk refused all puts to the shards that its node led](bugs/50-one-nearly-full-disk-refused-all-puts.md)
 - [54. A node that gave up one replica lost the proof for all the others](bugs/54-giving-up-a-replica-cost-the-others-their-proof.md)
 - [62. Two outages paged nobody](bugs/62-outages-that-paged-nobody.md)
+- [73. A restart of the process after a torn write voided `vouch-after`](bugs/73-a-restart-after-a-torn-write-voided-the-standing-word.md)
 
 ## Old words and new
 

@@ -93,6 +93,16 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestASalvageWaitsForTheOnlyNodeThatHasAStrandedWrite"},
 	},
 	{
+		"repair: take an old tear for a sign that the disk is old",
+		[]edit{{"raft/replica/watermark.go", "h.logs.tornSince(durableTo)", "h.logs.lastGap != 0"}},
+		catcher{"internal/core/raft/replica", "TestAStandingWordCoversATornWriteThroughARestartOfTheProcess"},
+	},
+	{
+		"repair: take a write that the watermark shows synced for a tear",
+		[]edit{{"raft/replica/watermark.go", " || h.logs.tornSince(durableTo)", ""}},
+		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverALastWriteThatTheWatermarkShowsSynced"},
+	},
+	{
 		"repair: take damage before the last write for a tear",
 		[]edit{{"raft/replica/torn.go", " && !w.spoiled", ""}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverAWriteThatAnotherFollowed"},

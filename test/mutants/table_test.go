@@ -769,7 +769,7 @@ var mutants = []mutant{
 	},
 	{
 		"take any disk with the right name for current",
-		[]edit{{"raft/replica/watermark.go", "h.logs.replayed.position() >= binary", "h.logs.replayed.position()<<8 >= binary"}},
+		[]edit{{"raft/replica/watermark.go", "h.logs.replayed.position() >= durableTo", "h.logs.replayed.position()<<8 >= durableTo"}},
 		catcher{"internal/core", "TestOldDisksNeverLoseAWriteInSilence"},
 	},
 	{
@@ -948,7 +948,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a standing word cover a disk that is known to be old",
-		[]edit{{"raft/replica/watermark.go", "if !w.blank() || h.logs.damaged {", "if false {"}},
+		[]edit{{"raft/replica/watermark.go", "if old || h.logs.damaged {", "if false {"}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld"},
 	},
 	{

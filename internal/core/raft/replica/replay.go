@@ -98,9 +98,7 @@ func openLogStore(fs vfs.FS, dir string, segmentBytes uint32, random func() uint
 			last = seg
 		}
 	}
-	if r.gaps == 0 {
-		s.replayed = location{segment: last.number, offset: last.size}
-	}
+	s.replayed = location{segment: last.number, offset: last.size}
 	s.written = location{segment: s.startSegment(number, last).number}
 
 	logs := map[GroupID]*raftLog{}

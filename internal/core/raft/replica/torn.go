@@ -1,6 +1,9 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A disk may keep any of the sectors of a write that the power failed in. That leaves intact records after bad bytes, as damage does,
 // though nothing in that write was acknowledged. Taking it for damage would void the standing word (absent.go) in the very event that it is for.
@@ -56,6 +59,12 @@ func (s *logStore) tornAt(segment uint32) uint64 {
 		}
 	}
 	return 0
+}
+
+// tornSince reports whether a gap passes for torn in the segment of some position, or in a later one. Each start begins a segment,
+// so a process that reached that position had seen any earlier tear, and went on without what it lacked.
+func (s *logStore) tornSince(position uint64) bool {
+	return slices.ContainsFunc(s.tears, func(t location) bool { return location{segment: t.segment + 1}.position() > position })
 }
 
 // mayDropTorn reports whether the standing word lets a replica stop waiting for silent nodes to fill a gap. That is so if the fragment

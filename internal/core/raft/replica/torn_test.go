@@ -45,3 +45,38 @@ func TestAStandingWordDoesNotCoverAWriteThatAnotherFollowed(t *testing.T) {
 	c.write(1)
 	c.settle()
 }
+
+// The watermark is armed again once b has caught up, which is before the segment with the torn write is retired.
+func TestAStandingWordCoversATornWriteThroughARestartOfTheProcess(t *testing.T) {
+	c, a, b, _ := spoilAWriteOfB(t, false)
+	c.start(a)
+	if !c.RunUntil(10*time.Second, b.host.watermark.armed) {
+		t.Fatal("b did not catch up")
+	}
+	c.kill(a)
+	c.killProcess(b)
+	if c.start(b); b.host.logs.lastGap == 0 {
+		t.Fatal("b was to find the gap again")
+	}
+	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil && b.lists[0].group.status.Ready })
+}
+
+// The same bad bytes, but the watermark shows that the write was synced.
+func TestAStandingWordDoesNotCoverALastWriteThatTheWatermarkShowsSynced(t *testing.T) {
+	c, a, b, third := armed(t, 2*time.Second)
+	c.Run(time.Second)
+	c.isolate(third)
+	store, log := b.host.logs, b.lists[0].group.log
+	last := log.last().index
+	c.burst(0, 1)
+	c.await("b to log the value", time.Second, func() bool { return log.last().index > last && store.readable(log.slot(last+1).at) })
+	at := log.slot(last + 1).at
+	c.kill(a, third)
+	c.killProcess(b)
+	c.heal()
+	b.file(t, store.path(at.segment))[at.offset+at.size-1] ^= 1
+	if c.start(b, third); len(b.host.logs.tears) == 0 {
+		t.Fatal("the damage was to look like a tear")
+	}
+	c.wantWaiting(b, third)
+}

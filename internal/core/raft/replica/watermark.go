@@ -43,12 +43,15 @@ func (h *Host) openWatermark(replicas []storedReplica) (current bool) {
 	}
 	h.loadDiskRecords()
 	w.name = h.ownDisk().name // a disk without one is not proved current
-	reaches := h.logs.replayed.position() >= binary.LittleEndian.Uint64(w.memory[diskNameBytes:])
-	reaches = reaches && h.disks.saved >= binary.LittleEndian.Uint64(w.memory[revisionAt:])
-	if w.armed() && reaches && !slices.ContainsFunc(replicas, func(c storedReplica) bool { return c.shortened }) {
+	durableTo := binary.LittleEndian.Uint64(w.memory[diskNameBytes:])
+	reaches := h.logs.replayed.position() >= durableTo && h.disks.saved >= binary.LittleEndian.Uint64(w.memory[revisionAt:])
+	reaches = reaches && w.armed() && !slices.ContainsFunc(replicas, func(c storedReplica) bool { return c.shortened })
+	if reaches && h.logs.lastGap == 0 {
 		return true
 	}
-	if !w.blank() || h.logs.damaged { // the disk is not merely unproved but known to lack something, which no standing word covers
+	// A write that was torn before this machine booted leaves the disk unproved, but is no sign that it lacks anything since.
+	old := !w.blank() && (!reaches || h.logs.tornSince(durableTo))
+	if old || h.logs.damaged { // the disk is not merely unproved but known to lack something, which no standing word covers
 		for _, c := range replicas {
 			c.log.noteForgotten()
 		}
