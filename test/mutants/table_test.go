@@ -948,7 +948,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a standing word cover a disk that is known to be old",
-		[]edit{{"raft/replica/watermark.go", "if old || h.logs.damaged {", "if false {"}},
+		[]edit{{"raft/replica/watermark.go", "if old || h.logs.damaged {", "if old && false {"}},
 		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverADiskThatTheWatermarkShowsToBeOld"},
 	},
 	{
