@@ -15,6 +15,16 @@ const epochsPerBump = 1_000_000
 // has said that they are current. It is far below epochsPerBump, since raisedEpoch would take that much for a bump that was allowed for.
 const epochsOfOldRecords = 10_000
 
+// epochsOfMissedTerms is what a takeover adds for a long run of terms that its records lack, as when its region had been down and left
+// them out. The other region may have taken over meanwhile from old records, and added epochsOfOldRecords.
+//
+// It goes by the terms, and not by why they were left out, so that records which have forgotten such a takeover pass it in their turn.
+// A region that was vouched for leaves out one run and an absent one two, so the absent one passes that and its old records too.
+func epochsOfMissedTerms(terms uint64) uint64 {
+	const run, epochsPerRun = 50, epochsOfOldRecords + 1_000
+	return terms / run * epochsPerRun
+}
+
 // raisedEpoch returns the tenant's epoch once it allows for that count of epoch bumps. The epoch itself says how
 // many it allows for already. So a raise may be repeated, by either region, and before or after a move or a
 // takeover: every order gives the same epoch. To raise too far would be no safer than to raise too little,

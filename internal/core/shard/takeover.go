@@ -152,7 +152,9 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
 	// It goes one epoch further for each term whose takeover its records lack, to pass any that those used,
 	// and past as many epochs as its records may have forgotten.
-	missed := rc.missedTerms(c, term) + forgotten
+	missed := rc.missedTerms(c, term)
+	forgotten += epochsOfMissedTerms(missed)
+	missed += forgotten
 	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || missed > 0
 	if !a.ForkOpen() {
 		a.ForkOffset = a.Inbox.End
