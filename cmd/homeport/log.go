@@ -94,6 +94,10 @@ func (t *tail) read(ctx context.Context, log *pb.ReadLogRequest) error {
 	log.After, log.Limit, log.WaitMs = new(probe.End-min(t.last, probe.End)), limits.PageItems, 5000
 	for first := true; t.follow || log.GetAfter() < probe.End; first = false {
 		page, err := t.client.ReadLog(ctx, log)
+		if refusal := (*pb.Error)(nil); first && errors.Is(err, client.ErrLost) && errors.As(err, &refusal) {
+			log.Mark = refusal.Token // the offset is from after the loss
+			page, err = t.client.ReadLog(ctx, log)
+		}
 		if first && errors.Is(err, client.ErrTrimmed) {
 			page, err = t.client.ReadLog(ctx, &pb.ReadLogRequest{Origin: log.Origin, Shard: log.Shard})
 			log.After = new(probe.End) // unless it has kept some

@@ -182,7 +182,6 @@ func TestNoEpochFallsForGoodAfterATakeoverOnAFalseWordIsLost(t *testing.T) {
 
 // A reader follows a log by its offsets. East loses its disks with ten writes that the reader had seen, and makes twenty more.
 func TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost(t *testing.T) {
-	knownissue.Expect(t, 34, "of the 20 new writes, and no error")
 	c := newCluster(t)
 	c.create("acme", east)
 	c.cut()
@@ -207,6 +206,17 @@ func TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost(t *testing.T) {
 	}
 	if answer.GetError() == nil && writes != 20 {
 		t.Fatalf("the reader is given %d of the 20 new writes, and no error", writes)
+	}
+
+	losses := c.must(east, &pb.Request{Body: &pb.Request_ListLosses{ListLosses: &pb.ListLossesRequest{}}}).GetListLosses().Items
+	ours := losses[slices.IndexFunc(losses, func(l *pb.Loss) bool { return l.Window.Log == pb.LogName(east, pb.ShardOf("acme", 2)) })]
+	c.must(east, &pb.Request{Body: &pb.Request_ClearLosses{ClearLosses: &pb.ClearLossesRequest{Ids: []string{ours.Id}}}})
+	for _, region := range []pb.Region{east, west} {
+		mark := c.expect(pb.Code_CODE_LOST, region, readLog(seen, "")).GetError().Token
+		equal(c, "the offset that follows the refusal's mark", c.must(region, readLog(seen, mark)).GetReadLog().Items[0].Offset, seen+1)
+		again := c.must(region, readLog(ours.Window.AfterOffset, "")).GetReadLog()
+		equal(c, "the writes from the start of the window", len(slices.DeleteFunc(again.Items, func(e *pb.LogEntry) bool { return e.Kind != "write" })), 20)
+		c.must(region, readLog(again.End, again.Mark))
 	}
 }
 
@@ -329,7 +339,6 @@ func TestASurvivorsShardOnOldDisksGoesOnByTrueWords(t *testing.T) {
 
 // Every word is true, and West's directory never stopped. But one of its shards rebooted, and so adds a margin that East does not pass.
 func TestALaterRivalPassesATakeoverOnVouchedDisks(t *testing.T) {
-	knownissue.Expect(t, 32, "and then the later rival wrote it under")
 	c := newClusterOf(t, 6, twoSites)
 	tenant, machines := c.tenantApartFromTheDirectory(west)
 	c.create(tenant, east)

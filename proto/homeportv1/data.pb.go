@@ -187,7 +187,8 @@ type Error struct {
 	Owner Region `protobuf:"varint,5,opt,name=owner,proto3,enum=homeport.v1.Region" json:"owner,omitempty"`
 	// With CODE_NOT_FOUND from a get: the prefix of the tenant's order that lacks the record,
 	// as a token and, with `epoch`, as its last sequence number. With CODE_STRANDED or CODE_LOST from a read
-	// of a tenant: the prefix that has outlived the token's write, to read after from then on.
+	// of a tenant: the prefix that has outlived the token's write, to read after from then on. With CODE_LOST from a read
+	// of a log by offset: a mark, for a reader that had its offset after the loss.
 	Token string `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"`
 	Seq   uint64 `protobuf:"varint,7,opt,name=seq,proto3" json:"seq,omitempty"`
 	// With CODE_STRANDED: the deposed region has not yet rejoined. If an operator has it take over in

@@ -143,9 +143,10 @@ func (o *observer) logs() {
 }
 
 func (o *observer) log(origin pb.Region, shard uint32) {
-	for after := (*uint64)(nil); ; {
-		request := &pb.ReadLogRequest{Origin: origin, Shard: shard, After: after, Limit: pageItems}
-		entries := o.do(&pb.Request{Body: &pb.Request_ReadLog{ReadLog: request}}).GetReadLog().GetItems()
+	for after, mark := (*uint64)(nil), ""; ; {
+		request := &pb.ReadLogRequest{Origin: origin, Shard: shard, After: after, Mark: mark, Limit: pageItems}
+		page := o.do(&pb.Request{Body: &pb.Request_ReadLog{ReadLog: request}}).GetReadLog()
+		entries := page.GetItems()
 		if len(entries) == 0 {
 			return
 		}
@@ -154,7 +155,7 @@ func (o *observer) log(origin pb.Region, shard uint32) {
 				o.logged[slot{entry.Tenant, entry.Epoch, entry.Seq}] = contentOf(entry.Ops)
 			}
 		}
-		after = &entries[len(entries)-1].Offset
+		after, mark = &entries[len(entries)-1].Offset, page.Mark
 	}
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
@@ -57,6 +59,7 @@ func (r *reading) markAt(q *pb.ReadLogRequest, offset uint64) string {
 // reads on to the rejoin.
 func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 	log, fate := r.view.Log(q.Origin), ownership.Served
+	var marked uint64
 	if q.Mark != "" {
 		p, authenticity := r.view.authenticate(pb.LogName(q.Origin, q.Shard), q.Mark)
 		if authenticity == ownership.Forged || p.Origin != q.Origin {
@@ -64,6 +67,9 @@ func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 		}
 		if p.Incarnation != 0 && !log.Has(p.Incarnation, p.Offset) {
 			fate = r.view.Fate(p)
+		}
+		if p.Incarnation != 0 {
+			marked = p.Offset
 		}
 	}
 	if fate == ownership.Served && q.Origin != r.view.Region && r.view.ForkOpen() && logCursor(log, q) > log.End {
@@ -77,8 +83,34 @@ func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 		return pb.Errorf(pb.Code_CODE_LOST, "entries that you were given were lost with their disks, and their offsets are used again; "+
 			"read the log from its start, and the records for the rest")
 	default:
+		return r.ambiguous(q, marked)
+	}
+}
+
+// ambiguous refuses an offset that may have named two entries. The reader's mark, if it has one, vouches for the log up to marked.
+//
+//  1. A reader is given East's entries up to offset 20. The last ten have not crossed the link, and East loses its disks.
+//  2. East writes other entries at offsets 11 to 30.
+//  3. The reader asks for what follows 20, and would miss ten writes.
+//
+// Nothing that is left says how far the lost entries went, or when their last reader will return. So this holds
+// for every offset past the start of a loss window, and still holds once the loss is cleared.
+func (r *reading) ambiguous(q *pb.ReadLogRequest, marked uint64) *pb.Error {
+	if q.Mark == "" && q.After == nil {
 		return nil
 	}
+	log, name := r.view.Log(q.Origin), pb.LogName(q.Origin, q.Shard)
+	after := logCursor(log, q)
+	for _, record := range slices.Backward(r.view.losses) {
+		if w := record.Loss.Window; w.Log == name && marked <= w.AfterOffset && w.AfterOffset < after {
+			r.preferLeader()
+			e := pb.Errorf(pb.Code_CODE_LOST, "this log may have lost entries after offset %d and used their offsets again, so follow it by mark. "+
+				"If you had your offset before loss %s, read again from offset %[1]d; if not, send this error's token as the mark", w.AfterOffset, record.Loss.Id)
+			e.Token = r.markAt(q, min(after, log.End))
+			return e
+		}
+	}
+	return nil
 }
 
 func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {

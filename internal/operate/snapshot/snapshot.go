@@ -136,12 +136,17 @@ func (r *Reader) Advance(ctx context.Context, s *Snapshot, to Point) error {
 	}
 	for *request.After < end.Offset {
 		page, err := r.client.ReadLog(ctx, request)
+		if refusal := (*pb.Error)(nil); errors.Is(err, client.ErrLost) && errors.As(err, &refusal) && refusal.Token != "" {
+			request.Mark = refusal.Token // The log has had a loss. Whether that touches this tenant, its seqs and its token tell.
+			page, err = r.client.ReadLog(ctx, request)
+		}
 		if errors.Is(err, client.ErrTrimmed) || err == nil && len(page.Items) == 0 {
 			return ErrBroken
 		}
 		if err != nil {
 			return err
 		}
+		request.Mark = page.Mark
 		for _, e := range page.Items {
 			request.After = &e.Offset
 			if e.Tenant == s.Tenant && e.Kind == "write" && e.Offset <= end.Offset && !s.apply(e) {

@@ -53,6 +53,7 @@ type side struct {
 	epochs  map[string]uint64
 	queued  []*pb.Request
 	offsets map[string]uint64 // how far each log was read
+	marks   map[string]string // of the logs whose offsets alone were refused
 }
 
 // New returns a market whose tenants' names start with prefix, and the requests that create
@@ -63,7 +64,7 @@ func New(seed uint64, prefix string, tenants int) (*Market, []*pb.Request) {
 		byName: map[string]*tenant{}, sides: map[pb.Region]*side{},
 	}
 	for _, region := range []pb.Region{pb.East, pb.West} {
-		m.sides[region] = &side{epochs: map[string]uint64{}, offsets: map[string]uint64{}}
+		m.sides[region] = &side{epochs: map[string]uint64{}, offsets: map[string]uint64{}, marks: map[string]string{}}
 	}
 	var creations []*pb.Request
 	for i := range tenants {
@@ -104,6 +105,10 @@ func (m *Market) Learn(call *history.Call) {
 	case *pb.Response_ReadLog:
 		if request, items := call.Request.GetReadLog(), body.ReadLog.Items; len(items) > 0 {
 			here.offsets[pb.LogName(request.Origin, request.Shard)] = items[len(items)-1].Offset
+		}
+	case *pb.Response_Error:
+		if request := call.Request.GetReadLog(); request != nil && body.Error.Code == pb.Code_CODE_LOST {
+			here.marks[pb.LogName(request.Origin, request.Shard)] = body.Error.Token
 		}
 	case *pb.Response_ListStranded:
 		m.resolveOne(body.ListStranded.Items)

@@ -57,6 +57,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	}
 	s.lagProbes.receive(sent.decode(h.Delivered))
 	s.hearLosses(h, sent)
+	s.mergeLosses() // before any entry that follows a loss is taken, so that a log's readers are told of it
 	s.hearInboxKey(peerShard.InboxKey)
 	s.recordRestart(peerShard)
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
