@@ -250,7 +250,6 @@ func TestARepeatOfAStrandedCreationPassesTheEpochThatItUsed(t *testing.T) {
 
 // The directory stays up here, and only the three machines of one shard come back on old disks.
 func TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack(t *testing.T) {
-	knownissue.Expect(t, 34, "two writes were acknowledged with epoch")
 	c := newClusterOf(t, 6, manualFailover)
 	tenant, machines := c.tenantApartFromTheDirectory(east)
 	c.create(tenant, east)

@@ -235,6 +235,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		ap.recovery.takeOverRegion(c, body.Takeover)
 	case *shardpb.Command_EpochBumps:
 		ap.handovers.raiseForEpochBumps(c, body.EpochBumps)
+	case *shardpb.Command_BumpedIncarnation:
+		ap.recovery.noteBumped(c, body.BumpedIncarnation)
 	case *shardpb.Command_ForgottenTerm:
 		c.shardState.ForgottenTerm, c.restated = max(c.shardState.ForgottenTerm, body.ForgottenTerm), true
 	case *shardpb.Command_UndoStep:

@@ -38,6 +38,14 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 	c.restated = true
 	if r.Lossy {
 		rc.losses.noteRestartLoss(c, r.Nonce)
+		c.shardState.NeedsEpochBump = !c.shardState.Hollow
+	}
+}
+
+// noteBumped lets a shard that may have forgotten writes take new ones, unless it has restarted again.
+func (rc *recovery) noteBumped(c *change, incarnation uint64) {
+	if incarnation == c.shardState.Incarnation {
+		c.shardState.NeedsEpochBump, c.restated = false, true
 	}
 }
 
@@ -68,6 +76,7 @@ func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {
 		a.Waiting, a.Proved, c.restated = false, false, true // it goes on exactly where it stopped
 	default:
 		rc.confirm(c)
+		a.NeedsEpochBump = false // none can be agreed without the other region
 	}
 }
 
@@ -106,9 +115,11 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		a.MayHaveShown, a.ForgotNothing = peerShard.Outbox.End, forgotNothing
 	case ownership.Rejoin:
 		a.Term, a.ForkOffset, a.Phase = peerShard.Term, peerShard.ForkOffset, ownership.Phase_PHASE_UNDOING
+		a.NeedsEpochBump = false // the survivor has every tenant, under a higher epoch
 		a.Outbox.StrandPast(peerShard.ForkOffset, ownership.Term(peerShard.Term))
 	case ownership.Reseed:
 		rc.beginReseed(c, peerShard)
+		a.NeedsEpochBump = false
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
@@ -155,11 +166,11 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	missed := rc.missedTerms(c, term)
 	forgotten += epochsOfMissedTerms(missed)
 	missed += forgotten
-	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || missed > 0
+	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || missed > 0 || a.NeedsEpochBump
 	if !a.ForkOpen() {
 		a.ForkOffset = a.Inbox.End
 	}
-	a.Term, a.Phase, a.Halted = uint64(term), ownership.Phase_PHASE_SOUND, false
+	a.Term, a.Phase, a.Halted, a.NeedsEpochBump = uint64(term), ownership.Phase_PHASE_SOUND, false, false
 	c.state.Alarm, c.state.Loss = "", nil
 	rc.confirm(c)
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}

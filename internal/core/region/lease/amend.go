@@ -87,6 +87,9 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case c.GetEpochBumpOwed() && k.epochBumpAgreed() && k.forgottenLeasesOver(now):
 		k.countEpochBump(c)
 		return &amendment{leaseRecord: c, what: "agreed an epoch bump that a vouch had put off"}
+	case !c.GetEpochBumpOwed() && k.proposedEpochBumps > c.GetFailoverTerm().GetEpochBumps() && k.epochBumpAgreed():
+		k.countEpochBump(c)
+		return &amendment{leaseRecord: c, what: "agreed an epoch bump for a shard that may have forgotten writes"}
 	case k.isSurvivor() && k.settled == c.GetFailoverTerm().GetTerm():
 		c.FailoverTerm.Reinstated, c.Voted, c.Alone = true, false, false
 		c.Attempt++
@@ -199,6 +202,7 @@ func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 	}
 	if a.proposes {
 		k.proposedEpochBumps = a.leaseRecord.GetReservation().GetProposed()
+		k.share.learnProposal(epochBumpProposal{k.proposedEpochBumps, proposed})
 	}
 	if a.word {
 		k.share.extendUptime(proposed, uptimeLasts)

@@ -46,7 +46,7 @@ type epochBumping struct {
 	remoteConfirmed bool
 	// remoteReservation is the furthest that the other region's lease record has been seen to come.
 	remoteReservation *leasepb.Reservation
-	// proposedEpochBumps is the count that this keeper has proposed for its region's restart, or 0.
+	// proposedEpochBumps is the count that this keeper has last proposed, for its region's restart or a shard's, or 0.
 	proposedEpochBumps uint64
 }
 
@@ -58,7 +58,35 @@ func (k *keeper) needsEpochBump() bool {
 	return k.waiting() && (k.remoteUnsure || k.remoteEstablished)
 }
 
-func (k *keeper) mustPropose() bool { return k.needsEpochBump() && k.proposedEpochBumps == 0 }
+func (k *keeper) mustPropose() bool {
+	wanted := !k.waiting() && k.remoteHeard != 0 && k.share.wantedEpochBumps > max(k.proposedEpochBumps, k.knownEpochBumps())
+	return wanted || k.needsEpochBump() && k.proposedEpochBumps == 0
+}
+
+// epochBumpProposal is a count that this region has proposed, and an instant no later than that.
+type epochBumpProposal struct {
+	count uint64
+	at    machine.Instant
+}
+
+func (s *share) learnProposal(p epochBumpProposal) {
+	if p.count > s.proposal.count || p.count == s.proposal.count && p.at > s.proposal.at {
+		s.proposal = p
+	}
+}
+
+// EpochBumpSince returns a count of epoch bumps that nothing was written under before an instant, and asks the directory to have it agreed.
+// It is for a shard that may have forgotten writes though its directory stayed up. If the directory restarted too, its own proposal will do.
+// There is no such count until the region has proposed one. Call it on the loop, and again until the standing has the count.
+func (s *Service) EpochBumpSince(at machine.Instant) (count uint64, proposed bool) {
+	share := &s.view.share
+	count, proposed = share.proposal.count, share.proposal.count != 0 && share.proposal.at > at
+	if !proposed {
+		count = max(count, share.failoverTerm.GetEpochBumps()) + 1
+	}
+	share.wantedEpochBumps = max(share.wantedEpochBumps, count)
+	return count, proposed
+}
 
 // epochBumpAgreed reports whether the other region has been heard, and has agreed an epoch bump if one is needed.
 func (k *keeper) epochBumpAgreed() bool {

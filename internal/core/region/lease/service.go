@@ -179,7 +179,7 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 
 func (s *Service) askShare(peer machine.Peer) {
 	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm}
-	ask.Settings = s.config.settings()
+	ask.Settings, ask.WantedEpochBumps = s.config.settings(), s.view.share.wantedEpochBumps
 	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
 }
 
@@ -190,6 +190,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 	case *leasepb.Envelope_ShareAsk:
 		share.learn(body.ShareAsk.GetFailoverTerm())
 		share.learnShardsTerm(body.ShareAsk.GetShardsTerm())
+		share.wantedEpochBumps = max(share.wantedEpochBumps, body.ShareAsk.GetWantedEpochBumps())
 		s.proposals[from.Name] = proposal{body.ShareAsk.GetSettings(), s.m.Now()}
 		offer := share.offer(s.m.Now(), body.ShareAsk)
 		if s.leadership() != nil {

@@ -23,6 +23,10 @@ type share struct {
 	continuousUptime machine.Instant
 	// vouchedAt is no later than the last vouch for the region, or zero if none is known.
 	vouchedAt machine.Instant
+	// wantedEpochBumps is the highest count that any shard is known to have asked for. See EpochBumpSince.
+	wantedEpochBumps uint64
+	// proposal is the last that the region is known to have made.
+	proposal epochBumpProposal
 
 	// bulletin is the leader's latest, and bulletinAsked is when it was asked for.
 	bulletin      *leasepb.Bulletin
@@ -65,6 +69,9 @@ func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share
 		Asked: ask.GetStamp(), FailoverTerm: s.failoverTerm,
 		Remaining: int64(max(s.expires.Sub(now), 0)), ContinuousUptime: int64(max(s.continuousUptime.Sub(now), 0)),
 	}
+	if s.proposal.count != 0 {
+		offer.ProposedEpochBumps, offer.ProposalAge = s.proposal.count, int64(now.Sub(s.proposal.at))
+	}
 	if s.vouchedAt != 0 {
 		offer.VouchAge = new(int64(now.Sub(s.vouchedAt)))
 	}
@@ -80,6 +87,7 @@ func (s *share) accept(offer *leasepb.Share) {
 	asked := machine.Instant(offer.GetAsked().GetInstant())
 	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), Longest.lasts())))
 	s.extendUptime(asked, discount(min(time.Duration(offer.GetContinuousUptime()), uptimeLasts)))
+	s.learnProposal(epochBumpProposal{offer.GetProposedEpochBumps(), asked.Add(-stretch(max(time.Duration(offer.GetProposalAge()), 0)))})
 	if offer.VouchAge != nil {
 		s.vouchedAt = max(s.vouchedAt, asked.Add(-stretch(max(time.Duration(offer.GetVouchAge()), 0))))
 	}

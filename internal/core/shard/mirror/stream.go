@@ -122,7 +122,7 @@ func (s *stream) epochsRaised() bool {
 	if !standing.Deposed.Valid() {
 		raised = min(raised, a.Inbox.EpochBumps)
 	}
-	return standing.Deposed == a.Region || !standing.EpochBumpOwed && raised >= standing.EpochBumps
+	return standing.Deposed == a.Region || !standing.EpochBumpOwed && !a.NeedsEpochBump && raised >= standing.EpochBumps
 }
 
 func (s *stream) applied(appended [][]byte) {

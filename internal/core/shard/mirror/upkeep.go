@@ -54,7 +54,7 @@ func (mr *Mirror) VouchDisks() {
 func (k *lagProbes) noticeRestart(now machine.Instant) {
 	if a := k.shard.ShardState(); k.shard.Status().Ready {
 		switch {
-		case !a.Waiting || k.incarnation == a.Incarnation:
+		case !a.Waiting && !a.NeedsEpochBump || k.incarnation == a.Incarnation:
 		case k.incarnation == 0:
 			// This replica has been out of touch since it opened. The others may have used the vouch meanwhile, and then lost their disks.
 			k.opened = max(k.opened, k.shard.VotersMetAt())
@@ -102,12 +102,16 @@ func (s *stream) facts(standing lease.Standing) failover.Facts {
 	}
 }
 
-// takeoverAlarms says what keeps the shard from following its region's takeover, if only the peer shard or an operator can end that.
+// takeoverAlarms says what keeps the shard from following its region's takeover or raising its epochs, if only the peer shard or an operator can end that.
 func (s *stream) takeoverAlarms() []string {
-	if !s.facts(s.mirror.lease.Standing()).HeldBack() {
+	standing, here, other := s.mirror.lease.Standing(), s.mirror.region.Name(), s.mirror.region.Other().Name()
+	if a := s.shard.ShardState(); a.Writable() && a.NeedsEpochBump && !standing.RemoteDirectoryUp {
+		return []string{fmt.Sprintf("some shards restarted, and take no writes until %s has agreed to raise their epochs; "+
+			"if it is down, see `homeport failover`, and otherwise `homeport vouch region`", other)}
+	}
+	if !s.facts(standing).HeldBack() {
 		return nil
 	}
-	here, other := s.mirror.region.Name(), s.mirror.region.Other().Name()
 	return []string{fmt.Sprintf("some shards do not take over, since they restarted and may lack writes that both regions had. Start %s again; "+
 		"if these disks are current, or are all that is left, see `homeport vouch disks --region %s`", other, here)}
 }
@@ -117,6 +121,8 @@ func (s *stream) routine(standing lease.Standing) {
 	switch a := s.shard.ShardState(); {
 	case a.Writable() && a.Outbox.EpochBumps < standing.EpochBumps && standing.Deposed != a.Region:
 		s.propose(&shardpb.Command{Body: &shardpb.Command_EpochBumps{EpochBumps: standing.EpochBumps}})
+	case a.Writable() && a.NeedsEpochBump && s.bumpedOrExcused(standing):
+		s.propose(&shardpb.Command{Body: &shardpb.Command_BumpedIncarnation{BumpedIncarnation: a.Incarnation}})
 	case s.leftOut() && s.settled() && s.peerLedAt.Sub(s.leftOutSince) >= lease.Longest.WaitOut():
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
 	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
@@ -124,6 +130,16 @@ func (s *stream) routine(standing lease.Standing) {
 	case a.Writable() && s.shard.State().MatchFrom != nil && !s.shard.ItemLost():
 		s.step(shard.MatchStep)
 	}
+}
+
+// bumpedOrExcused reports whether a shard that may have forgotten writes has raised its epochs past theirs, and asks for that if not.
+// If the other region has fallen silent since it confirmed the shard, a vouch ends this wait as it would have ended that one.
+func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
+	if standing.Vouched && standing.VouchedAt > s.lagProbes.opened && !standing.RemoteDirectoryUp {
+		return true
+	}
+	count, proposed := s.mirror.lease.EpochBumpSince(s.lagProbes.opened)
+	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count
 }
 
 // noteLeftOut keeps leftOutSince.

@@ -438,8 +438,10 @@ type ShardState struct {
 	ForgotNothing bool `protobuf:"varint,122,opt,name=forgot_nothing,json=forgotNothing,proto3" json:"forgot_nothing,omitempty"`
 	// The last failover term whose takeover was over, though neither this shard nor its peer shard had it.
 	ForgottenTerm uint64 `protobuf:"varint,53,opt,name=forgotten_term,json=forgottenTerm,proto3" json:"forgotten_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It may have forgotten writes, and takes no more until its epochs have passed theirs.
+	NeedsEpochBump bool `protobuf:"varint,140,opt,name=needs_epoch_bump,json=needsEpochBump,proto3" json:"needs_epoch_bump,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -640,6 +642,13 @@ func (x *ShardState) GetForgottenTerm() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetNeedsEpochBump() bool {
+	if x != nil {
+		return x.NeedsEpochBump
+	}
+	return false
+}
+
 type Entrusted struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	OutboxOffset      uint64                 `protobuf:"varint,1,opt,name=outbox_offset,json=outboxOffset,proto3" json:"outbox_offset,omitempty"`
@@ -745,7 +754,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xf4\x06\n" +
+	"incomplete\"\x9f\a\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -776,7 +785,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x10peer_incarnation\x18x \x01(\x06R\x0fpeerIncarnation\x12\x1b\n" +
 	"\tinbox_key\x18y \x01(\x06R\binboxKey\x12%\n" +
 	"\x0eforgot_nothing\x18z \x01(\bR\rforgotNothing\x12%\n" +
-	"\x0eforgotten_term\x185 \x01(\x04R\rforgottenTerm\"\xaf\x01\n" +
+	"\x0eforgotten_term\x185 \x01(\x04R\rforgottenTerm\x12)\n" +
+	"\x10needs_epoch_bump\x18\x8c\x01 \x01(\bR\x0eneedsEpochBump\"\xaf\x01\n" +
 	"\tEntrusted\x12#\n" +
 	"\routbox_offset\x18\x01 \x01(\x04R\foutboxOffset\x12-\n" +
 	"\x12outbox_incarnation\x18\x02 \x01(\x06R\x11outboxIncarnation\x12!\n" +

@@ -133,6 +133,7 @@ type Command struct {
 	//	*Command_LostEntries
 	//	*Command_Restore
 	//	*Command_PeerRestart
+	//	*Command_BumpedIncarnation
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -428,6 +429,15 @@ func (x *Command) GetPeerRestart() *PeerRestart {
 	return nil
 }
 
+func (x *Command) GetBumpedIncarnation() uint64 {
+	if x != nil {
+		if x, ok := x.Body.(*Command_BumpedIncarnation); ok {
+			return x.BumpedIncarnation
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -588,6 +598,11 @@ type Command_PeerRestart struct {
 	PeerRestart *PeerRestart `protobuf:"bytes,120,opt,name=peer_restart,json=peerRestart,proto3,oneof"`
 }
 
+type Command_BumpedIncarnation struct {
+	// The incarnation that no longer needs an epoch bump. See ShardState.needs_epoch_bump.
+	BumpedIncarnation uint64 `protobuf:"fixed64,140,opt,name=bumped_incarnation,json=bumpedIncarnation,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -637,6 +652,8 @@ func (*Command_LostEntries) isCommand_Body() {}
 func (*Command_Restore) isCommand_Body() {}
 
 func (*Command_PeerRestart) isCommand_Body() {}
+
+func (*Command_BumpedIncarnation) isCommand_Body() {}
 
 // LostRecord names a record by the operation that replaces it, and by its checksum.
 type LostRecord struct {
@@ -3963,7 +3980,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe5\f\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x97\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -3996,7 +4013,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x12@\n" +
 	"\flost_entries\x18n \x01(\v2\x1b.homeport.shard.LostEntriesH\x00R\vlostEntries\x123\n" +
 	"\arestore\x18a \x01(\v2\x17.homeport.shard.RestoreH\x00R\arestore\x12@\n" +
-	"\fpeer_restart\x18x \x01(\v2\x1b.homeport.shard.PeerRestartH\x00R\vpeerRestart\x12*\n" +
+	"\fpeer_restart\x18x \x01(\v2\x1b.homeport.shard.PeerRestartH\x00R\vpeerRestart\x120\n" +
+	"\x12bumped_incarnation\x18\x8c\x01 \x01(\x06H\x00R\x11bumpedIncarnation\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
@@ -4506,6 +4524,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_LostEntries)(nil),
 		(*Command_Restore)(nil),
 		(*Command_PeerRestart)(nil),
+		(*Command_BumpedIncarnation)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[21].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}

@@ -306,6 +306,15 @@ func (m *Command_PeerRestart) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_BumpedIncarnation) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_BumpedIncarnation)(nil)
+	}
+	r := new(Command_BumpedIncarnation)
+	r.BumpedIncarnation = m.BumpedIncarnation
+	return r
+}
+
 func (m *LostRecord) CloneVT() *LostRecord {
 	if m == nil {
 		return (*LostRecord)(nil)
@@ -2164,6 +2173,21 @@ func (m *Command_PeerRestart) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_BumpedIncarnation) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_BumpedIncarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BumpedIncarnation))
+	i--
+	dAtA[i] = 0x8
+	i--
+	dAtA[i] = 0xe1
 	return len(dAtA) - i, nil
 }
 func (m *LostRecord) MarshalVT() (dAtA []byte, err error) {
@@ -5575,6 +5599,15 @@ func (m *Command_PeerRestart) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_BumpedIncarnation) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 10
+	return n
+}
 func (m *LostRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7961,6 +7994,17 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Command_PeerRestart{PeerRestart: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedIncarnation", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Command_BumpedIncarnation{BumpedIncarnation: v}
 		case 148:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayCondense", wireType)
@@ -16454,6 +16498,17 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Body = &Command_PeerRestart{PeerRestart: v}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedIncarnation", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Body = &Command_BumpedIncarnation{BumpedIncarnation: v}
 		case 148:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayCondense", wireType)

@@ -1219,6 +1219,8 @@ type ShareAsk struct {
 	FailoverTerm *FailoverTerm          `protobuf:"bytes,2,opt,name=failover_term,json=failoverTerm,proto3" json:"failover_term,omitempty"`
 	// The highest term that the node knows any shard to have.
 	ShardsTerm uint64 `protobuf:"varint,3,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
+	// The highest count of epoch bumps that the node knows any shard to have asked for.
+	WantedEpochBumps uint64 `protobuf:"varint,140,opt,name=wanted_epoch_bumps,json=wantedEpochBumps,proto3" json:"wanted_epoch_bumps,omitempty"`
 	// The node's own.
 	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1276,6 +1278,13 @@ func (x *ShareAsk) GetShardsTerm() uint64 {
 	return 0
 }
 
+func (x *ShareAsk) GetWantedEpochBumps() uint64 {
+	if x != nil {
+		return x.WantedEpochBumps
+	}
+	return 0
+}
+
 func (x *ShareAsk) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
@@ -1295,9 +1304,12 @@ type Share struct {
 	// Nanoseconds for which the region still counts as present.
 	ContinuousUptime int64 `protobuf:"varint,5,opt,name=continuous_uptime,json=continuousUptime,proto3" json:"continuous_uptime,omitempty"`
 	// Nanoseconds since an operator last vouched for the region, or more. Unset if the sender knows of no vouch.
-	VouchAge      *int64 `protobuf:"varint,6,opt,name=vouch_age,json=vouchAge,proto3,oneof" json:"vouch_age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VouchAge *int64 `protobuf:"varint,6,opt,name=vouch_age,json=vouchAge,proto3,oneof" json:"vouch_age,omitempty"`
+	// The last count of epoch bumps that the region is known to have proposed, or zero, and the nanoseconds since then, or more.
+	ProposedEpochBumps uint64 `protobuf:"varint,140,opt,name=proposed_epoch_bumps,json=proposedEpochBumps,proto3" json:"proposed_epoch_bumps,omitempty"`
+	ProposalAge        int64  `protobuf:"varint,141,opt,name=proposal_age,json=proposalAge,proto3" json:"proposal_age,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
@@ -1368,6 +1380,20 @@ func (x *Share) GetContinuousUptime() int64 {
 func (x *Share) GetVouchAge() int64 {
 	if x != nil && x.VouchAge != nil {
 		return *x.VouchAge
+	}
+	return 0
+}
+
+func (x *Share) GetProposedEpochBumps() uint64 {
+	if x != nil {
+		return x.ProposedEpochBumps
+	}
+	return 0
+}
+
+func (x *Share) GetProposalAge() int64 {
+	if x != nil {
+		return x.ProposalAge
 	}
 	return 0
 }
@@ -1649,20 +1675,23 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01\x12\"\n" +
 	"\freplacements\x182 \x01(\x04R\freplacementsB\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_other_backlog\"\xd1\x01\n" +
+	"\x0e_other_backlog\"\x80\x02\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1f\n" +
 	"\vshards_term\x18\x03 \x01(\x04R\n" +
-	"shardsTerm\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xa8\x02\n" +
+	"shardsTerm\x12-\n" +
+	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x124\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xff\x02\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\x03R\tremaining\x124\n" +
 	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\x12+\n" +
 	"\x11continuous_uptime\x18\x05 \x01(\x03R\x10continuousUptime\x12 \n" +
-	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01B\f\n" +
+	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01\x121\n" +
+	"\x14proposed_epoch_bumps\x18\x8c\x01 \x01(\x04R\x12proposedEpochBumps\x12\"\n" +
+	"\fproposal_age\x18\x8d\x01 \x01(\x03R\vproposalAgeB\f\n" +
 	"\n" +
 	"_vouch_age\"\xdc\x04\n" +
 	"\bBulletin\x12*\n" +

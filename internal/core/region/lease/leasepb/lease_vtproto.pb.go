@@ -353,6 +353,7 @@ func (m *ShareAsk) CloneVT() *ShareAsk {
 	r.Stamp = m.Stamp.CloneVT()
 	r.FailoverTerm = m.FailoverTerm.CloneVT()
 	r.ShardsTerm = m.ShardsTerm
+	r.WantedEpochBumps = m.WantedEpochBumps
 	r.Settings = m.Settings.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -375,6 +376,8 @@ func (m *Share) CloneVT() *Share {
 	r.Remaining = m.Remaining
 	r.Bulletin = m.Bulletin.CloneVT()
 	r.ContinuousUptime = m.ContinuousUptime
+	r.ProposedEpochBumps = m.ProposedEpochBumps
+	r.ProposalAge = m.ProposalAge
 	if rhs := m.VouchAge; rhs != nil {
 		tmpVal := *rhs
 		r.VouchAge = &tmpVal
@@ -1589,6 +1592,13 @@ func (m *ShareAsk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WantedEpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WantedEpochBumps))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Settings != nil {
 		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1658,6 +1668,20 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProposalAge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProposalAge))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ProposedEpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProposedEpochBumps))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.VouchAge != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.VouchAge))
@@ -2392,6 +2416,9 @@ func (m *ShareAsk) SizeVT() (n int) {
 		l = m.Settings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WantedEpochBumps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WantedEpochBumps))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2422,6 +2449,12 @@ func (m *Share) SizeVT() (n int) {
 	}
 	if m.VouchAge != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.VouchAge))
+	}
+	if m.ProposedEpochBumps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProposedEpochBumps))
+	}
+	if m.ProposalAge != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProposalAge))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5235,6 +5268,25 @@ func (m *ShareAsk) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WantedEpochBumps", wireType)
+			}
+			m.WantedEpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WantedEpochBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5452,6 +5504,44 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.VouchAge = &v
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProposedEpochBumps", wireType)
+			}
+			m.ProposedEpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProposedEpochBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProposalAge", wireType)
+			}
+			m.ProposalAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProposalAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
