@@ -360,6 +360,29 @@ func TestALaterRivalPassesATakeoverOnVouchedDisks(t *testing.T) {
 	}
 }
 
+// East was never down, so it leaves out one term only.
+func TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks(t *testing.T) {
+	knownissue.Expect(t, 32, "and then the later rival wrote it under")
+	c := newClusterOf(t, 6)
+	tenant, machines := c.tenantApartFromTheDirectory(west)
+	c.create(tenant, east)
+	c.isolate(east)
+	for _, n := range machines {
+		c.restartNode(west, n)
+	}
+	c.eventually("West asks for the word", func() bool { return c.hasAlarm(west, "some shards do not take over") })
+	c.must(west, vouch("disks"))
+	earlier := c.epochOfAWrite(west, tenant)
+
+	c.crash(west)
+	c.witness.Kill()
+	c.Run(10 * time.Second)
+	c.must(east, confirmWitnessStoppedToo(west))
+	if later := c.epochOfAWrite(east, tenant); later < earlier {
+		t.Fatalf("the tenant was written under epoch %d, and then the later rival wrote it under %d", earlier, later)
+	}
+}
+
 // West's power loss raises every epoch. West then dies for good, and East's disks from before that are all that is left.
 func TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump(t *testing.T) {
 	knownissue.Expect(t, 33, "and after the takeover under")

@@ -16,5 +16,10 @@ It cannot be a whole bump, which the other region must first agree to.
 **A hole in that fix.** A tenant that the old records lacked altogether was created again below the epochs that it had had. The takeover's entry and record now keep the margin (`forgotten_epochs`, zero in earlier ones),
 and a creation adds it. `TestATenantThatOldDisksLackIsCreatedAgainAboveItsEpochs` shows it.
 
-**What is still open.** If the dead region returns after all, and takes over in turn before the two have met, it writes below the margin until they do. Its alarm says that it may. Before the margin, that took two regions whose directories had both been down.
-Now it is enough that one shard of the earlier had rebooted. `TestALaterRivalPassesATakeoverOnVouchedDisks` shows it, and is expected to fail. Every takeover by a region that had been down would have to add a greater margin still.
+**A bug that the fix caused.** If the dead region returned after all, and took over in turn before the two had met, it wrote below the margin: 10,002 and then 103. A takeover now adds 11,000 for every 50 terms that its records lack
+(`epochsOfMissedTerms`), and a region that had been down leaves out 100. `TestALaterRivalPassesATakeoverOnVouchedDisks` shows it. The margin goes by terms so that old records which have forgotten such a takeover pass it too.
+It costs room: some 45 such takeovers in a tenant's life would add up to what is taken for an epoch bump.
+
+**What is still open.** The later rival passes the margin only if it had been down, and the earlier had not. One that was only cut off from the other region and the witness leaves out one term, and writes below the margin until they meet.
+`TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks` shows it, and is expected to fail. If every term were worth the margin, the 100 that an absent region leaves out would be taken for an epoch bump. If only the first few were,
+old records that had forgotten several takeovers would no longer pass them. The margin would have to be a number of terms that the directory leaves out, and that the witness can tell of.

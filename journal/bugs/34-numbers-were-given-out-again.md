@@ -14,9 +14,13 @@ And a reader that followed a log by `after` missed writes, with no error.
 **Cost.** When a region returns from a power loss, every tenant's epoch in both regions rises by 1,000,000. A client that names an epoch is told `stale_epoch` once, and writes in the other region wait for one commit of their shard.
 A bump no longer makes a survivor wait out the old lease again.
 
-**What is still open.** Each has a test that is expected to fail.
+**When only a shard went back,** nothing asked for a bump. Now a restart that may have lost entries sets `needs_epoch_bump` in the shard's state, and the fence refuses its writes. Its leader asks the directory for a bump that was proposed
+after the restart (`EpochBumpSince`), so a region that restarts as a whole still pays for one only. A rejoin or a re-seed makes the bump needless, and a takeover raises the shard's own tenants in its place.
+`TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack` shows it. The cost: two rebooted machines of one shard raise every tenant's epoch, and if the link is cut just after the shard was confirmed, it waits as if it had not been.
 
-- If a shard goes back while its region's directory does not, nothing asks for a bump, and two writes can have one epoch and `seq`. Their tokens and spans differ, and a possible loss is listed.
-  `TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack` shows it. The shard would have to ask its directory for a bump, and not write until it has one.
-- Offsets are still used again, so a reader that goes by `after` and not by `mark` can miss writes. `TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost` shows it. To refuse every `after` past a loss window would also refuse
-  the readers that began after the loss, for good. Offsets would have to jump instead, and the inbox, the undo and the trimming all take them to be consecutive.
+**A log's reader** is now refused as `lost` if it gives an offset past the start of a loss window, with no mark from after that (`ambiguous` in `shard/readlog.go`). The refusal says where to read again, and has a mark for a reader that began after the loss.
+`TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost` shows it. The cost: such a log can never again be followed by `after` alone. Clearing the loss cannot end that, since nothing bounds the lost offsets or the time for which a reader may sleep.
+So the cursor of a log's page now carries a mark, and `homeport log` and snapshots take the refusal's. Offsets that jump would spare readers this, but tokens, the inbox, the undo and the trimming all take them to be consecutive.
+
+**What is still open.** A `vouch region` lets a shard write without the other region, and so without a bump. If its disks were in fact old, it gives epochs and `seq`s out again. It cannot raise them alone, because the other region
+would not know how far to go when it next took over. A possible loss is listed, and the tokens differ.

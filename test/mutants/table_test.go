@@ -669,6 +669,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestARegionThatOwesAnEpochBumpGrantsNothing"},
 	},
 	{
+		"let a shard that went back alone write under its old epochs",
+		[]edit{{"shard/takeover.go", "NeedsEpochBump = !c.shardState.Hollow", "NeedsEpochBump = false"}},
+		catcher{"internal/core", "TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack"},
+	},
+	{
+		"believe an offset that a loss may have given out twice",
+		[]edit{{"shard/readlog.go", "w.AfterOffset < after {", "w.AfterOffset < after && false {"}},
+		catcher{"internal/core", "TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost"},
+	},
+	{
 		"raise a tenant twice for one epoch bump",
 		[]edit{{"shard/raise.go", "r.firstEpochBumps + (r.epoch-r.firstEpoch)/epochsPerBump", "r.firstEpochBumps"}},
 		catcher{"internal/core", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},
