@@ -20,6 +20,6 @@ and a creation adds it. `TestATenantThatOldDisksLackIsCreatedAgainAboveItsEpochs
 (`epochsOfMissedTerms`), and a region that had been down leaves out 100. `TestALaterRivalPassesATakeoverOnVouchedDisks` shows it. The margin goes by terms so that old records which have forgotten such a takeover pass it too.
 It costs room: some 45 such takeovers in a tenant's life would add up to what is taken for an epoch bump.
 
-**What is still open.** The later rival passes the margin only if it had been down, and the earlier had not. One that was only cut off from the other region and the witness leaves out one term, and writes below the margin until they meet.
+**What is still open.** The later rival passes the margin only if it had been down, and the earlier had not. One that was only cut off from the other region and the witness leaves out one term, and writes below the margin until they meet: 10,002 and then 3.
 `TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks` shows it, and is expected to fail. If every term were worth the margin, the 100 that an absent region leaves out would be taken for an epoch bump. If only the first few were,
 old records that had forgotten several takeovers would no longer pass them. The margin would have to be a number of terms that the directory leaves out, and that the witness can tell of.

@@ -18,3 +18,6 @@ begins another term when such a shard waits (`failover/takeover.go`), and the sh
 
 **What is still open.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. The alarm of a region that had been down says that epochs may be lower.
 `TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump` shows it, and is expected to fail. Nothing that is left bounds the number of bumps, so no margin would be a proof.
+
+An attempt had such a takeover count one more bump by itself. That passed this test, but would not pass two forgotten bumps, and it made a worse hole: the other region had never agreed to that bump, so when it returned and took over in turn,
+epoch 1,032,103 was followed by 22,102. An order that names an epoch to pass would work where the operator knows one. It was not tried: the order would have to be refused without it, and no machine that is left can supply it.
