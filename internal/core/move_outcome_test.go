@@ -194,3 +194,26 @@ func TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt(t *testing.T) {
 	c.Run(time.Minute)
 	equal(c, "the owner", c.tenant(east, tenant).GetOwner(), east)
 }
+
+// A move is ordered twice, so the second finds nothing to do. The tenant is moved back, and the directory returns on disks from during the second.
+func TestAnOrderThatMovedNothingDoesNotRunAgain(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover)
+	seats := nodesHolding(c, east, replica.DirectoryGroup)
+	tenant := tenantApartFrom(c, east, seats)
+	c.create(tenant, east)
+	c.ended(east, c.begin(east, move(west, tenant)), "done")
+	again := c.begin(east, move(west, tenant))
+	old := c.disks(east)
+	c.ended(east, again, "done")
+	c.ended(west, c.begin(west, move(east, tenant)), "done")
+
+	for _, n := range seats {
+		n.kill()
+	}
+	for _, n := range seats {
+		c.startNode(east, n, old[slices.Index(c.nodes[east], n)])
+	}
+	c.converge()
+	c.Run(time.Minute)
+	equal(c, "the owner", c.tenant(east, tenant).GetOwner(), east)
+}

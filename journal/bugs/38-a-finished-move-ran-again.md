@@ -10,6 +10,9 @@ The first attempt failed every operation after a restart on unproved disks. That
 That left a hole. A shard remembers 64 orders, so a directory that alone returned on older disks still repeated its move. An order now also names the last one that the shard had carried out
 by its dry run, and the shard refuses it once that has been forgotten.
 
-**Tests.** `TestAFinishedMoveDoesNotRunAgainOnOldDisks` and `TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt`.
+There was a second. A shard did not remember an order that found nothing to move, such as a repeated move, or a failback in a shard with no tenant away.
+A directory on older disks sent it again, and it then gave up a tenant that had come back since. Such an order is now remembered like any other.
+
+**Tests.** `TestAFinishedMoveDoesNotRunAgainOnOldDisks`, `TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt` and `TestAnOrderThatMovedNothingDoesNotRunAgain`.
 
 **Cost.** A move fails if one of its shards is re-seeded, or carries out 64 later orders, before it has done its part. An operation that was accepted before this change names no term.

@@ -94,11 +94,14 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if !m.DryRun && m.To != c.here {
 		done.Offset = c.shardState.Outbox.End // an earlier move may have given the tenants up, and still be on its way
 	}
-	if m.DryRun || len(handovers) == 0 {
+	// An order that finds its tenants gone is remembered too, or a repeat of it would give up those that have come back since.
+	if m.DryRun || len(handovers) == 0 && (m.Term == 0 || m.To == c.here) {
 		return done
 	}
-	if offset := w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers}); m.To != c.here {
-		done.Offset = offset
+	if len(handovers) > 0 {
+		if offset := w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers}); m.To != c.here {
+			done.Offset = offset
+		}
 	}
 	w.rememberOrder(c, &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset, Term: c.shardState.Term}, handovers)
 	return done
