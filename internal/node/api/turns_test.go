@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
@@ -202,16 +203,24 @@ func TestATenantThatWaitsForMemoryHoldsUpNobodyOnItsStream(t *testing.T) {
 func TestAClosedConnectionsCallsStopWaitingForTheirTurns(t *testing.T) {
 	s, _ := start(t, answering(func(*pb.Request) *pb.Response { return record([]byte("1")) }))
 	for range s.config.readsAtOnce() { // These reads are stuck on the disk for good, and have every slot that the gate will ever add.
-		s.gate.NewTurn(t.Context().Done()).Begin(gate.Reading, quota.Account{})
+		turn := s.gate.NewTurn(t.Context().Done())
+		turn.Begin(gate.Reading, quota.Account{})
+		t.Cleanup(turn.End) // Or this gate would go on looking at the processors, and later ones would find them busy.
 	}
 	conn := dial(t, s)
 	const calls = 100
 	for range calls {
 		go pb.NewHomeportClient(conn).Get(bearing(t, tenantToken), &pb.GetRequest{Tenant: "acme", Key: "k"})
 	}
-	await(func() bool { return s.gate.Waiting(gate.Reading) >= calls })
+	// The gate adds the connection's slot only if it finds a processor idle. A test that woke as often as it looks would keep the only one busy.
+	const pause = 20 * time.Millisecond
+	for s.gate.Waiting(gate.Reading) < calls {
+		time.Sleep(pause)
+	}
 	conn.Close()
-	await(func() bool { return s.memory.Held() == 0 })
+	for s.memory.Held() != 0 {
+		time.Sleep(pause)
+	}
 }
 
 // Its size is not known until it has been made, so it cannot wait for room beforehand as a write does.
