@@ -7,7 +7,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // foundedTwiceUnseen is foundedTwice, but East moves during a cut. So West still takes the founders' addresses for its directory's.
@@ -69,9 +68,8 @@ func TestAReseedWaitsUntilTheWitnessHasHeardOfTheSecondFounding(t *testing.T) {
 	equal(c, "the last writer", c.writeThrough(20*time.Second, &epoch, later[0], c.nodes[west][0]), c.nodes[west][0])
 }
 
-// To West this looks like the loss of all East's disks. The first East grants its own lease, so nothing stops it.
+// To West this looks like the loss of all East's disks. The first East must therefore not grant its own lease.
 func TestBetweenTwoSitesASecondFoundingAtTheKnownAddressesMakesNoSecondWriter(t *testing.T) {
-	knownissue.Expect(t, 26, "east-3 acknowledged a write under epoch .*, after one under")
 	c, _, later := foundedTwiceUnseen(t, twoSites)
 	var epoch uint64
 	c.writeThrough(30*time.Second, &epoch, later[0], c.nodes[west][0])
@@ -79,7 +77,6 @@ func TestBetweenTwoSitesASecondFoundingAtTheKnownAddressesMakesNoSecondWriter(t 
 
 // A survivor grants its own lease too, even with a witness. It moves while West is down.
 func TestASecondFoundingOfTheSurvivorMakesNoSecondWriter(t *testing.T) {
-	knownissue.Expect(t, 26, "east-3 acknowledged a write under epoch .*, after one under")
 	c := newClusterOf(t, 6)
 	c.create("acme", west)
 	c.kill(west)

@@ -23,4 +23,6 @@ On one machine this is closed: a node that starts frees the memory that it left 
 
 **What is still open.** The same, if the copy ran on another machine and the former one has not rebooted. If the other region heard from the copy, it fences the two. If the link was cut throughout, they give out an epoch and a `seq` again.
 The earlier write goes to the ledger, with a loss window, once its holder returns. `TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` shows it.
+Both words in that story are true as the runbooks define them. `vouch disks` says that the disks which run are current, and allows for the absent node's return. `vouch region` adds that the other region did not take over.
+Neither speaks of a folder that is started later.
 The two nodes are, to the last byte, as after a restart of two processes beside a dead machine. So only giving up the watermark would close it, and that restart would then need an operator.

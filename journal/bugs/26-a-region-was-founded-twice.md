@@ -1,7 +1,5 @@
 # 26. A region was founded twice, and both foundings got leases
 
-Still open in part: see the end.
-
 **How it showed.** East had moved to new machines. While those were away, its founders started on empty disks and founded East again. West re-seeded that, and so took its tenants over. The first East came back, got a lease from the witness, and wrote under the old epoch.
 
 **Cause.** West and the witness granted leases to whoever spoke for East. A re-seed's takeover waited for no lease, since the shard that asked for it had fenced itself.
@@ -22,11 +20,27 @@ A region that has moved its directory unseen and then lost power is a stranger t
 - Shards took over for a re-seed before the two directories had met, and so before the witness could be told. With a witness they now wait for that.
 - With `manual-failover`, an East that had moved during a cut and then lost power was taken over unasked, though its disks were current. Only a founding on empty disks, or one that was replaced and has come back, now starts that takeover.
 
-**What is still open.** A second founding at the addresses that the other region knows is taken for a loss of disks, and is re-seeded. If the region has moved its directory while the other was cut off or down, the first founding may still run.
-Between two sites, or as the survivor, it grants its own lease, and both write. Nobody has given a false word. `TestBetweenTwoSitesASecondFoundingAtTheKnownAddressesMakesNoSecondWriter` and `TestASecondFoundingOfTheSurvivorMakesNoSecondWriter` show it.
-By reading, so can a first founding that the witness still serves, if the second one's shards reach the other region, its directory does not, and the other region's directory has missed a takeover (`PredecessorsExpired`).
-A founding that is vouched for is accepted too, but that word is false while the earlier machines run.
+**A move that the other region had not heard of.** A second founding at the addresses that the other region knows is taken for a loss of disks, and is re-seeded. If the region had moved its directory while the other was cut off or down,
+the first founding still ran. Between two sites, or as the survivor, it granted its own lease, and both wrote. The other region cannot tell the two stories apart, so the rule is in the region that moves (`lease/seats.go`):
+
+- Each answer tells the asker which of its seats are recorded, and the asker keeps those in its own lease record. A directory that could have a quorum without them grants itself no lease.
+- The witness may still serve such a directory. So a deposed region now waits for the witness before a re-seed, as any other does.
+- One seat may be exchanged unseen. So a founding on empty disks is a stranger unless it has all the recorded seats, and not just most.
+- The directory makes no such move by itself, nor to replace a dead machine. Only the drain of a running node does.
+
+`TestBetweenTwoSitesASecondFoundingAtTheKnownAddressesMakesNoSecondWriter` and `TestASecondFoundingOfTheSurvivorMakesNoSecondWriter` show the bug, and `internal/core/unseen_move_test.go` the waits.
+
+**What that cost.** A region that drains two of its directory's three machines while the other cannot hear it takes no writes, unless a witness renews its lease. Contact ends that, and so does `vouch region`, which then also says that the former machines
+will not be started on empty disks before the regions have met. If a second of the directory's machines dies out of contact, the directory stays on two until then. A region that loses all its disks, and whose founders are not
+exactly where its directory was, is a stranger. The lease record and the other region's answer each have one more field.
+
+**What is left, by reading.** No test shows any of these.
+
+- The other region's record may differ from what this one knows of it: if the link failed between its recording one move and its saying so, or if it came back on old disks. A further move and a second founding at just those seats would not be caught.
+- A first founding that the witness still serves may write beside a re-seed, if the second one's shards reach the other region, its directory does not, and the other region's directory has missed a takeover (`PredecessorsExpired`).
+- A founding that is vouched for is accepted, but that word is false while the earlier machines run.
 
 **What failed.** Every founding on empty disks was made a stranger, whatever its addresses. A region that had only lost its disks could then not rejoin by itself between two sites or as the survivor, and a dozen stories failed.
-The other region sees the same messages in both cases, so no rule there can serve both. What is left to try is in the region that moves: it could keep its directory's voters until the other region has recorded the new ones.
-A drain, and the replacement of a dead voter, would then wait for the link.
+
+Making a drain wait too would be kinder than stopping writes, and is one condition in `mayReseat`. It was not done, since five stories drain a region in a cut and would have to reach their state in another way.
+It could not stand in for the rule on leases, because a node can also change its address with no move at all.

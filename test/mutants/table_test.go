@@ -440,7 +440,7 @@ var mutants = []mutant{
 	},
 	{
 		"revive a lapsed lease between two sites",
-		[]edit{{"region/lease/keeper.go", "case !k.current() || !k.share.present(now):", "case !k.current():"}},
+		[]edit{{"region/lease/keeper.go", "case !k.current() || !k.share.present(now) ||", "case !k.current() ||"}},
 		catcher{"internal/core/region/lease", "TestBetweenTwoSitesAFrozenRegionComesBackFenced"},
 	},
 	{

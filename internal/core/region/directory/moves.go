@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 	"tidewell.dev/homeport/internal/core/region/placement"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -129,12 +131,30 @@ func (st *controller) step(g *group, target []string, repairing bool, busy map[s
 	if coming == "" || busy[s.node] >= pace {
 		return nil
 	}
+	if g.Id == uint32(replica.DirectoryGroup) && !st.mayReseat(leaving, append(slices.Clip(staying), coming)) {
+		return nil
+	}
 	busy[coming]++
 	busy[s.node]++
 	if slices.Contains(staying, target[0]) {
 		staying = withFirst(staying, target[0])
 	}
 	return append(staying, coming)
+}
+
+// SetMaySit gives the test of whether the directory can move to some addresses without costing the region its lease.
+func (s *Service) SetMaySit(maySit func(addresses []string) bool) { s.maySit = maySit }
+
+// mayReseat reports whether the directory may go to these nodes now. Only the drain of a running node may cost the lease.
+func (st *controller) mayReseat(leaving, nodes []string) bool {
+	drained := func(name string) bool {
+		return st.up(name) && findMember(st.clusterMap(), name).GetDuty() != directorypb.Duty_DUTY_SERVING
+	}
+	var addresses []string
+	for _, name := range nodes {
+		addresses = append(addresses, findMember(st.clusterMap(), name).GetPeer())
+	}
+	return slices.ContainsFunc(leaving, drained) || st.maySit(addresses)
 }
 
 // leaver returns the node, if any, that should leave the group next: one that is lost, then one that

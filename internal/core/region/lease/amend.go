@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"slices"
+
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -67,6 +69,9 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case k.vouch:
 		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
 		k.confirm(c)
+		if k.movedUnseen() {
+			c.KnownSeats, k.echoedSeats = k.seats, nil
+		}
 		// Only a survivor may do without the witness. Any other region would look dead to the witness and to
 		// the other region, which would take over while this one went on granting its own lease.
 		c.Vouched, c.Alone = true, c.GetFailoverTerm().IsSurvivor(k.region)
@@ -140,6 +145,9 @@ func (k *keeper) forgottenLeasesOver(now machine.Instant) bool {
 // neither is taken on trust.
 func (k *keeper) confirm(c *leasepb.LeaseRecord) {
 	k.adopt(c)
+	if len(c.GetKnownSeats()) == 0 {
+		c.KnownSeats = k.seats
+	}
 	if k.waiting() {
 		c.Incarnation = k.incarnation
 		c.Voted, c.Vouched, c.Alone, c.Lingering = false, false, false, false
@@ -178,6 +186,9 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	case k.isSurvivor() && !c.GetVoted() && k.elected():
 		c.Voted, c.Alone = true, false
 		return &amendment{leaseRecord: c, what: "the witness now holds this region's vote"}
+	case len(k.echoedSeats) > 0 && !slices.Equal(k.echoedSeats, c.GetKnownSeats()):
+		c.KnownSeats = k.echoedSeats
+		return &amendment{leaseRecord: c}
 	case c.GetLingering() && now >= k.outstanding:
 		c.Lingering = false
 		return &amendment{leaseRecord: c}

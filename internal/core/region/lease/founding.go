@@ -18,15 +18,15 @@ import (
 // directory, and its seats, which are the addresses of its voters. Any other founding is disowned: it is neither confirmed
 // nor granted a lease, and its own grants do not count. It can come to replace the named one in two ways.
 //
-//   - It has most of the same seats, as after a power loss. The old directory then has no quorum left, and so gets no more leases.
+//   - It has most of the same seats, as after a power loss, or all of them if its disks are empty. The old directory then has
+//     no quorum left, and so gets no more leases.
 //   - Otherwise it is a stranger, and the old one may live on out of sight. That one is first taken over like any region that
 //     has fallen silent, and its lease is waited out. The failover term then fences its shards for good.
 //
 // The lease record lists those that were replaced, and the witness, which reads it, serves them no more. No shard takes over
 // for a re-seed until the witness has read that, and their leases have run out.
 //
-// The first way is not proof. The old directory may have moved since this region last heard it, and if it grants its own
-// lease nothing stops it. That is an open bug: see journal/bugs/26-a-region-was-founded-twice.md.
+// The old directory may have moved since this region last heard it. It then grants itself no lease: see seats.go.
 
 // rememberedFoundings bounds that list. Every power loss adds one.
 const rememberedFoundings = 16
@@ -35,6 +35,8 @@ const rememberedFoundings = 16
 type foundings struct {
 	// seats are this directory's own.
 	seats []string
+	// echoedSeats are those that the other region has recorded, as of its latest answer.
+	echoedSeats []string
 	// answerer is the other region's founding, as in its latest answer that differed from the lease record. That was to an ask made
 	// at answererAsked, and it has answered without a break from answererSince.
 	answerer                     *leasepb.Founding
@@ -83,7 +85,7 @@ func (k *keeper) noteWitnessTold() {
 // ends the witness's grants too, and a survivor does not need them.
 func (k *keeper) predecessorsOver(now machine.Instant) bool {
 	tookOver := k.current() && k.isSurvivor() && now >= k.outstanding
-	return now >= k.predecessorUntil && (k.witnessTold || k.twoSites() || tookOver || k.leaseRecord.GetFailoverTerm().Deposed() == k.region)
+	return now >= k.predecessorUntil && (k.witnessTold || k.twoSites() || tookOver)
 }
 
 // counts notes what an answer says of foundings, and reports whether the two regions deal with each other.
@@ -139,7 +141,7 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 
 // mayReplace reports whether the answerer may take the named founding's place. One that still answers keeps it.
 func (k *keeper) mayReplace(now machine.Instant) bool {
-	if !k.isStranger() && hasMostSeats(k.answerer.GetSeats(), k.leaseRecord.GetRemoteFounding()) {
+	if !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) {
 		return true
 	}
 	return now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout && (!k.isStranger() || k.current() && k.isSurvivor() && now >= k.outstanding)
@@ -155,7 +157,7 @@ func (k *keeper) isStranger() bool {
 	if slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) {
 		return true
 	}
-	return !hasMostSeats(k.answerer.GetSeats(), k.leaseRecord.GetRemoteFounding()) && k.answererWaits
+	return !displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && k.answererWaits
 }
 
 // strangerAnswers reports whether a stranger has lately answered in the other region's name.
@@ -178,6 +180,7 @@ func (k *keeper) mustMakeWay(now machine.Instant) bool {
 func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb.Bulletin {
 	c := k.leaseRecord
 	b.Founding, b.RemoteFounding, b.PredecessorLingers = k.ownFounding(), c.GetRemoteFounding(), c.GetPredecessorLingers()
+	b.MovedUnseen = k.movedUnseen()
 	b.Disowned = slices.Clip(c.GetReplacedFoundings())
 	if b.Stranger = k.strangerAnswers(now); b.Stranger {
 		b.Disowned = append(b.Disowned, k.answerer.GetIncarnation())
@@ -205,12 +208,7 @@ func (s *Service) PredecessorsExpired(incarnation uint64, seats []string, heardF
 	b := share.bulletin
 	if named := b.GetRemoteFounding(); named.GetIncarnation() != incarnation {
 		unfenced := b.GetSettings().TwoSites() || share.shardsTerm > share.failoverTerm.GetTerm()
-		return unfenced && hasMostSeats(seats, named) && heardFor >= Longest.WaitOut()
+		return unfenced && hasAllSeats(seats, named) && heardFor >= Longest.WaitOut()
 	}
 	return incarnation != 0 && !b.GetPredecessorLingers()
-}
-
-func hasMostSeats(seats []string, of *leasepb.Founding) bool {
-	left := slices.DeleteFunc(slices.Clone(of.GetSeats()), func(seat string) bool { return slices.Contains(seats, seat) })
-	return 2*len(left) < len(of.GetSeats())
 }

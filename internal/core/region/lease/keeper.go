@@ -134,7 +134,7 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 
 func (k *keeper) grantsItself(now machine.Instant) bool {
 	switch {
-	case !k.current() || !k.share.present(now):
+	case !k.current() || !k.share.present(now) || k.movedUnseen():
 		return false
 	case k.isSurvivor() && k.leaseRecord.GetVoted():
 		return now.Sub(k.awake) >= listen // the witness holds the vote, so it gives none to the other region
@@ -167,7 +167,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
 		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
 		Settings: k.leaseRecord.GetSettings(),
-		Founding: k.ownFounding(), Waiting: k.waiting(),
+		Founding: k.ownFounding(), Waiting: k.waiting(), KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
 	}
 }
 
@@ -182,7 +182,7 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 		return
 	}
 	if asked >= k.remoteHeard {
-		k.remoteSettings = a.GetSettings()
+		k.remoteSettings, k.echoedSeats = a.GetSettings(), a.GetKnownSeats()
 	}
 	k.remoteHeard, k.remoteUnsure = max(k.remoteHeard, asked), k.remoteUnsure || a.GetUnsure()
 	k.remoteEstablished = k.remoteEstablished || a.GetEstablished()

@@ -73,6 +73,7 @@ func New(m machine.Machine, d *directory.Service, c Config) *Service {
 	s := &Service{m: m, directory: d, config: c, proposals: proposals{}}
 	s.view.share.region = m.Self().Site.Region()
 	s.publish()
+	d.SetMaySit(s.maySit)
 	machine.Receive(m, machine.TopicLease, s.receiveNear)
 	machine.Receive(m, machine.TopicGrant, s.receiveRemote)
 	m.Soon(s.tick) // a restarted node may lead within a beat, and needs its neighbours' lease by then
@@ -105,6 +106,7 @@ func (s *Service) Standing() Standing {
 		Absent: bulletin.GetAbsent(), EpochBumps: failoverTerm.GetEpochBumps(), EpochBumpOwed: bulletin.GetEpochBumpOwed(), Skip: skipOf(failoverTerm, v.share.region),
 		LinkUp: v.link.up(s.m.Now()), RemoteDirectoryUp: bulletin.GetRemoteUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
 		WitnessUnsettled: settings.GetUnsettled(), WordHeldUp: bulletin.GetWordHeldUp(), Stranger: bulletin.GetStranger(), Disowned: bulletin.GetIsDisowned(),
+		MovedUnseen: bulletin.GetMovedUnseen(),
 	}
 }
 

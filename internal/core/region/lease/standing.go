@@ -51,6 +51,8 @@ type Standing struct {
 	WordHeldUp bool
 	// Stranger says that a second founding answers for the other region, and Disowned that the other region takes this one for such.
 	Stranger, Disowned bool
+	// MovedUnseen says that the directory has left the machines that the other region knows, and so grants itself no lease.
+	MovedUnseen bool
 }
 
 // Holder is a node's share of its region's lease. It is safe from any goroutine.

@@ -242,8 +242,10 @@ type LeaseRecord struct {
 	Replacements      uint64   `protobuf:"varint,52,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	// The last of them may still hold a lease.
 	PredecessorLingers bool `protobuf:"varint,53,opt,name=predecessor_lingers,json=predecessorLingers,proto3" json:"predecessor_lingers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// This directory's own seats, as the other region was last known to have recorded them. See seats.go.
+	KnownSeats    []string `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -386,6 +388,13 @@ func (x *LeaseRecord) GetPredecessorLingers() bool {
 		return x.PredecessorLingers
 	}
 	return false
+}
+
+func (x *LeaseRecord) GetKnownSeats() []string {
+	if x != nil {
+		return x.KnownSeats
+	}
+	return nil
 }
 
 // Founding tells one directory of a region from any other that has the region's name.
@@ -953,8 +962,10 @@ type RegionAnswer struct {
 	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
 	Waiting  bool      `protobuf:"varint,51,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// The answerer deals with another founding than the asker's. It tells only of its own, and of the failover term.
-	Disowns       bool      `protobuf:"varint,52,opt,name=disowns,proto3" json:"disowns,omitempty"`
-	Stamp         *Stamp    `protobuf:"bytes,53,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Disowns bool   `protobuf:"varint,52,opt,name=disowns,proto3" json:"disowns,omitempty"`
+	Stamp   *Stamp `protobuf:"bytes,53,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The asker's seats, as in the answerer's lease record.
+	KnownSeats    []string  `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
 	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1063,6 +1074,13 @@ func (x *RegionAnswer) GetDisowns() bool {
 func (x *RegionAnswer) GetStamp() *Stamp {
 	if x != nil {
 		return x.Stamp
+	}
+	return nil
+}
+
+func (x *RegionAnswer) GetKnownSeats() []string {
+	if x != nil {
+		return x.KnownSeats
 	}
 	return nil
 }
@@ -1420,8 +1438,10 @@ type Bulletin struct {
 	// Incarnations that do not speak for the other region.
 	Disowned []uint64 `protobuf:"fixed64,52,rep,packed,name=disowned,proto3" json:"disowned,omitempty"`
 	// A second founding answers for the other region; or the other region takes this one for such.
-	Stranger      bool `protobuf:"varint,53,opt,name=stranger,proto3" json:"stranger,omitempty"`
-	IsDisowned    bool `protobuf:"varint,54,opt,name=is_disowned,json=isDisowned,proto3" json:"is_disowned,omitempty"`
+	Stranger   bool `protobuf:"varint,53,opt,name=stranger,proto3" json:"stranger,omitempty"`
+	IsDisowned bool `protobuf:"varint,54,opt,name=is_disowned,json=isDisowned,proto3" json:"is_disowned,omitempty"`
+	// This directory has left the seats that the other region knows.
+	MovedUnseen   bool `protobuf:"varint,56,opt,name=moved_unseen,json=movedUnseen,proto3" json:"moved_unseen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1568,6 +1588,13 @@ func (x *Bulletin) GetIsDisowned() bool {
 	return false
 }
 
+func (x *Bulletin) GetMovedUnseen() bool {
+	if x != nil {
+		return x.MovedUnseen
+	}
+	return false
+}
+
 var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
@@ -1588,7 +1615,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vtakeover_id\x18\t \x01(\x06R\n" +
 	"takeoverId\x12!\n" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
-	"\vincarnation\x18) \x01(\x04R\vincarnation\"\x8f\x05\n" +
+	"\vincarnation\x18) \x01(\x04R\vincarnation\"\xb0\x05\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1607,7 +1634,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0fremote_founding\x182 \x01(\v2\x18.homeport.lease.FoundingR\x0eremoteFounding\x12-\n" +
 	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12/\n" +
-	"\x13predecessor_lingers\x185 \x01(\bR\x12predecessorLingers\"X\n" +
+	"\x13predecessor_lingers\x185 \x01(\bR\x12predecessorLingers\x12\x1f\n" +
+	"\vknown_seats\x186 \x03(\tR\n" +
+	"knownSeats\"X\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
@@ -1647,7 +1676,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vremote_echo\x183 \x01(\v2\x15.homeport.lease.StampR\n" +
 	"remoteEchoB\n" +
 	"\n" +
-	"\b_backlog\"\xfa\x03\n" +
+	"\b_backlog\"\x9b\x04\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1659,7 +1688,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\bfounding\x182 \x01(\v2\x18.homeport.lease.FoundingR\bfounding\x12\x18\n" +
 	"\awaiting\x183 \x01(\bR\awaiting\x12\x18\n" +
 	"\adisowns\x184 \x01(\bR\adisowns\x12+\n" +
-	"\x05stamp\x185 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x124\n" +
+	"\x05stamp\x185 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12\x1f\n" +
+	"\vknown_seats\x186 \x03(\tR\n" +
+	"knownSeats\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xd4\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
@@ -1693,7 +1724,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x14proposed_epoch_bumps\x18\x8c\x01 \x01(\x04R\x12proposedEpochBumps\x12\"\n" +
 	"\fproposal_age\x18\x8d\x01 \x01(\x03R\vproposalAgeB\f\n" +
 	"\n" +
-	"_vouch_age\"\xdc\x04\n" +
+	"_vouch_age\"\xff\x04\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -1713,7 +1744,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\bdisowned\x184 \x03(\x06R\bdisowned\x12\x1a\n" +
 	"\bstranger\x185 \x01(\bR\bstranger\x12\x1f\n" +
 	"\vis_disowned\x186 \x01(\bR\n" +
-	"isDisowned*s\n" +
+	"isDisowned\x12!\n" +
+	"\fmoved_unseen\x188 \x01(\bR\vmovedUnseen*s\n" +
 	"\vVoteRequest\x12\x15\n" +
 	"\x11VOTE_REQUEST_NONE\x10\x00\x12\x17\n" +
 	"\x13VOTE_REQUEST_SILENT\x10\x01\x12\x18\n" +

@@ -73,6 +73,11 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 		copy(tmpContainer, rhs)
 		r.ReplacedFoundings = tmpContainer
 	}
+	if rhs := m.KnownSeats; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KnownSeats = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -300,6 +305,11 @@ func (m *RegionAnswer) CloneVT() *RegionAnswer {
 	r.Disowns = m.Disowns
 	r.Stamp = m.Stamp.CloneVT()
 	r.Settings = m.Settings.CloneVT()
+	if rhs := m.KnownSeats; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KnownSeats = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -413,6 +423,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.PredecessorLingers = m.PredecessorLingers
 	r.Stranger = m.Stranger
 	r.IsDisowned = m.IsDisowned
+	r.MovedUnseen = m.MovedUnseen
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -563,6 +574,17 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KnownSeats) > 0 {
+		for iNdEx := len(m.KnownSeats) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KnownSeats[iNdEx])
+			copy(dAtA[i:], m.KnownSeats[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownSeats[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.PredecessorLingers {
 		i--
@@ -1312,6 +1334,17 @@ func (m *RegionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.KnownSeats) > 0 {
+		for iNdEx := len(m.KnownSeats) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KnownSeats[iNdEx])
+			copy(dAtA[i:], m.KnownSeats[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownSeats[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xb2
+		}
+	}
 	if m.Stamp != nil {
 		size, err := m.Stamp.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1773,6 +1806,18 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.MovedUnseen {
+		i--
+		if m.MovedUnseen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.PredecessorLingers {
 		i--
 		if m.PredecessorLingers {
@@ -2042,6 +2087,12 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	}
 	if m.PredecessorLingers {
 		n += 3
+	}
+	if len(m.KnownSeats) > 0 {
+		for _, s := range m.KnownSeats {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2339,6 +2390,12 @@ func (m *RegionAnswer) SizeVT() (n int) {
 		l = m.Stamp.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.KnownSeats) > 0 {
+		for _, s := range m.KnownSeats {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if m.Established {
 		n += 3
 	}
@@ -2512,6 +2569,9 @@ func (m *Bulletin) SizeVT() (n int) {
 		n += 3
 	}
 	if m.PredecessorLingers {
+		n += 3
+	}
+	if m.MovedUnseen {
 		n += 3
 	}
 	if m.EpochBumpOwed {
@@ -3227,6 +3287,38 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PredecessorLingers = bool(v != 0)
+		case 54:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSeats", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownSeats = append(m.KnownSeats, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4735,6 +4827,38 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 54:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSeats", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownSeats = append(m.KnownSeats, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Established", wireType)
@@ -5973,6 +6097,26 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PredecessorLingers = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovedUnseen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MovedUnseen = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumpOwed", wireType)

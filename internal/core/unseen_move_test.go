@@ -1,0 +1,63 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestARegionThatHasMovedUnseenWaitsForTheLinkOrAWord(t *testing.T) {
+	for name, end := range map[string]func(*cluster, *node){
+		"the link": func(c *cluster, _ *node) { c.heal() },
+		"a word":   func(c *cluster, n *node) { c.doAt(n, vouch("region")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterOf(t, 6, twoSites)
+			c.create("acme", east)
+			c.cut()
+			_, later := c.drainFounders()
+			c.Run(5 * time.Second)
+			equal(c, "that East tells of the move", later[0].core.Vitals().Standing.MovedUnseen, true)
+			equal(c, "that it holds a lease", later[0].core.Vitals().HoldsLease, false)
+
+			end(c, later[0])
+			c.Run(5 * time.Second)
+			c.cut()
+			c.Run(10 * time.Second)
+			equal(c, "that it writes in a cut", c.doAt(later[0], put("acme", "x", "1", "")).GetCommit() != nil, true)
+		})
+	}
+}
+
+// The first of the directory's machines to die in a cut is replaced. The second keeps its seat until the heal, and East writes throughout.
+func TestReplacingDeadMachinesInACutCostsNoLease(t *testing.T) {
+	c := newClusterOf(t, 6, twoSites)
+	c.create("acme", east)
+	c.Run(5 * time.Second)
+	c.cut()
+	seats := nodesHolding(c, east, replica.DirectoryGroup)
+	stays, living := seats[2], slices.Clone(c.nodes[east])
+	holders := func() (count int) {
+		for _, n := range living {
+			if slices.ContainsFunc(n.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == replica.DirectoryGroup }) {
+				count++
+			}
+		}
+		return count
+	}
+	for i, dead := range seats[:2] {
+		dead.kill()
+		living = slices.DeleteFunc(living, func(n *node) bool { return n == dead })
+		c.Run(10 * time.Second)
+		remove := &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: dead.name, Change: "remove"}}}
+		equal(c, "that the removal is taken", c.doAt(stays, remove).GetError() == nil, true)
+		c.Run(20 * time.Second)
+		equal(c, "the directory's replicas", holders(), 3-i)
+		equal(c, "that East writes", c.doAt(stays, put("acme", "x", "1", "")).GetCommit() != nil, true)
+	}
+	c.heal()
+	c.eventually("the directory is whole", func() bool { return holders() == 3 })
+}
