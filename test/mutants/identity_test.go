@@ -23,6 +23,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAReseedWaitsUntilTheWitnessHasHeardOfTheSecondFounding"},
 	},
 	{
+		"identity: grant one's own lease after a move that nobody heard of",
+		[]edit{{"region/lease/keeper.go", " || k.movedUnseen():", ":"}},
+		catcher{"internal/core", "TestARegionThatHasMovedUnseenWaitsForTheLinkOrAWord"},
+	},
+	{
 		"identity: re-seed while the last founding's lease may run",
 		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
 		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},
