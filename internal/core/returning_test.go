@@ -2,12 +2,14 @@ package core_test
 
 import (
 	"bytes"
+	"path"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/storage/durable"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -107,6 +109,49 @@ func TestTheOutboxOfAReturningDiskThatHasLostItsManifestsReachesTheLedger(t *tes
 	c.putBack(n, disks[0])
 	c.Run(time.Minute)
 	c.wantInForceOrFiled(west, "acme", "x")
+}
+
+func TestAReturningDiskThatHasLostItsIndexKeepsItsFiles(t *testing.T) {
+	for name, damage := range map[string]func(*cluster, *node){
+		"both manifests": func(c *cluster, n *node) {
+			c.spoilShardZero(n, func(name string, data []byte) {
+				if strings.HasPrefix(name, "MANIFEST") {
+					clear(data)
+				}
+			})
+		},
+		"a page": func(c *cluster, n *node) { c.spoilText(n, "acme") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			const alarm = "has kept the files of a replica with a damaged index in "
+			c, disks := reseededWithoutItsDisks(t)
+			n := c.nodes[east][0]
+			n.kill()
+			n.disk = disks[0]
+			damage(c, n)
+			c.putBack(n, disks[0])
+			c.Run(time.Minute)
+			c.converge()
+			names, _ := n.disk.List(unfiledFolder)
+			equal(c, "the folders that are kept", len(names), 1)
+			dir := path.Join(unfiledFolder, names[0])
+			equal(c, "that an alarm names it", c.hasAlarm(east, alarm+dir), true)
+
+			n.kill()
+			c.startNode(east, n, n.disk)
+			c.Run(15 * time.Second)
+			equal(c, "that the alarm outlasts a restart", c.hasAlarm(east, alarm+dir), true)
+			names, _ = n.disk.List(dir)
+			equal(c, "that the files have the write", slices.ContainsFunc(names, func(name string) bool {
+				data, _ := durable.ReadFile(n.disk, path.Join(dir, name))
+				return bytes.Contains(data, []byte(scrambled("x")))
+			}), true)
+
+			equal(c, "the error in taking them away", n.disk.RemoveAll(dir), nil)
+			c.Run(5 * time.Second)
+			equal(c, "that the alarm goes on", c.hasAlarm(east, alarm), false)
+		})
+	}
 }
 
 // Only the absence of its record tells of the delete.

@@ -18,9 +18,14 @@ We did not keep the keys themselves until the writes were filed. The leader may 
 **The cost.** Such a replica reads its logs and its ledger before it takes a snapshot, and needs room for the writes, with no dictionary to compress them. The files in `copies/unfiled` are new, as are some fields of offers, reports, heads and items.
 The items are `outcome_unknown` and have no token, so they are replayed only by force.
 
+**A hole in the fix.** A replica whose index was damaged set aside what it could find, and its segments were then deleted with the rest. Now it first copies its files to a folder in `copies/unfiled`,
+and an alarm names that folder until someone takes it away (`replica/unindexed.go`). We copy and do not move, so that a crash at any point leaves the replica as it was. That takes as much room again as the replica, and without the room it stays behind, with an alarm.
+It cannot tell whether the hidden keys owed anything, so the alarm may be needless. The test is `TestAReturningDiskThatHasLostItsIndexKeepsItsFiles`.
+
 **What is left.** Each of these is still open, and has a marked test in `internal/core/returning_test.go`.
 
-- A returning replica that has lost both its manifests gives only the writes of its Raft log, and its segments are then deleted. A page of its index that is destroyed in both copies likewise hides the keys that it locates.
+- A returning replica that has lost both its manifests gives the ledger only the writes of its Raft log. A page of its index that is destroyed in both copies likewise hides the keys that it locates.
+  Its files are kept, but no command reads them. To file their writes would take a reader that rebuilds an index from bare segments, which we have not written.
 - If both regions lose a delete whose entry was trimmed, and it has left the Raft log too, no item tells of it.
 - Moves, quotas and discards are neither filed nor made again.
 - A loss window covers those three, but for one case. A rival history, which takes a false `vouch`, lists no further loss if its node has been replaced by the time it returns. Its writes are filed.

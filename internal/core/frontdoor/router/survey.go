@@ -145,6 +145,10 @@ func (v *surveys) report() *routerpb.Answer {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("%s and %s cannot reach each other, so their shards would stop if the node that leads them did. "+
 			"Mend the network between the two before you stop any other node", min(self, node), max(self, node)))
 	}
+	for _, dir := range v.host.Unindexed() {
+		a.Alarms = append(a.Alarms, fmt.Sprintf("%s has kept the files of a replica with a damaged index in %s. They may have the only copy of writes that the ledger lacks. "+
+			"Move that folder to a safe place, which ends this alarm; see docs/runbooks/damaged-data.md", v.m.Self().Name, dir))
+	}
 	if v.host.Pressure().DiskFull {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", v.m.Self().Name))
 	}

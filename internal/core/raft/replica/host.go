@@ -106,6 +106,9 @@ type Host struct {
 	lastUnfiled  atomic.Uint64
 	newlyUnfiled newlyUnfiled
 
+	unindexed         []string // see unindexed.go
+	checkingUnindexed bool
+
 	now          ticks
 	vouchedUntil ticks
 	sending      []*outgoing
@@ -272,6 +275,7 @@ func (h *Host) tick() {
 	if h.now%second == 0 {
 		h.probeDisk()
 		h.saveStale()
+		h.tendUnindexed()
 		for _, g := range h.sorted {
 			g.memberKeeper.meetPeers()
 		}

@@ -11,6 +11,7 @@ import (
 	"iter"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -96,6 +97,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			last = position{kept.Last.Term, kept.Last.Index}
 		}
 		reader, file, whole := h.logs.reader(), h.newUnfiled(er.id), false
+		var unindexed string
 		old := OldKeys{Summary: l.state.GetSummary()}
 		er.keys.Rewind()
 		er.occupy(h.m.Go, func() (err error) {
@@ -115,9 +117,13 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 				})
 			}
 			whole, err = er.state.(Auditor).Owed(old, holdings, file.addChecked)
+			if err == nil && !whole {
+				unindexed, err = er.copyIfUnindexed()
+			}
 			return file.finish(err)
 		}, func(err error) {
 			er.keys.Rewind()
+			h.noteUnindexed(unindexed)
 			if er.failure = err; err != nil {
 				er.logger().Error("could not set aside the writes that only this replica may have; keeping it", "error", err)
 				er.retryAt = h.now + keepFor
@@ -237,6 +243,8 @@ func (h *Host) findUnfiled() error {
 		if _, bad := fmt.Sscanf(name, "%d-%d", &id, &number); bad == nil && path == h.unfiledPath(id, number) {
 			h.unfiled[id] = append(h.unfiled[id], path)
 			h.lastUnfiled.Store(max(h.lastUnfiled.Load(), number))
+		} else if strings.Contains(name, unindexedInfix) {
+			h.noteUnindexed(path)
 		} else if filepath.Ext(name) == unfinished {
 			err = errors.Join(err, h.folder.fs.Remove(path)) // Its writes are still where they were.
 		}
