@@ -254,7 +254,6 @@ func TestAWriteThatIsFiledIncompleteAndWholeIsReplayedOnce(t *testing.T) {
 
 // Two pairs of disks are each vouched for, and go on by themselves. The node that has the loser's write returns once it has been replaced.
 func TestTheLossOfARivalThatHasMovedAwayIsListed(t *testing.T) {
-	knownissue.Expect(t, 13, "that a loss is listed is false")
 	c := newClusterOf(t, 4, manualFailover, func(c *core.Config) { c.Shards, c.ReplaceAfter = 1, time.Minute })
 	c.create("acme", east)
 	c.converge()
@@ -290,4 +289,9 @@ func TestTheLossOfARivalThatHasMovedAwayIsListed(t *testing.T) {
 	c.Run(time.Minute)
 	c.wantInForceOrFiled(west, "acme", "x")
 	equal(c, "that a loss is listed", c.status(east).LossesOpen > 0, true)
+	equal(c, "that the rival's node still has a replica", hasShard(rival), false)
+	c.must(east, clearLosses(c.losses(east)...))
+	c.Run(time.Minute)
+	equal(c, "the losses that are listed again", c.status(east).LossesOpen, 0)
+	c.must(east, put("acme", "y", "1", ""))
 }

@@ -22,10 +22,15 @@ The items are `outcome_unknown` and have no token, so they are replayed only by 
 and an alarm names that folder until someone takes it away (`replica/unindexed.go`). We copy and do not move, so that a crash at any point leaves the replica as it was. That takes as much room again as the replica, and without the room it stays behind, with an alarm.
 It cannot tell whether the hidden keys owed anything, so the alarm may be needless. The test is `TestAReturningDiskThatHasLostItsIndexKeepsItsFiles`.
 
+**Another.** A rival history listed no further loss if its node had been replaced by the time it returned, since only a voter could ask for a restart. A replica that has moved away now asks in its reports,
+and stays until the leader's lineage has grown (`replica/rival.go`). That costs what it does for a voter: an election, and a confirmation by the other region. The test is `TestTheLossOfARivalThatHasMovedAwayIsListed`.
+
 **What is left.** Each of these is still open, and has a marked test in `internal/core/returning_test.go`.
 
 - A returning replica that has lost both its manifests gives the ledger only the writes of its Raft log. A page of its index that is destroyed in both copies likewise hides the keys that it locates.
   Its files are kept, but no command reads them. To file their writes would take a reader that rebuilds an index from bare segments, which we have not written.
 - If both regions lose a delete whose entry was trimmed, and it has left the Raft log too, no item tells of it.
-- Moves, quotas and discards are neither filed nor made again.
-- A loss window covers those three, but for one case. A rival history, which takes a false `vouch`, lists no further loss if its node has been replaced by the time it returns. Its writes are filed.
+- Moves, quotas and discards are neither filed nor made again. We read the code for this and wrote none. The ledger has no kind of item for them, and to make one again blindly
+  could overwrite a later quota or hand a tenant back: the other region's log may have been trimmed of the change that would show it to be stale.
+
+A loss window covers all three.

@@ -243,6 +243,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAReplicaWithoutAnIndexSuppliesAValue"},
 	},
 	{
+		"repair: destroy keys that have lost their index, and keep no copy",
+		[]edit{{"raft/replica/unindexed.go", "if !keys.Damaged(nil) {", "if true {"}},
+		catcher{"internal/core", "TestAReturningDiskThatHasLostItsIndexKeepsItsFiles"},
+	},
+	{
 		"repair: give way to a region that cannot send a snapshot",
 		[]edit{{"shard/mirror/peer.go", "!h.CannotSeed", "true"}},
 		catcher{"internal/core", "TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan"},

@@ -45,6 +45,8 @@ type verifier struct {
 
 	comparison
 	intact bool // the watermark proved, as it opened, that it had forgotten nothing
+	// forkedSince is what the replica's reports say of its fork, if it has moved away. See rival.go.
+	forkedSince *uint32
 }
 
 // suspect takes the replica out of Raft until it has compared logs.

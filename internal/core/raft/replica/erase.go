@@ -207,7 +207,7 @@ func (er *eraser) closeLog(why string) (next storedReplica, inherits bool) {
 	er.stopRaft()
 	er.publish()
 
-	forked := er.log.head.Forked && !er.verifier.unplaced()
+	forked := er.log.head.Forked
 	inherits = forked || len(er.log.head.Kept) > 0
 	er.log.erase(inherits)
 	if next = h.emptyReplica(er.id); inherits {

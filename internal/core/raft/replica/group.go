@@ -180,7 +180,7 @@ func (g *Group) tend() bool {
 	switch {
 	case g.lead != nil:
 		return g.replicator.tendLeadership() || g.snapshotter.incoming != nil // which holds one of the node's few places until it times out
-	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0 && !g.eraser.abandoned() && len(g.host.unfiled[g.id]) == 0:
+	case g.verifier.unplaced() && g.log.last().index == 0 && len(g.log.head.Kept) == 0 && !g.eraser.abandoned() && len(g.host.unfiled[g.id]) == 0 && !g.log.head.Forked:
 		g.eraser.eraseKeysToo("it is placed elsewhere", nil)
 		return false
 	case g.leader != nil && !g.leader.up():

@@ -22,7 +22,7 @@ func (vf *verifier) report() *replicapb.Report {
 		Suspect: !vf.compared, Sound: vf.sound, Leading: vf.status.Leading, Intact: vf.intact && !vf.eraser.erasing,
 		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
 		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
-		Renamed: vf.renamed,
+		Renamed: vf.renamed, ForkedSince: vf.forkedSince,
 	}
 }
 
@@ -100,6 +100,7 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 	switch {
 	case vf.lead != nil:
 		vf.replicator.hearReport(from, r)
+		vf.historian.hearOfFork(r)
 	case r.Leading && r.Echo == vf.nonce && r.RecoveryGeneration.GetNumber() == vf.recoveryGeneration():
 		vf.hearLeader(from, r)
 	case from == vf.leader && (r.Suspect || !r.Elected && r.Term >= vf.term()):
@@ -126,7 +127,7 @@ func (vf *verifier) hearLeader(from *peer, r *replicapb.Report) {
 		// and the leader's report may come before those that compare needs to do that.
 		vf.historian.noteFork(r)
 		vf.eraser.eraseOutdated("the group has restarted since this disk was part of it")
-	case vf.unplaced() && vf.eraser.hasSetAside(r.Holdings) && vf.logMender.rescued(from.name) && !r.Damaged:
+	case vf.unplaced() && vf.historian.forkIsListed(r) && vf.eraser.hasSetAside(r.Holdings) && vf.logMender.rescued(from.name) && !r.Damaged:
 		vf.eraser.eraseKeysToo("it has moved away", r.Holdings)
 	case vf.compared && r.Term >= vf.term() && r.Membership.GetIndex() >= vf.membership().GetIndex():
 		// It gets no more entries, so it must stop answering. If it is wanted again it will be sent whole.

@@ -37,3 +37,27 @@ func (hs *historian) reportFork() {
 	hs.verifier.suspectedLoss, hs.verifier.suspectedRestartID = suspectedLoss{term: hs.term() + 1, lossy: true}, restartID
 	hs.verifier.owe(hs.verifier.suspectedLoss)
 }
+
+// forkIsListed is reportFork for a replica that has moved away, and so sends no Raft message. Its reports ask the leader for a Lossy
+// Restart, and it stays until the leader's show one.
+func (hs *historian) forkIsListed(leader *replicapb.Report) bool {
+	vf, restartID := &hs.verifier, lastRestartID(leader.Lineage)
+	switch {
+	case !hs.log.head.Forked:
+	case vf.forkedSince == nil:
+		vf.forkedSince = &restartID
+	case *vf.forkedSince != restartID:
+		vf.forkedSince, hs.log.head.Forked = nil, false
+		hs.log.saveHead()
+	}
+	return !hs.log.head.Forked
+}
+
+// hearOfFork runs on the leader. It is not Leading from then until the Restart is applied, so it is asked for only one.
+func (hs *historian) hearOfFork(r *replicapb.Report) {
+	if r.ForkedSince != nil && hs.status.Leading && r.Echo == hs.verifier.nonce && *r.ForkedSince == lastRestartID(hs.applied.Lineage) {
+		hs.verifier.owe(suspectedLoss{term: hs.term() + 1, lossy: true})
+		hs.publish()
+		hs.pipeline.touch()
+	}
+}

@@ -680,6 +680,8 @@ type Report struct {
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// From a leader to a node that is no member: what its state has. See Auditor.
 	Holdings []byte `protobuf:"bytes,70,opt,name=holdings,proto3" json:"holdings,omitempty"`
+	// From a replica that has moved away and is Forked: its leader's last restart ID, after which it asks for another. See rival.go.
+	ForkedSince *uint32 `protobuf:"fixed32,71,opt,name=forked_since,json=forkedSince,proto3,oneof" json:"forked_since,omitempty"`
 	// It is Raft's leader in its term, even if it has yet to commit anything and so is not leading.
 	Elected bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
 	// It leads, and most voters know that its membership is committed.
@@ -856,6 +858,13 @@ func (x *Report) GetHoldings() []byte {
 		return x.Holdings
 	}
 	return nil
+}
+
+func (x *Report) GetForkedSince() uint32 {
+	if x != nil && x.ForkedSince != nil {
+		return *x.ForkedSince
+	}
+	return 0
 }
 
 func (x *Report) GetElected() bool {
@@ -2596,7 +2605,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xf0\x05\n" +
+	"heirNonces\"\xa9\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -2621,9 +2630,11 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fpresumed_intact\x18\x1f \x01(\bR\x0epresumedIntact\x12\x18\n" +
 	"\arenamed\x18# \x01(\bR\arenamed\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x12\x1a\n" +
-	"\bholdings\x18F \x01(\fR\bholdings\x12\x18\n" +
+	"\bholdings\x18F \x01(\fR\bholdings\x12&\n" +
+	"\fforked_since\x18G \x01(\aH\x00R\vforkedSince\x88\x01\x01\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
-	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedJ\x04\b)\x10*\"\xb3\x03\n" +
+	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedB\x0f\n" +
+	"\r_forked_sinceJ\x04\b)\x10*\"\xb3\x03\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -2867,6 +2878,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 	if File_internal_core_raft_replica_replicapb_replica_proto != nil {
 		return
 	}
+	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[6].OneofWrappers = []any{}
 	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),

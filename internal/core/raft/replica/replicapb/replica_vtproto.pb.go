@@ -244,6 +244,10 @@ func (m *Report) CloneVT() *Report {
 		copy(tmpBytes, rhs)
 		r.Holdings = tmpBytes
 	}
+	if rhs := m.ForkedSince; rhs != nil {
+		tmpVal := *rhs
+		r.ForkedSince = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1347,6 +1351,14 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForkedSince != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(*m.ForkedSince))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xbd
 	}
 	if len(m.Holdings) > 0 {
 		i -= len(m.Holdings)
@@ -3395,6 +3407,9 @@ func (m *Report) SizeVT() (n int) {
 	l = len(m.Holdings)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ForkedSince != nil {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5886,6 +5901,17 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				m.Holdings = []byte{}
 			}
 			iNdEx = postIndex
+		case 71:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForkedSince", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ForkedSince = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
