@@ -27,3 +27,8 @@ The checker had caught that by luck: it demanded that every item of unknown outc
 
 **What is left.** After a restart that lists a possible loss, a replica cannot tell whether the last writes of its log were acknowledged, and they are filed as `outcome_unknown`.
 That cannot be avoided in general. It could be where an ordinary election overruled them before that restart, which is still open: see the marked test `TestAWriteThatAnElectionOverruledIsNotFiled`.
+
+We worked out a rule for it, and did not build it. An entry was overruled if its log has the lineage that the group had in its term, the group's history ends that term before it,
+and the group then applied a client's command before any restart that lists a loss. A new term alone proves nothing, since a leader's first entry precedes its restart.
+The record of what a replica has applied keeps the ends of 32 terms, but neither their lineage nor what followed them. And the writes that a replica sets aside have no Raft position,
+so it would need the leader's record before it applies its old log. Damage can take a lineage, and a mistake would drop an acknowledged write, whereas today's costs an item that only force replays.
