@@ -1,5 +1,7 @@
 # 26. A region was founded twice, and both foundings got leases
 
+Still open in part: see "What is left".
+
 **How it showed.** East had moved to new machines. While those were away, its founders started on empty disks and founded East again. West re-seeded that, and so took its tenants over. The first East came back, got a lease from the witness, and wrote under the old epoch.
 
 **Cause.** West and the witness granted leases to whoever spoke for East. A re-seed's takeover waited for no lease, since the shard that asked for it had fenced itself.
@@ -34,10 +36,18 @@ the first founding still ran. Between two sites, or as the survivor, it granted 
 will not be started on empty disks before the regions have met. If a second of the directory's machines dies out of contact, the directory stays on two until then. A region that loses all its disks, and whose founders are not
 exactly where its directory was, is a stranger. The lease record and the other region's answer each have one more field.
 
-**What is left, by reading.** No test shows any of these.
+**What is left.** Three tests in `internal/core/stale_seats_test.go` are marked as expected to fail. None of them uses a vouch or `--confirm-down`.
 
-- The other region's record may differ from what this one knows of it: if the link failed between its recording one move and its saying so, or if it came back on old disks. A further move and a second founding at just those seats would not be caught.
-- A first founding that the witness still serves may write beside a re-seed, if the second one's shards reach the other region, its directory does not, and the other region's directory has missed a takeover (`PredecessorsExpired`).
+- Two writers, between two sites. East moves with the link up, and so grants its own lease. West comes back on disks from before the move, cut off from East's new machines, and East's founders start on empty disks.
+  West's old record names just those seats, so it re-seeds them and writes beside the first East (`TestOldDisksDoNotTakeASecondFoundingForTheFirst`).
+- Two writers, with a witness. West's directory comes back on disks from before a takeover, and one of its shards on current ones. East has moved while West was down, and is founded again. That shard reaches the second founding while the directory reaches nobody,
+  and takes over for a re-seed (`PredecessorsExpired`). When the directory meets the first East's and the shards still do not, both regions hold leases and write (`TestADirectoryThatMissedATakeoverLetsNoReseedPassTheWitness`).
+- The rule on leases can stop writes in a plain cut. Between two sites, drains of two of the directory's machines that were ordered with the link up go on after it fails. East then takes no writes until the heal or a `vouch region`
+  (`TestACutDuringADrainStopsNoWrites`). Making the drain wait, as under "What failed", would mend that.
+
+No test shows these two:
+
+- The other region's record may also differ from what this one knows of it if the link failed between its recording one move and its saying so. A further move and a second founding at just those seats would not be caught.
 - A founding that is vouched for is accepted, but that word is false while the earlier machines run.
 
 **What failed.** Every founding on empty disks was made a stranger, whatever its addresses. A region that had only lost its disks could then not rejoin by itself between two sites or as the survivor, and a dozen stories failed.
