@@ -147,8 +147,46 @@ func TestARegionThatIsCutOffFromTheOwnerAnswersNoRetryFromAnOlderUseOfItsKey(t *
 
 // docs/api.md: "If the first was stranded and not replayed, the repeat is a new write". West cannot yet know that East used the key again.
 func TestARetryBeforeTheRejoinIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
-	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
 	c, _ := strandUnderAnExpiredKey(t, put("acme", "a", "1", "hourly-job"))
+	retry := c.must(west, put("acme", "a", "1", "hourly-job")).GetCommit()
+	if got := string(c.must(west, get("acme", "a", retry.Token)).GetGet().Value); got != "1" {
+		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, got)
+	}
+}
+
+// East's expiry of the key cannot reach West, so East goes on answering from the key, and strands no second use of it.
+func TestAnOwnerKeepsAKeyUntilTheOtherRegionHasLetItExpire(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, 3*time.Hour })
+	c.create("acme", east)
+	job := func() uint64 { return c.must(east, put("acme", "a", "1", "hourly-job")).GetCommit().Seq }
+	job()
+	c.converge()
+	c.Run(61 * time.Minute)
+	c.cut()
+	equal(c, "the seq of a repeat in West after an hour", c.must(west, put("acme", "a", "1", "hourly-job")).GetCommit().Seq, 1)
+	c.Run(35 * time.Minute)
+	equal(c, "the seq of a repeat in the cut", job(), 1)
+	c.heal()
+	c.Run(3 * time.Minute)
+	equal(c, "the seq of a repeat after the cut", job(), 2)
+}
+
+// West receives the first use late, and East never hears that it did. So East lets the key expire in the cut, as if it had not arrived.
+func TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged(t *testing.T) {
+	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
+	c := newCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, 3*time.Hour })
+	c.create("acme", east)
+	c.cut()
+	c.must(east, put("acme", "a", "1", "hourly-job"))
+	c.must(east, put("acme", "a", "2", ""))
+	c.Run(20 * time.Minute)
+	c.dropFrom(west, carriesEntries)
+	c.eventually("West has the writes", func() bool { return c.tenant(west, "acme").GetSeq() == 2 })
+	c.cut()
+	c.Run(60 * time.Minute)
+	equal(c, "the seq of the last write", c.must(east, put("acme", "a", "1", "hourly-job")).GetCommit().Seq, 3)
+	c.kill(east)
+	c.awaitOwner("acme", west)
 	retry := c.must(west, put("acme", "a", "1", "hourly-job")).GetCommit()
 	if got := string(c.must(west, get("acme", "a", retry.Token)).GetGet().Value); got != "1" {
 		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, got)

@@ -1492,7 +1492,7 @@ func (x *ReadLogResponse) GetMark() string {
 type LogEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Offset uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
-	// "write", "creation", "move", "takeover", "raise", "resolution", "rejoin", "restart", "salvage", "quota" or "rescue".
+	// "write", "creation", "move", "takeover", "raise", "resolution", "rejoin", "restart", "salvage", "quota", "rescue" or "expiry".
 	Kind     string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
 	Stranded bool   `protobuf:"varint,3,opt,name=stranded,proto3" json:"stranded,omitempty"`
 	UnixMs   int64  `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`

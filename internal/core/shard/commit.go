@@ -25,6 +25,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 		return refused(e)
 	}
 	first := c.findIdempotencyRecord(r.Tenant, r.IdempotencyKey)
+	if first != nil && c.hasExpired(r.Tenant, first) {
+		first = nil
+	}
 	if first != nil && !cm.ledger.outlived(c, r, fingerprint, first) {
 		if first.fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))

@@ -74,6 +74,9 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		})
 		ef.ledger.recordLoss(c, e)
 		ef.ledger.watchTenants(c, e.Term)
+		if origin == c.here {
+			c.completeExpiry()
+		}
 		c.restated = true
 		c.shardState.Outbox.EpochBumps, c.shardState.Inbox.EpochBumps = e.EpochBumps, e.EpochBumps // the other region is left no tenant to raise
 	case shardpb.Kind_KIND_RAISE:
@@ -81,6 +84,8 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true
 	case shardpb.Kind_KIND_RESCUE:
 		ef.ledger.enactRescue(c, e)
+	case shardpb.Kind_KIND_EXPIRY:
+		c.enactExpiry(origin, offset, e)
 	case shardpb.Kind_KIND_REJOIN:
 		ef.ledger.recordLoss(c, e)
 	}
@@ -103,6 +108,8 @@ func (ef *effects) retract(c *change, e *shardpb.Entry) {
 	case shardpb.Kind_KIND_TAKEOVER:
 		ef.forgetTakeover(c, e.Term)
 		ef.ledger.unwatchTenants(c, e.Term)
+	case shardpb.Kind_KIND_EXPIRY:
+		c.retractExpiry(e)
 	}
 	for _, h := range e.Handovers {
 		ef.retractHandover(c, h)

@@ -67,9 +67,13 @@ func (s *Shard) MayRemember(tenant, key string) bool {
 	return false
 }
 
-// Remembers reports whether a write with this idempotency key has been applied here. It blocks, and is safe from any goroutine.
+// Remembers reports whether a write with this idempotency key has been applied here, and a repeat is sure of its answer.
+// It blocks, and is safe from any goroutine.
 func (s *Shard) Remembers(tenant, key string) (found bool) {
-	s.look(func(r *reading) { found = r.findIdempotencyRecord(tenant, key) != nil })
+	s.look(func(r *reading) {
+		first := r.findIdempotencyRecord(tenant, key)
+		found = first != nil && !first.within(s.ahead.Load().oldKeys)
+	})
 	return found
 }
 
@@ -132,6 +136,9 @@ func (c *change) keepIdempotencyRecord(tenant, key string, r idempotencyRecord) 
 	h := hashKey(tenant, key)
 	c.set(c.idempotencyRecord(c.state.IdempotencyGeneration, h), r.appendTo(c.scratch()))
 	c.bloomFilter.add(c.state.IdempotencyGeneration, h)
+	if !c.state.GenerationUsed {
+		c.state.GenerationUsed, c.restated = true, true
+	}
 }
 
 func (c *change) dropIdempotencyRecord(tenant, key string) {
@@ -141,24 +148,43 @@ func (c *change) dropIdempotencyRecord(tenant, key string) {
 	}
 }
 
-// holdGenerations begins, extends or ends the hold for a deposed region's writes.
+// holdGenerations begins, extends or ends the hold for a deposed region's writes. No hold ends while an expiry is under way.
 func (c *change) holdGenerations() {
 	a, state := c.shardState, c.state
 	switch held := state.HeldGenerations; {
 	case !a.ForkOpen() && !a.CatchingUp() && state.MatchFrom == nil:
-		state.HeldGenerations = nil
+		if held != nil && c.expiryUnderWay() {
+			held.Term = 0
+		} else if held != nil {
+			state.HeldGenerations = nil
+			c.dropGenerations()
+		}
 	case a.ForkOpen() && held.GetTerm() != a.Term:
 		state.HeldGenerations = &shardpb.HeldGenerations{Term: a.Term, First: oldestLive(state.IdempotencyGeneration), End: state.IdempotencyGeneration + liveGenerations}
-		if held != nil {
+		if held.GetTerm() != 0 {
 			state.HeldGenerations.First = held.First
 		}
 	}
 }
 
-// nextGeneration begins one, and drops those that are neither live nor held.
+// nextGeneration begins one. If keys fall due by that, it holds all that the other region may have had by now.
 func (c *change) nextGeneration() {
-	c.state.IdempotencyGeneration++
-	c.state.GenerationBeganMs = c.state.AgeMs
+	state, closed := c.state, c.state.IdempotencyGeneration
+	if state.GenerationUsed {
+		state.GenerationEnds = append(state.GenerationEnds, &shardpb.GenerationEnd{Generation: closed, Logs: c.logEnds()})
+	}
+	state.IdempotencyGeneration, state.GenerationBeganMs, state.GenerationUsed = closed+1, state.AgeMs, false
+	for len(state.GenerationEnds) > 0 && state.GenerationEnds[0].Generation < oldestLive(closed+1) {
+		state.KeysDue, state.GenerationEnds = furthest(state.KeysDue, state.GenerationEnds[0].Logs), state.GenerationEnds[1:]
+	}
+	if state.HeldGenerations == nil && c.expiryUnderWay() {
+		state.HeldGenerations = &shardpb.HeldGenerations{First: oldestLive(closed), End: closed + 1}
+	}
+	c.dropGenerations()
+}
+
+// dropGenerations drops those that are neither live nor held.
+func (c *change) dropGenerations() {
 	if first, end := c.state.HeldGenerations.GetEnd(), oldestLive(c.state.IdempotencyGeneration); first < end {
 		c.deleteRange(c.idempotencyRecord(first, keyHash{}), c.idempotencyRecord(end, keyHash{}))
 		c.bloomFilter.drop(first, end)

@@ -74,7 +74,7 @@ func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb
 	if err := e.UnmarshalVTUnsafe(raw); err != nil {
 		return err
 	}
-	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_RESCUE {
+	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_EXPIRY {
 		return fmt.Errorf("its kind, %d, is newer than this binary", e.Kind)
 	}
 	for _, dictionary := range e.Dictionaries {

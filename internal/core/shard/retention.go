@@ -50,11 +50,15 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 		ap.logs.abandonOutbox(c)
 	}
 
+	if state.KeysDue == nil && a.UndoFloor >= state.KeysExpiringAt {
+		c.completeExpiry()
+	}
 	// Idempotency records do not expire while older items are being matched with their retries.
 	unmatched := a.CatchingUp() || state.MatchFrom != nil
 	if c.holdGenerations(); state.AgeMs-state.GenerationBeganMs >= uint64(generationAge.Milliseconds()) && !unmatched {
 		c.nextGeneration()
 	}
+	ap.outbox.announceExpiry(c)
 }
 
 // addMilestone notes where the logs end, and returns the bytes that have ever been logged.

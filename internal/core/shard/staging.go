@@ -128,6 +128,7 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	rc.confirm(c)
 	state.Takeovers, state.IdempotencyGeneration, state.HeldGenerations = survivor.Takeovers, survivor.IdempotencyGeneration, nil
 	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
+	c.adoptExpiry(survivor)
 	rc.ledger.reviewWatches(c)
 	loss := state.Loss
 	if state.Loss = nil; loss != nil {

@@ -22,6 +22,8 @@ type view struct {
 	// idempotencyGeneration is the newest.
 	idempotencyGeneration uint32
 	heldGenerations       *shardpb.HeldGenerations
+	// oldKeys ends the writes whose keys have expired, or are about to.
+	oldKeys *shardpb.LogEnds
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
 	// was none while it ran, so nobody sees a tenant half undone or half replaced.
 	interruptions uint64
@@ -57,7 +59,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		state := s.state.CloneVT()
 		v.ShardState, v.takeovers, v.strandedOpen, v.strandedStates = state.ShardState, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.keys, v.dictionaries, v.ready, v.leading = s.keys, s.dictionaries, s.status.Ready, s.status.Leading
-		v.heldGenerations = state.HeldGenerations
+		v.heldGenerations, v.oldKeys = state.HeldGenerations, furthest(state.KeysExpired, state.KeysExpiring)
 		v.losses, v.idempotencyGeneration, v.dictionary = state.Losses, state.IdempotencyGeneration, compression.ID(state.Dictionary)
 	} else {
 		v.ShardState = &ownership.ShardState{

@@ -40,6 +40,8 @@ const (
 	Kind_KIND_QUOTA   Kind = 9
 	// Requests that the Raft log gave up go to the ledger.
 	Kind_KIND_RESCUE Kind = 10
+	// Idempotency keys expire. See expiry.go.
+	Kind_KIND_EXPIRY Kind = 11
 )
 
 // Enum value maps for Kind.
@@ -56,6 +58,7 @@ var (
 		8:  "KIND_SALVAGE",
 		9:  "KIND_QUOTA",
 		10: "KIND_RESCUE",
+		11: "KIND_EXPIRY",
 	}
 	Kind_value = map[string]int32{
 		"KIND_WRITE":      0,
@@ -69,6 +72,7 @@ var (
 		"KIND_SALVAGE":    8,
 		"KIND_QUOTA":      9,
 		"KIND_RESCUE":     10,
+		"KIND_EXPIRY":     11,
 	}
 )
 
@@ -2196,7 +2200,9 @@ type Entry struct {
 	WasMaxBytes *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
 	Rescued     []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
 	// Of a write that was made up from its records, since its entry was lost.
-	Incomplete    bool `protobuf:"varint,96,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,96,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Of an expiry: the keys of the writes up to here.
+	KeysThrough   *LogEnds `protobuf:"bytes,140,opt,name=keys_through,json=keysThrough,proto3" json:"keys_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2432,6 +2438,13 @@ func (x *Entry) GetIncomplete() bool {
 		return x.Incomplete
 	}
 	return false
+}
+
+func (x *Entry) GetKeysThrough() *LogEnds {
+	if x != nil {
+		return x.KeysThrough
+	}
+	return nil
 }
 
 // Undo is what a write overwrote.
@@ -3126,8 +3139,19 @@ type State struct {
 	Milestones            []*Milestone `protobuf:"bytes,7,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	IdempotencyGeneration uint32       `protobuf:"varint,8,opt,name=idempotency_generation,json=idempotencyGeneration,proto3" json:"idempotency_generation,omitempty"`
 	GenerationBeganMs     uint64       `protobuf:"varint,9,opt,name=generation_began_ms,json=generationBeganMs,proto3" json:"generation_began_ms,omitempty"`
-	// Set while a fork is open: generations that are kept past their time. See idempotency.go.
+	// Set while a fork is open, or an expiry is on its way: generations that are kept past their time. See idempotency.go.
 	HeldGenerations *HeldGenerations `protobuf:"bytes,120,opt,name=held_generations,json=heldGenerations,proto3" json:"held_generations,omitempty"`
+	// The newest generation has a record.
+	GenerationUsed bool `protobuf:"varint,140,opt,name=generation_used,json=generationUsed,proto3" json:"generation_used,omitempty"`
+	// Of the live generations that are closed and have a record, oldest first.
+	GenerationEnds []*GenerationEnd `protobuf:"bytes,141,rep,name=generation_ends,json=generationEnds,proto3" json:"generation_ends,omitempty"`
+	// The writes whose keys have had their time here, while no entry says so. See expiry.go.
+	KeysDue *LogEnds `protobuf:"bytes,142,opt,name=keys_due,json=keysDue,proto3" json:"keys_due,omitempty"`
+	// Those of which the outbox says so, at that offset, while the other region is not known to have it.
+	KeysExpiring   *LogEnds `protobuf:"bytes,143,opt,name=keys_expiring,json=keysExpiring,proto3" json:"keys_expiring,omitempty"`
+	KeysExpiringAt uint64   `protobuf:"varint,144,opt,name=keys_expiring_at,json=keysExpiringAt,proto3" json:"keys_expiring_at,omitempty"`
+	// Those whose keys have expired.
+	KeysExpired *LogEnds `protobuf:"bytes,145,opt,name=keys_expired,json=keysExpired,proto3" json:"keys_expired,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the survivor's replicas, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -3309,6 +3333,48 @@ func (x *State) GetGenerationBeganMs() uint64 {
 func (x *State) GetHeldGenerations() *HeldGenerations {
 	if x != nil {
 		return x.HeldGenerations
+	}
+	return nil
+}
+
+func (x *State) GetGenerationUsed() bool {
+	if x != nil {
+		return x.GenerationUsed
+	}
+	return false
+}
+
+func (x *State) GetGenerationEnds() []*GenerationEnd {
+	if x != nil {
+		return x.GenerationEnds
+	}
+	return nil
+}
+
+func (x *State) GetKeysDue() *LogEnds {
+	if x != nil {
+		return x.KeysDue
+	}
+	return nil
+}
+
+func (x *State) GetKeysExpiring() *LogEnds {
+	if x != nil {
+		return x.KeysExpiring
+	}
+	return nil
+}
+
+func (x *State) GetKeysExpiringAt() uint64 {
+	if x != nil {
+		return x.KeysExpiringAt
+	}
+	return 0
+}
+
+func (x *State) GetKeysExpired() *LogEnds {
+	if x != nil {
+		return x.KeysExpired
 	}
 	return nil
 }
@@ -3510,7 +3576,113 @@ func (x *Replay) GetStateLost() bool {
 	return false
 }
 
-// HeldGenerations are those from first up to end, for the takeover of a term.
+// LogEnds is an offset in each region's log.
+type LogEnds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	East          uint64                 `protobuf:"varint,1,opt,name=east,proto3" json:"east,omitempty"`
+	West          uint64                 `protobuf:"varint,2,opt,name=west,proto3" json:"west,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogEnds) Reset() {
+	*x = LogEnds{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogEnds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogEnds) ProtoMessage() {}
+
+func (x *LogEnds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
+func (*LogEnds) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *LogEnds) GetEast() uint64 {
+	if x != nil {
+		return x.East
+	}
+	return 0
+}
+
+func (x *LogEnds) GetWest() uint64 {
+	if x != nil {
+		return x.West
+	}
+	return 0
+}
+
+// GenerationEnd is where the logs ended when a generation of idempotency records was closed.
+type GenerationEnd struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Logs          *LogEnds               `protobuf:"bytes,2,opt,name=logs,proto3" json:"logs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GenerationEnd) Reset() {
+	*x = GenerationEnd{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GenerationEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GenerationEnd) ProtoMessage() {}
+
+func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
+func (*GenerationEnd) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GenerationEnd) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *GenerationEnd) GetLogs() *LogEnds {
+	if x != nil {
+		return x.Logs
+	}
+	return nil
+}
+
+// HeldGenerations are those from first up to end, for the takeover of a term or, if that is zero, for an expiry.
 type HeldGenerations struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -3522,7 +3694,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3706,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3719,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -3586,7 +3758,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3770,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3783,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -3671,7 +3843,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3855,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3868,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -3757,7 +3929,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3941,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3954,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -3838,7 +4010,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3850,7 +4022,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3863,7 +4035,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -3889,7 +4061,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +4073,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +4086,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -3934,7 +4106,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4118,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4131,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -4148,7 +4320,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\x98\b\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xd5\b\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -4184,7 +4356,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arescued\x18_ \x03(\v2\x14.homeport.shard.ItemR\arescued\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18` \x01(\bR\n" +
-	"incompleteB\f\n" +
+	"incomplete\x12;\n" +
+	"\fkeys_through\x18\x8c\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysThroughB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"\x9e\x01\n" +
@@ -4245,7 +4418,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xf6\v\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xc5\x0e\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -4267,7 +4440,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"milestones\x125\n" +
 	"\x16idempotency_generation\x18\b \x01(\rR\x15idempotencyGeneration\x12.\n" +
 	"\x13generation_began_ms\x18\t \x01(\x04R\x11generationBeganMs\x12J\n" +
-	"\x10held_generations\x18x \x01(\v2\x1f.homeport.shard.HeldGenerationsR\x0fheldGenerations\x12\x16\n" +
+	"\x10held_generations\x18x \x01(\v2\x1f.homeport.shard.HeldGenerationsR\x0fheldGenerations\x12(\n" +
+	"\x0fgeneration_used\x18\x8c\x01 \x01(\bR\x0egenerationUsed\x12G\n" +
+	"\x0fgeneration_ends\x18\x8d\x01 \x03(\v2\x1d.homeport.shard.GenerationEndR\x0egenerationEnds\x123\n" +
+	"\bkeys_due\x18\x8e\x01 \x01(\v2\x17.homeport.shard.LogEndsR\akeysDue\x12=\n" +
+	"\rkeys_expiring\x18\x8f\x01 \x01(\v2\x17.homeport.shard.LogEndsR\fkeysExpiring\x12)\n" +
+	"\x10keys_expiring_at\x18\x90\x01 \x01(\x04R\x0ekeysExpiringAt\x12;\n" +
+	"\fkeys_expired\x18\x91\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysExpired\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
@@ -4300,7 +4479,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"stopped_at\x18\x02 \x01(\x04R\tstoppedAt\x12\x1d\n" +
 	"\n" +
-	"state_lost\x18\x03 \x01(\bR\tstateLost\"M\n" +
+	"state_lost\x18\x03 \x01(\bR\tstateLost\"1\n" +
+	"\aLogEnds\x12\x12\n" +
+	"\x04east\x18\x01 \x01(\x04R\x04east\x12\x12\n" +
+	"\x04west\x18\x02 \x01(\x04R\x04west\"\\\n" +
+	"\rGenerationEnd\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x12+\n" +
+	"\x04logs\x18\x02 \x01(\v2\x17.homeport.shard.LogEndsR\x04logs\"M\n" +
 	"\x0fHeldGenerations\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x10\n" +
@@ -4335,7 +4522,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
 	"\vClearLosses\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x12\x14\n" +
-	"\x05actor\x18\x02 \x01(\tR\x05actor*\xc6\x01\n" +
+	"\x05actor\x18\x02 \x01(\tR\x05actor*\xd7\x01\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_WRITE\x10\x00\x12\x11\n" +
@@ -4351,7 +4538,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"KIND_QUOTA\x10\t\x12\x0f\n" +
 	"\vKIND_RESCUE\x10\n" +
-	"B3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
+	"\x12\x0f\n" +
+	"\vKIND_EXPIRY\x10\vB3Z1tidewell.dev/homeport/internal/core/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_core_shard_shardpb_shard_proto_rawDescOnce sync.Once
@@ -4366,7 +4554,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -4401,26 +4589,28 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Namesakes)(nil),                  // 30: homeport.shard.Namesakes
 	(*State)(nil),                      // 31: homeport.shard.State
 	(*Replay)(nil),                     // 32: homeport.shard.Replay
-	(*HeldGenerations)(nil),            // 33: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 34: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 35: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 36: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 37: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 38: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 39: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 40: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 41: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 42: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 43: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 44: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 45: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 46: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 47: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 48: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 49: homeport.v1.Loss
+	(*LogEnds)(nil),                    // 33: homeport.shard.LogEnds
+	(*GenerationEnd)(nil),              // 34: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 35: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 36: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 37: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 38: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 39: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 40: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 41: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 42: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 43: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 44: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 45: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 46: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 47: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 48: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 49: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 50: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 51: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	40, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	42, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -4432,8 +4622,8 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	18, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	38, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	39, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	40, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	41, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	17, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
@@ -4443,54 +4633,60 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	9,  // 20: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
 	3,  // 21: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	2,  // 22: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	41, // 23: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	42, // 24: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	43, // 25: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	42, // 26: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	44, // 27: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	42, // 28: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	45, // 29: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	43, // 23: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	44, // 24: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	45, // 25: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	44, // 26: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	46, // 27: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	44, // 28: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	47, // 29: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	22, // 30: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	42, // 31: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	44, // 31: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
 	26, // 32: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
 	31, // 33: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	21, // 34: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
 	25, // 35: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,  // 36: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	46, // 37: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	48, // 37: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	23, // 38: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
 	24, // 39: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
 	25, // 40: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	47, // 41: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	49, // 41: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
 	26, // 42: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	42, // 43: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	42, // 44: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	42, // 45: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	42, // 46: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	42, // 47: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	48, // 48: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	22, // 49: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	42, // 50: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	48, // 51: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	28, // 52: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	29, // 53: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	45, // 54: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	34, // 55: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	35, // 56: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	37, // 57: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	36, // 58: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	33, // 59: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	47, // 60: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	32, // 61: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 62: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	47, // 63: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	49, // 64: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	37, // 65: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	33, // 43: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	44, // 44: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	44, // 45: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	44, // 46: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	44, // 47: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	44, // 48: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	50, // 49: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	22, // 50: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	44, // 51: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	50, // 52: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	28, // 53: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	29, // 54: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	47, // 55: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	36, // 56: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	37, // 57: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	39, // 58: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	38, // 59: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	35, // 60: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	34, // 61: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	33, // 62: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	33, // 63: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	33, // 64: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	49, // 65: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	32, // 66: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 67: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	33, // 68: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	49, // 69: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	51, // 70: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	39, // 71: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -4535,7 +4731,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
