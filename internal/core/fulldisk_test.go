@@ -7,8 +7,10 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -193,5 +195,28 @@ func TestTheRepeatOfAWriteGetsItsFirstAnswerThoughThereIsNoRoom(t *testing.T) {
 	c.leaveRoom(east, floorBytes/2)
 	if e := c.do(east, put("acme", "a", "1", "key")).GetError(); e.GetCode() != pb.Code_CODE_DISK_FULL || !e.OutcomeUnknown {
 		t.Errorf("below the floor, the repeat got %v", e)
+	}
+}
+
+// The other two rightly go on taking writes. A real disk would be full by the end, and its node would stop.
+func TestAFollowerTakesNoMoreThanItsDiskHasRoomFor(t *testing.T) {
+	knownissue.Expect(t, 49, "a follower with 1 MiB free took")
+	const writes = 4
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	leader, followers := c.leaderOf(east, "acme")
+	followers[0].disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 8 << 30})
+	c.Run(5 * time.Second)
+	outboxEnd := func() (end uint64) {
+		followers[0].core.Replicas(func(s *shard.Shard) bool { end = s.ShardState().Outbox.End; return true })
+		return end
+	}
+	before := outboxEnd()
+	for i := range writes {
+		c.doAt(leader, put("acme", fmt.Sprint(i), c.noise(700_000), ""))
+	}
+	c.Run(time.Second)
+	if outboxEnd() >= before+writes {
+		t.Errorf("a follower with 1 MiB free took all %d writes of 700 kB", writes)
 	}
 }

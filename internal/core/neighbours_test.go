@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // A leader lets two large commits in, and then a flood of reads takes all that it may, which leaves their tenant over its share.
@@ -204,5 +205,18 @@ func TestABusyTenantWithAQuotaWritesThroughACut(t *testing.T) {
 	for range 60 {
 		c.must(east, put("shop", "k", document, ""))
 		c.Run(500 * time.Millisecond)
+	}
+}
+
+func TestATenantWithNoQuotaCannotFillTheDisksDuringACut(t *testing.T) {
+	knownissue.Expect(t, 68, "a tenant that holds one record has put")
+	const recordBytes, room = 700_000, 16 << 20
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("mallory", east)
+	c.leaveRoom(east, 8<<30/16+room)
+	c.cut()
+	c.Run(3 * time.Second)
+	if most := room / recordBytes; c.overwrite("mallory", c.noise(recordBytes), most, time.Second) == most {
+		t.Errorf("a tenant that holds one record has put %d MiB in the outbox, which is all the room that its neighbours had", room>>20)
 	}
 }

@@ -29,3 +29,6 @@ The holes have `TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority` and `TestTh
 `TestDeletesTakeAFullDisksRoomOnlySlowly` now has its 4 MiB of room above the floor.
 
 **What it cost.** Writes are refused sooner, by what is unsaved. Below the floor a client can no longer make room by deleting, and an operator must. A shard with one nearly full disk refuses puts while another of its machines is down.
+
+**What is still open.** One follower whose disk is fuller than both others' goes on taking the shard's entries, and stops when it is full. The shard goes on. Refusing the writes would be [bug 50](50-one-nearly-full-disk-refused-all-puts.md) again, so the follower would have to decline entries, which was not tried.
+`TestAFollowerTakesNoMoreThanItsDiskHasRoomFor` is expected to fail.

@@ -14,3 +14,5 @@ The count is in the leader's memory, so no format changed. A new leader counts f
 **The tests.** `TestATenantWithAQuotaCannotFillTheDisksDuringACut` and `TestABusyTenantWithAQuotaWritesThroughACut`, in `internal/core`.
 
 **What it cost.** While the other region is cut off, down or far behind, a tenant with a quota is held to about 1.5 to 2 MB of documents a second, once it has written 64 MiB or its quota.
+
+**What is still open.** A tenant with no quota, and no `default-quota`, has no such bound, so it can still take the room of all. `TestATenantWithNoQuotaCannotFillTheDisksDuringACut` is expected to fail. No fix was tried.
