@@ -171,7 +171,7 @@ func TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority(t *testing.T) {
 	}
 }
 
-func TestTheRepeatOfAWriteGetsItsFirstAnswerThoughThereIsNoRoom(t *testing.T) {
+func TestTheRepeatOfAWriteIsNeverCalledNotAppliedForWantOfRoom(t *testing.T) {
 	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
 	c.create("acme", east)
 	c.must(east, setQuota("acme", new(uint64(1_100_000))))
@@ -190,11 +190,11 @@ func TestTheRepeatOfAWriteGetsItsFirstAnswerThoughThereIsNoRoom(t *testing.T) {
 
 	c.leaveRoom(east, 400<<20)
 	c.expect(pb.Code_CODE_DISK_FULL, east, put("acme", "b", "1", "another"))
-	repeat("on a full disk")
-
-	c.leaveRoom(east, floorBytes/2)
-	if e := c.do(east, put("acme", "a", "1", "key")).GetError(); e.GetCode() != pb.Code_CODE_DISK_FULL || !e.OutcomeUnknown {
-		t.Errorf("below the floor, the repeat got %v", e)
+	for _, room := range []uint64{400 << 20, floorBytes / 2} {
+		c.leaveRoom(east, room)
+		if e := c.do(east, put("acme", "a", "1", "key")).GetError(); e.GetCode() != pb.Code_CODE_DISK_FULL || !e.OutcomeUnknown {
+			t.Errorf("with %d MiB free, the repeat got %v", room>>20, e)
+		}
 	}
 }
 

@@ -22,10 +22,11 @@ could fill both and stop the shard. A nearly full follower now says in its heart
 One follower whose disk is fuller than both others can still stop, which to them is the failure of one machine. To refuse writes for its sake would bring bug 50 back.
 
 And the repeat of an acknowledged write was refused as `not_applied`, as in [46](46-a-repeat-for-both-regions-was-refused-in-a-cut.md). The leader now looks for the key before it refuses for want of room, or for
-[a tenant's backlog](68-a-quota-did-not-bound-a-cut.md). A repeat is paced like a delete, and gets its first answer. Below the floor it is refused with an unknown outcome.
+[a tenant's backlog](68-a-quota-did-not-bound-a-cut.md). Past the bound on a backlog, a repeat gets its first answer. On a full disk it is `disk_full` with an unknown outcome.
+Giving it its first answer there too was tried, and failed the fault tests, which repeat one write until the disk is seen to be full. `TestAFillingDisk` also demanded `not_applied` of that write, though its first try may have been applied, so it now sends a new write each time.
 
 **The tests.** `TestWritesThatAreNotYetOnTheDiskCountAsUsed`, `TestDeletesAreRefusedBelowAFloor` and `TestTheOtherRegionsWritesDoNotTakeTheLastOfADisk`, in `internal/core`.
-The holes have `TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority` and `TestTheRepeatOfAWriteGetsItsFirstAnswerThoughThereIsNoRoom`.
+The holes have `TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority` and `TestTheRepeatOfAWriteIsNeverCalledNotAppliedForWantOfRoom`.
 `TestDeletesTakeAFullDisksRoomOnlySlowly` now has its 4 MiB of room above the floor.
 
 **What it cost.** Writes are refused sooner, by what is unsaved. Below the floor a client can no longer make room by deleting, and an operator must. A shard with one nearly full disk refuses puts while another of its machines is down.

@@ -40,7 +40,14 @@ func TestAFillingDisk(t *testing.T) {
 	for _, path := range r.ballast("east") {
 		r.cluster.Must(fill(path, spare))
 	}
-	call := r.until(east, r.newWrite(eastShop), "has a full disk", func(c *history.Call) bool { return c.Code() == pb.Code_CODE_DISK_FULL })
+	// Each try is a new write. One may be applied before the disk is measured, and its repeat must not be called not applied.
+	var call *history.Call
+	r.eventually("east has a full disk", func() error {
+		if call = r.Ask(east, r.newWrite(eastShop)); call.Code() != pb.Code_CODE_DISK_FULL {
+			return errors.New(call.String())
+		}
+		return nil
+	})
 	if !call.NotApplied() {
 		t.Errorf("the outcome is unknown: %v", call)
 	}

@@ -19,7 +19,7 @@ const roomLasts = 8 * time.Second
 
 // lackOfRoom returns why the disks cannot take a write now, or nil, and whether a moment's wait may help.
 //
-// A repeat adds only to the Raft log, so it goes as a delete does.
+// A repeat takes room in the Raft log, so it is refused as the write itself would be, but with an unknown outcome (mayPropose).
 func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool) {
 	request := j.GetRequest()
 	if request == nil || request.GetSetQuota() != nil { // A quota is what keeps a runaway tenant from taking the room again.
@@ -28,7 +28,7 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 	space := s.Space()
 	switch needs := int64(replica.DiskCopies * request.SizeVT()); {
 	case !space.Full && space.Room.Writes >= needs:
-	case !request.GetCommit().OnlyDeletes() && !j.repeats:
+	case !request.GetCommit().OnlyDeletes():
 		// The next measurement may find that earlier writes took less than they were counted for.
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %s is nearly full; delete records, or have an operator make room", space.Node), !space.Full
 	case space.Measured.Deletes < 0:
