@@ -153,78 +153,78 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 Reviews of `cd3f5b49` reproduced 70 bugs, and later ones are numbered from 71. Each page says how its bug showed, what caused it, how it was fixed,
 what that cost and which test shows it.
 
-- [72. A cut leaves a tenant that is being moved with no writer](bugs/72-a-cut-leaves-a-moving-tenant-with-no-writer.md)
-- [13. A returning replica was erased with its unsent writes](bugs/13-a-returning-replica-was-erased-with-its-unsent-writes.md)
-- [14. A replaced node deleted its keys without asking](bugs/14-a-replaced-node-deleted-its-keys-without-asking.md)
+- [01. Two tenants could alter a third's records](bugs/01-dictionaries-of-one-name.md)
+- [02. A gateway queued writes in a cut](bugs/02-a-gateway-queued-writes-in-a-cut.md)
+- [03. A former data folder passed for current](bugs/03-a-former-folder-passed-for-current.md)
+- [04. Two containers on one machine shared one watermark](bugs/04-containers-shared-a-watermark.md)
+- [05. A machine that was replaced under its name was a second voter](bugs/05-a-replaced-machine-was-a-second-voter.md)
+- [06. A stranded replay undid the replay of a newer write](bugs/06-a-stranded-replay-undid-a-newer-write.md)
+- [07. A replay undid a client's retry](bugs/07-a-replay-undid-a-clients-retry.md)
+- [08. An older use of its idempotency key superseded a stranded write](bugs/08-an-older-use-of-a-key-superseded-a-write.md)
+- [09. Guards were ignored](bugs/09-guards-were-ignored.md)
 - [10. A restore trusted a stale copy](bugs/10-restore-trusted-a-stale-copy.md)
 - [11. A restore and an import missed a takeover that undid their work](bugs/11-restore-and-import-missed-a-takeover.md)
 - [12. A backup missed acknowledged writes](bugs/12-a-backup-missed-acknowledged-writes.md)
+- [13. A returning replica was erased with its unsent writes](bugs/13-a-returning-replica-was-erased-with-its-unsent-writes.md)
+- [14. A replaced node deleted its keys without asking](bugs/14-a-replaced-node-deleted-its-keys-without-asking.md)
+- [15. A restarted leader had forgotten its damage, and let the only sound copy be erased](bugs/15-a-restart-forgot-damage.md)
 - [16. An intact stranded write went to a file that nothing read](bugs/16-an-intact-write-went-to-a-file-that-nothing-read.md)
+- [17. A re-seed deleted the receiver's old keys while the new ones lacked something](bugs/17-a-reseed-deleted-what-its-snapshot-lacked.md)
+- [18. A node that had met damage wrote over its Raft log, which had the last copy of another value](bugs/18-the-log-was-reused-before-the-store-was-checked.md)
+- [19. What one start could not read of its log was never read again](bugs/19-what-a-start-could-not-read-was-never-read-again.md)
+- [20. A region on old disks took over, and stranded writes that both regions had](bugs/20-a-takeover-stranded-writes-that-both-regions-had.md)
 - [21. The ledger was given writes that were in force, or never acknowledged](bugs/21-the-ledger-was-given-writes-in-force.md)
+- [22. A request outlived its caller](bugs/22-a-request-outlived-its-caller.md)
+- [23. A takeover undid a discard, a quota or a move that had been acknowledged](bugs/23-a-takeover-undid-decisions.md)
 - [24. Decisions on the ledger covered what was not shown](bugs/24-decisions-covered-what-was-not-shown.md)
+- [25. A group went on from one stale replica without waiting to be confirmed](bugs/25-a-group-went-on-from-one-stale-replica.md)
+- [26. A region was founded twice, and both foundings got leases](bugs/26-a-region-was-founded-twice.md)
+- [27. A restarted shard was confirmed by a peer shard that did not show all that it had](bugs/27-a-shard-was-confirmed-by-a-peer-that-had-more-to-come.md)
 - [28. One node's settings decided for its region](bugs/28-one-nodes-settings-decided-for-its-region.md)
 - [29. An operator's word was carried out minutes after it was given](bugs/29-a-word-waited-for-hung-disks.md)
-- [65. A revoked secret was honoured](bugs/65-a-revoked-secret-was-honoured.md)
-- [01. Two tenants could alter a third's records](bugs/01-dictionaries-of-one-name.md)
-- [49. Clients' own requests filled the disks and stopped the nodes](bugs/49-requests-filled-the-disks.md)
-- [58. An idle node refused honest requests for ever](bugs/58-an-idle-node-refused-for-ever.md)
-- [63. A tenant could learn a neighbour's values](bugs/63-a-shared-dictionary-showed-a-neighbours-data.md)
-- [66. Strangers locked everybody out](bugs/66-strangers-locked-out-new-connections.md)
-- [20. A region on old disks took over, and stranded writes that both regions had](bugs/20-a-takeover-stranded-writes-that-both-regions-had.md)
-- [25. A group went on from one stale replica without waiting to be confirmed](bugs/25-a-group-went-on-from-one-stale-replica.md)
-- [27. A restarted shard was confirmed by a peer shard that did not show all that it had](bugs/27-a-shard-was-confirmed-by-a-peer-that-had-more-to-come.md)
 - [30. A restarted directory did not wait out its own nodes' leases](bugs/30-a-restarted-directory-forgot-its-own-leases.md)
 - [31. An order to take over stood in for a vouch](bugs/31-an-order-to-take-over-stood-in-for-a-vouch.md)
 - [32. A re-seed was given up, and epochs were counted from the old records](bugs/32-a-reseed-was-given-up-under-old-epochs.md)
 - [33. A failover asked for a false vouch](bugs/33-a-failover-asked-for-a-false-vouch.md)
 - [34. After old or lost disks, numbers were given out again](bugs/34-numbers-were-given-out-again.md)
 - [35. A creation ignored the epoch of the stranded one that it repeated](bugs/35-a-creation-ignored-a-stranded-epoch.md)
-- [15. A restarted leader had forgotten its damage, and let the only sound copy be erased](bugs/15-a-restart-forgot-damage.md)
-- [18. A node that had met damage wrote over its Raft log, which had the last copy of another value](bugs/18-the-log-was-reused-before-the-store-was-checked.md)
-- [19. What one start could not read of its log was never read again](bugs/19-what-a-start-could-not-read-was-never-read-again.md)
-- [17. A re-seed deleted the receiver's old keys while the new ones lacked something](bugs/17-a-reseed-deleted-what-its-snapshot-lacked.md)
-- [02. A gateway queued writes in a cut](bugs/02-a-gateway-queued-writes-in-a-cut.md)
-- [09. Guards were ignored](bugs/09-guards-were-ignored.md)
-- [22. A request outlived its caller](bugs/22-a-request-outlived-its-caller.md)
-- [43. A gateway answered for the wrong region](bugs/43-a-gateway-answered-for-the-wrong-region.md)
-- [45. Later pages missed the client's own writes](bugs/45-later-pages-missed-the-clients-own-writes.md)
-- [46. A repeat for both regions was refused in a cut](bugs/46-a-repeat-for-both-regions-was-refused-in-a-cut.md)
-- [48. Smaller wrong answers](bugs/48-smaller-wrong-answers.md)
-- [70. A revoked token kept its streams](bugs/70-a-revoked-token-kept-its-streams.md)
-- [06. A stranded replay undid the replay of a newer write](bugs/06-a-stranded-replay-undid-a-newer-write.md)
-- [07. A replay undid a client's retry](bugs/07-a-replay-undid-a-clients-retry.md)
-- [08. An older use of its idempotency key superseded a stranded write](bugs/08-an-older-use-of-a-key-superseded-a-write.md)
-- [23. A takeover undid a discard, a quota or a move that had been acknowledged](bugs/23-a-takeover-undid-decisions.md)
-- [41. A write that was retried stayed open after a long cut, and was made twice](bugs/41-a-retried-write-was-made-twice.md)
-- [47. The ledger misjudged replays](bugs/47-the-ledger-misjudged-replays.md)
-- [51. Nodes panicked](bugs/51-nodes-panicked.md)
-- [42. A stale follower called an empty ledger complete](bugs/42-a-stale-follower-called-the-ledger-complete.md)
-- [44. A log's follower was sent back to its start](bugs/44-a-logs-follower-was-sent-back.md)
 - [36. A failover was answered `done` and changed nothing](bugs/36-a-failover-was-done-and-changed-nothing.md)
 - [37. A move took the tenants of an aborted move](bugs/37-a-move-took-an-aborted-moves-tenants.md)
 - [38. A finished move ran again on old disks](bugs/38-a-finished-move-ran-again.md)
 - [39. A move's outcome was false](bugs/39-a-moves-outcome-was-false.md)
 - [40. A replaced leader of the directory answered from its old state](bugs/40-a-replaced-leader-answered-from-its-old-state.md)
+- [41. A write that was retried stayed open after a long cut, and was made twice](bugs/41-a-retried-write-was-made-twice.md)
+- [42. A stale follower called an empty ledger complete](bugs/42-a-stale-follower-called-the-ledger-complete.md)
+- [43. A gateway answered for the wrong region](bugs/43-a-gateway-answered-for-the-wrong-region.md)
+- [44. A log's follower was sent back to its start](bugs/44-a-logs-follower-was-sent-back.md)
+- [45. Later pages missed the client's own writes](bugs/45-later-pages-missed-the-clients-own-writes.md)
+- [46. A repeat for both regions was refused in a cut](bugs/46-a-repeat-for-both-regions-was-refused-in-a-cut.md)
+- [47. The ledger misjudged replays](bugs/47-the-ledger-misjudged-replays.md)
+- [48. Smaller wrong answers](bugs/48-smaller-wrong-answers.md)
+- [49. Clients' own requests filled the disks and stopped the nodes](bugs/49-requests-filled-the-disks.md)
+- [50. One nearly full disk refused all puts to the shards that its node led](bugs/50-one-nearly-full-disk-refused-all-puts.md)
+- [51. Nodes panicked](bugs/51-nodes-panicked.md)
 - [52. One machine that could not reach the witness got its region deposed](bugs/52-one-machine-without-the-witness-deposed-its-region.md)
 - [53. What the witness remembered left a region fenced for ever](bugs/53-what-the-witness-remembered-fenced-a-region.md)
-- [57. No true word ended two waits](bugs/57-no-true-word-ended-two-waits.md)
+- [54. A node that gave up one replica lost the proof for all the others](bugs/54-giving-up-a-replica-cost-the-others-their-proof.md)
 - [55. A torn write that was never synced counted as damage, and voided `vouch-after`](bugs/55-a-torn-write-counted-as-damage.md)
 - [56. A re-seed never ended on a slow link](bugs/56-a-reseed-never-ended-on-a-slow-link.md)
+- [57. No true word ended two waits](bugs/57-no-true-word-ended-two-waits.md)
+- [58. An idle node refused honest requests for ever](bugs/58-an-idle-node-refused-for-ever.md)
+- [59. Recovery passed the memory budget](bugs/59-recovery-passed-the-memory-budget.md)
 - [60. Damage to one thing stopped a whole shard, or a rejoin, for ever](bugs/60-damage-to-one-thing-stopped-a-shard.md)
 - [61. A shard stayed stalled although a pair of its replicas could exchange entries](bugs/61-a-stalled-shard-missed-the-pair-that-works.md)
-- [71. An idle leader kept a half-received snapshot for ever, and its node then took no other](bugs/71-an-idle-leader-kept-a-snapshot-for-ever.md)
+- [62. Two outages paged nobody](bugs/62-outages-that-paged-nobody.md)
+- [63. A tenant could learn a neighbour's values](bugs/63-a-shared-dictionary-showed-a-neighbours-data.md)
+- [64. A name that was created again mixed two clients](bugs/64-a-name-mixed-two-tenants.md)
+- [65. A revoked secret was honoured](bugs/65-a-revoked-secret-was-honoured.md)
+- [66. Strangers locked everybody out](bugs/66-strangers-locked-out-new-connections.md)
 - [67. Answers were kept though there was no room for them](bugs/67-answers-were-made-without-room.md)
 - [68. A quota did not bound a tenant's disk during a cut](bugs/68-a-quota-did-not-bound-a-cut.md)
 - [69. One caller could have a neighbour refused](bugs/69-one-caller-had-a-neighbour-refused.md)
-- [64. A name that was created again mixed two clients](bugs/64-a-name-mixed-two-tenants.md)
-- [59. Recovery passed the memory budget](bugs/59-recovery-passed-the-memory-budget.md)
-- [03. A former data folder passed for current](bugs/03-a-former-folder-passed-for-current.md)
-- [04. Two containers on one machine shared one watermark](bugs/04-containers-shared-a-watermark.md)
-- [05. A machine that was replaced under its name was a second voter](bugs/05-a-replaced-machine-was-a-second-voter.md)
-- [26. A region was founded twice, and both foundings got leases](bugs/26-a-region-was-founded-twice.md)
-- [50. One nearly full disk refused all puts to the shards that its node led](bugs/50-one-nearly-full-disk-refused-all-puts.md)
-- [54. A node that gave up one replica lost the proof for all the others](bugs/54-giving-up-a-replica-cost-the-others-their-proof.md)
-- [62. Two outages paged nobody](bugs/62-outages-that-paged-nobody.md)
+- [70. A revoked token kept its streams](bugs/70-a-revoked-token-kept-its-streams.md)
+- [71. An idle leader kept a half-received snapshot for ever, and its node then took no other](bugs/71-an-idle-leader-kept-a-snapshot-for-ever.md)
+- [72. A cut leaves a tenant that is being moved with no writer](bugs/72-a-cut-leaves-a-moving-tenant-with-no-writer.md)
 - [73. A restart of the process after a torn write voided `vouch-after`](bugs/73-a-restart-after-a-torn-write-voided-the-standing-word.md)
 
 ## Old words and new
