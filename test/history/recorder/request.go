@@ -85,7 +85,7 @@ func routeOf(request *pb.Request) *route {
 		return get("/tenants", "list_tenants").with("owner", l.Owner.Name()).page(l.Cursor, l.Limit)
 	case *pb.Request_ReadLog:
 		l := body.ReadLog
-		r := get("/logs/"+pb.LogName(l.Origin, l.Shard), "read_log").page("", l.Limit)
+		r := get("/logs/"+pb.LogName(l.Origin, l.Shard), "read_log").with("mark", l.Mark).page("", l.Limit)
 		if l.After != nil {
 			r.with("after", strconv.FormatUint(*l.After, 10))
 		}
