@@ -229,7 +229,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 		report.State, report.TenantsOwned = "reseeding", 0
 	case a.Phase == ownership.Phase_PHASE_UNDOING || a.CatchingUp():
 		report.State, report.TenantsOwned = "rejoining", 0
-	case a.Waiting:
+	case a.Waiting || a.NeedsEpochBump:
 		report.State = "waiting"
 	}
 	return report
