@@ -18,7 +18,10 @@ and a creation adds it. `TestATenantThatOldDisksLackIsCreatedAgainAboveItsEpochs
 
 **A bug that the fix caused.** If the dead region returned after all, and took over in turn before the two had met, it wrote below the margin: 10,002 and then 103. A takeover now adds 11,000 for every 50 terms that its records lack
 (`epochsOfMissedTerms`), and a region that had been down leaves out 100. `TestALaterRivalPassesATakeoverOnVouchedDisks` shows it. The margin goes by terms so that old records which have forgotten such a takeover pass it too.
-It costs room: some 45 such takeovers in a tenant's life would add up to what is taken for an epoch bump.
+
+**That fix has a limit, which is still open.** A tenant's epoch itself says how many bumps it allows for, so margins that add up to 1,000,000 are taken for one. After 46 takeovers in a tenant's life, each on an operator's word by a region that had been down,
+the next bump does not raise it. If that bump was for old disks, an epoch and `seq` are given out again. `TestTheMarginsOfManyTakeoversAreNotTakenForAnEpochBump` shows it, and is expected to fail.
+The count of bumps would have to be kept beside each epoch, and go with every handover. The margin stays, since one such takeover was enough for the fall that it prevents.
 
 **What is still open.** The later rival passes the margin only if it had been down, and the earlier had not. One that was only cut off from the other region and the witness leaves out one term, and writes below the margin until they meet: 10,002 and then 3.
 `TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks` shows it, and is expected to fail. If every term were worth the margin, the 100 that an absent region leaves out would be taken for an epoch bump. If only the first few were,
