@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "b715502f39f7bfb3f273156e23d7a7603ab77748"
+const previousRelease = "d614bee5183fc732222121577216743113de0205"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
