@@ -226,6 +226,7 @@ what that cost and which test shows it.
 - [71. An idle leader kept a half-received snapshot for ever, and its node then took no other](bugs/71-an-idle-leader-kept-a-snapshot-for-ever.md)
 - [72. A cut leaves a tenant that is being moved with no writer](bugs/72-a-cut-leaves-a-moving-tenant-with-no-writer.md)
 - [73. A restart of the process after a torn write voided `vouch-after`](bugs/73-a-restart-after-a-torn-write-voided-the-standing-word.md)
+- [74. A reader whose mark is past the end of a log is not told of a loss](bugs/74-a-logs-reader-is-not-told-of-a-loss.md)
 
 ## Old words and new
 
