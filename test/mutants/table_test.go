@@ -679,6 +679,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost"},
 	},
 	{
+		"give an empty page for a mark that nobody was asked about",
+		[]edit{{"frontdoor/router/read.go", "	case r.inquireFirst(j, s, response):\n", ""}},
+		catcher{"internal/core", "TestAReaderWhoseMarkIsPastTheEndIsToldThatItsEntriesWereLost"},
+	},
+	{
 		"raise a tenant twice for one epoch bump",
 		[]edit{{"shard/raise.go", "r.firstEpochBumps + (r.epoch-r.firstEpoch)/epochsPerBump", "r.firstEpochBumps"}},
 		catcher{"internal/core", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},

@@ -156,11 +156,20 @@ func LostToken() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/losses and /v1/stranded")
 }
 
-// StrangeToken reports whether a read waits for an incarnation that this replica has never heard of,
+// presented returns the position that a read names, by its token or by its mark.
+func presented(request *pb.Request) (_ ownership.Position, ok bool) {
+	if q := request.GetReadLog(); q != nil {
+		p, ok := ownership.ParseToken(pb.LogName(q.Origin, q.Shard), q.Mark)
+		return p, ok && p.Incarnation != 0
+	}
+	return ownership.ParseToken(request.Tenant(), request.Token())
+}
+
+// StrangeToken reports whether a read's token or mark is of an incarnation that this replica has never heard of,
 // and of which region's log.
 func (s *Shard) StrangeToken(request *pb.Request) (origin pb.Region, strange bool) {
 	v := s.behind.Load()
-	p, ok := ownership.ParseToken(request.Tenant(), request.Token())
+	p, ok := presented(request)
 	return p.Origin, ok && v.readable() && v.Fate(p) == ownership.NotYet && v.Log(p.Origin).Head().Incarnation != p.Incarnation
 }
 
@@ -173,7 +182,7 @@ type Awaited struct {
 
 // AwaitedBy takes a read that was Early.
 func AwaitedBy(request *pb.Request) Awaited {
-	token, _ := ownership.ParseToken(request.Tenant(), request.Token())
+	token, _ := presented(request)
 	return Awaited{request.GetReadLog(), token}
 }
 
@@ -183,7 +192,8 @@ func (s *Shard) Awaits(a Awaited) bool {
 	case !v.readable():
 		return false
 	case a.log != nil:
-		return logCursor(v.Log(a.log.Origin), a.log) >= v.Log(a.log.Origin).End
+		fate := v.fateOfMark(a.token)
+		return logCursor(v.Log(a.log.Origin), a.log) >= v.Log(a.log.Origin).End && (fate == ownership.Served || fate == ownership.NotYet)
 	default:
 		return v.Fate(a.token) == ownership.NotYet
 	}

@@ -55,8 +55,21 @@ func (r *reading) markAt(q *pb.ReadLogRequest, offset uint64) string {
 	return r.view.Position(q.Origin, offset).Token(name)
 }
 
-// strayed tells a reader whose place is no longer in the log. One whose place is there, but stranded,
-// reads on to the rejoin.
+// fateOfMark differs from a token's in that a reader whose place is in the log, but stranded, reads on to the rejoin.
+func (v *view) fateOfMark(p ownership.Position) ownership.Fate {
+	if p.Incarnation == 0 || v.Log(p.Origin).Has(p.Incarnation, p.Offset) {
+		return ownership.Served
+	}
+	return v.Fate(p)
+}
+
+// LostMark is the answer to a mark whose entry is gone.
+func LostMark() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_LOST, "entries that you were given were lost with their disks, and their offsets are used again; "+
+		"read the log from its start, and the records for the rest")
+}
+
+// strayed tells a reader whose place is no longer in the log.
 func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 	log, fate := r.view.Log(q.Origin), ownership.Served
 	var marked uint64
@@ -65,10 +78,7 @@ func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 		if authenticity == ownership.Forged || p.Origin != q.Origin {
 			return pb.Errorf(pb.Code_CODE_INVALID, "the mark is damaged, or is of another log; send it exactly as it was given")
 		}
-		if p.Incarnation != 0 && !log.Has(p.Incarnation, p.Offset) {
-			fate = r.view.Fate(p)
-		}
-		if p.Incarnation != 0 {
+		if fate = r.view.fateOfMark(p); p.Incarnation != 0 {
 			marked = p.Offset
 		}
 	}
@@ -80,8 +90,7 @@ func (r *reading) strayed(q *pb.ReadLogRequest) *pb.Error {
 		return r.stranded("a takeover cut this log off at offset %d, and the entries that you were given after it are stranded; "+
 			"take them back, and read on from that offset", r.view.ForkOffset)
 	case ownership.Lost:
-		return pb.Errorf(pb.Code_CODE_LOST, "entries that you were given were lost with their disks, and their offsets are used again; "+
-			"read the log from its start, and the records for the rest")
+		return LostMark()
 	default:
 		return r.ambiguous(q, marked)
 	}

@@ -29,8 +29,8 @@ func (r *reader) considerEarly(j *job, s *shard.Shard, response *pb.Response) {
 	default:
 		j.fallback = response
 		r.await(j, s, j.began.Add(wait))
-		if !j.answered() {
-			r.inquire(j, s)
+		if !j.answered() && !j.inquired {
+			r.inquire(j, s, func() {}) // The read goes on waiting meanwhile.
 		}
 	}
 }

@@ -201,7 +201,7 @@ func (r *Router) serveRemoteRead(from machine.Sender, q *routerpb.Question, answ
 
 func (r *Router) showRemote(from machine.Sender, q *routerpb.Question, answer func(*routerpb.Answer)) {
 	request := q.GetRequest()
-	if request == nil || !request.MayAskFar() && request.GetGetTenant() == nil {
+	if request == nil || !request.MayAskFar() && request.GetGetTenant() == nil && request.GetReadLog() == nil {
 		answer(&routerpb.Answer{Response: pb.Errorf(pb.Code_CODE_INVALID, "that request does not cross the link").Response()})
 		return
 	}

@@ -6,20 +6,23 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// inquire finds out whether a waiting read's token is of an incarnation that is yet to arrive, or of
+// inquire finds out whether a read's token or mark is of an incarnation that is yet to arrive, or of
 // one that old disks have forgotten. To a replica they look alike. Only the leader in the token's own
 // region can tell: after a barrier it has all that its region has, and while the link flows, all
-// that the other has of its log. The read goes on waiting meanwhile.
-func (r *reader) inquire(j *job, s *shard.Shard) {
+// that the other has of its log. It refuses the read if its write is lost, and otherwise calls notLost.
+func (r *reader) inquire(j *job, s *shard.Shard, notLost func()) {
 	request := j.GetRequest()
 	origin, strange := s.StrangeToken(request)
 	if !strange {
+		notLost()
 		return
 	}
 	probe := probeOf(request)
 	heed := func(response *pb.Response) {
 		if response.GetError().GetCode() == pb.Code_CODE_LOST {
 			r.jobs.respond(j, response)
+		} else {
+			notLost()
 		}
 	}
 	switch leader, known := r.directory.Resolve(s.Status().Leader); {
@@ -27,8 +30,13 @@ func (r *reader) inquire(j *job, s *shard.Shard) {
 		r.remoteView.askAboutToken(j.Actor, probe, heed)
 	case s.Status().Leading:
 		s.Barrier(func(err error) {
-			if _, strange := s.StrangeToken(request); err == nil && strange && r.mirror.Linked(s.ID) {
-				heed(shard.LostToken().Response())
+			switch _, strange := s.StrangeToken(request); {
+			case err != nil || !strange || !r.mirror.Linked(s.ID):
+				notLost()
+			case request.GetReadLog() != nil:
+				r.jobs.refuse(j, shard.LostMark())
+			default:
+				r.jobs.refuse(j, shard.LostToken())
 			}
 		})
 	case known && !j.Latest:
@@ -36,7 +44,23 @@ func (r *reader) inquire(j *job, s *shard.Shard) {
 			Actor: j.Actor, Group: j.Group, Latest: true, TimeoutMs: uint32(hopTimeout.Milliseconds()), Body: &routerpb.Question_Request{Request: probe},
 		}
 		r.peers.line.AskInTurn(leader, j.account, q, r.m.Now().Add(hopTimeout), func(a *routerpb.Answer) { heed(a.GetResponse()) })
+	default:
+		notLost()
 	}
+}
+
+// inquireFirst holds back the empty page of a reader whose mark is strange, and reports whether it did. A read with a token is refused
+// when its wait is over, but an empty page says that all is well. So the page waits for the inquiry, however short the reader's own wait.
+func (r *reader) inquireFirst(j *job, s *shard.Shard, response *pb.Response) bool {
+	if response.GetReadLog() == nil || j.inquired {
+		return false
+	}
+	if _, j.inquired = s.StrangeToken(j.GetRequest()); !j.inquired {
+		return false
+	}
+	j.fallback = response
+	r.inquire(j, s, func() { r.jobs.advance(j) })
+	return true
 }
 
 // inquireKeyless answers, at the leader, a read whose token is of no key that the shard has. The
@@ -60,7 +84,10 @@ func (r *reader) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 	}
 }
 
-// probeOf returns a read that asks only what became of another read's token.
+// probeOf returns a read that asks only what became of another read's token or mark.
 func probeOf(request *pb.Request) *pb.Request {
+	if q := request.GetReadLog(); q != nil {
+		return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: q.Origin, Shard: q.Shard, Mark: q.Mark, Limit: 1}}}
+	}
 	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: request.Tenant(), After: request.Token()}}}
 }

@@ -74,6 +74,8 @@ type job struct {
 	out, uncertain bool
 	// Of a commit for both regions that met a cut: whether its idempotency key was looked for, and found.
 	lookedForRepeat, repeats bool
+	// inquired says that a read's mark was strange, and has been asked after.
+	inquired bool
 	// queued says that it has had to wait behind other writes, here, at a node that it was passed to, or on its way to the owner.
 	queued bool
 }

@@ -97,6 +97,7 @@ func (r *reader) passFromBehind(j *job, s *shard.Shard) {
 func (r *reader) consider(j *job, s *shard.Shard, response *pb.Response, answer shard.Answer) {
 	doubtful := answer == shard.Doubtful || answer == shard.Provisional && !s.Status().Leading
 	switch {
+	case r.inquireFirst(j, s, response):
 	case answer == shard.Early && j.source == remoteRegion && j.confirmed == 0:
 		r.jobs.decline(j, response) // A busy follower is a moment behind, and the asker has done its waiting. It turns to the leader.
 	case answer == shard.Early:
