@@ -72,7 +72,11 @@ func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Re
 }
 
 // expiryOf returns the instant from which the caller wants no attempt at a change to start, or zero.
+// A digest has one too: an attempt may take minutes, but one that fails is not repeated for so long.
 func expiryOf(request *pb.Request) time.Time {
+	if request.GetDigest() != nil {
+		return time.Now().Add(limits.GatewayHold)
+	}
 	if request.Expiry == 0 || !request.Writes() {
 		return time.Time{}
 	}
@@ -85,6 +89,9 @@ func timeoutOf(request *pb.Request) time.Duration {
 	timeout := limits.GatewayHold + request.Wait()
 	if commit := request.GetCommit(); commit != nil {
 		timeout += limits.TimeForSize(commit.SizeVT())
+	}
+	if request.GetDigest() != nil {
+		timeout += limits.DigestWait
 	}
 	return timeout
 }

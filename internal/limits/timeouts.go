@@ -66,6 +66,8 @@ const (
 	SendTimeout = 10 * time.Second
 	// OrderStartWait is how long one attempt at an operator's order has to start. It outlasts the wait for the directory's leader.
 	OrderStartWait = 5 * time.Second
+	// DigestWait is how long a region may take to read all its records for a digest.
+	DigestWait = 10 * time.Minute
 	// CallTimeout is how long the Go client goes on retrying a call.
 	CallTimeout = 30 * time.Second
 	// GatewayHold is how long a gateway goes on retrying a request.

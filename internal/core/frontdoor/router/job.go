@@ -19,7 +19,6 @@ const (
 	hopTimeout = 700 * time.Millisecond
 	readWait   = 2 * time.Second
 	orderWait  = 15 * time.Second
-	digestWait = 10 * time.Minute
 )
 
 // directoryGroup is where operators' orders go. Every other group is a shard.
@@ -117,7 +116,7 @@ func (j *job) maxWait() time.Duration {
 	case request == nil || j.isOrder():
 		return orderWait
 	case request.GetDigest() != nil:
-		return digestWait
+		return limits.DigestWait
 	case request.Writes():
 		return limits.WriteWait
 	default:
