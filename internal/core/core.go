@@ -74,6 +74,7 @@ type Core struct {
 	directory *directory.Service
 	lease     *lease.Service
 	router    *router.Router
+	driver    *failover.Driver
 }
 
 // Start opens the node's store and starts its parts. It runs on the loop.
@@ -132,8 +133,9 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		return nil, err
 	}
 	link.CallRoll = host.CallRoll
-	r.Start(host, failover.New(m, d, l, r))
-	core := &Core{region: m.Self().Site.Region(), host: host, directory: d, lease: l, router: r}
+	driver := failover.New(m, d, l, r)
+	r.Start(host, driver)
+	core := &Core{region: m.Self().Site.Region(), host: host, directory: d, lease: l, router: r, driver: driver}
 	d.SetAlone(core.alone)
 	d.Start(host)
 	return core, nil
@@ -212,6 +214,9 @@ func (c *Core) Vitals() Vitals {
 
 // Replicas visits this node's replicas of shards, for a look inside. It runs on the loop.
 func (c *Core) Replicas(visit func(*shard.Shard) bool) { c.router.Replicas(visit) }
+
+// Operation returns one as this node's replica of the directory has it, or nil, for a look inside. It runs on the loop.
+func (c *Core) Operation(id string) *pb.Operation { return c.driver.Operation(id).GetOperation() }
 
 // Close closes the store. It runs on the loop, and nothing may run there after it.
 func (c *Core) Close() error {

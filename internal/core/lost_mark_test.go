@@ -67,3 +67,29 @@ func TestAMarkOfAnIncarnationThatIsYetToArriveIsNotCalledLost(t *testing.T) {
 		c.Run(10 * time.Millisecond)
 	}
 }
+
+// The mark is of a term that no disk remembers.
+func TestAReaderIsToldThatASurvivorsEntriesWereLostWithItsTakeover(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.converge()
+	old := c.disks(west)
+	c.kill(east)
+	c.Run(5 * time.Second)
+	c.ended(west, c.begin(west, confirmDown(east)), "done")
+	for i := range 20 {
+		c.must(west, put("acme", fmt.Sprint("lost", i), "1", ""))
+	}
+	request := readLog(0, "")
+	request.GetReadLog().Origin = west
+	c.Run(time.Second)
+	seen := c.must(west, request.CloneVT()).GetReadLog()
+	c.restartWith(west, old)
+	c.restartWith(east, c.disks(east))
+	c.converge()
+	request.GetReadLog().After, request.GetReadLog().Mark, request.GetReadLog().WaitMs = nil, seen.Mark, 1
+	for range 3 {
+		c.expect(pb.Code_CODE_LOST, east, request.CloneVT())
+		c.expect(pb.Code_CODE_LOST, west, request.CloneVT())
+	}
+}

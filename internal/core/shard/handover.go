@@ -67,7 +67,9 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
-	if order := findOrder(c.state.Orders, m); order != nil {
+	if order := findOrder(c.state.Orders, m); order.GetCancelled() {
+		return refused(errCancelled())
+	} else if order != nil {
 		return Result{Tenants: order.Tenants, Offset: order.Offset}
 	}
 	if m.Term != 0 && m.Term != c.shardState.Term {
@@ -76,6 +78,9 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	}
 	if m.Term != 0 && forgotOrdersSince(c.state.Orders, m.LastOrder) {
 		return refused(pb.Errorf(pb.Code_CODE_INVALID, "it has carried out too many orders since to remember this one; see where its tenants are, and order again"))
+	}
+	if m.Cancel {
+		return w.cancel(c, m)
 	}
 	if c.shardState.ForkOpen() && m.To != c.here {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and has not finished rejoining; wait until its status is serving", m.To.Name()))
@@ -105,6 +110,18 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	}
 	w.rememberOrder(c, &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset, Term: c.shardState.Term}, handovers)
 	return done
+}
+
+// cancel makes an operation's failure final. A directory that returns on old disks has the operation as running, and sends its order again.
+// If the shard's disks are as old, the entry is what shows that: the peer shard has more of the log, and a re-seed begins a new term.
+func (w *handoverWriter) cancel(c *change, m *shardpb.Move) Result {
+	w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE})
+	w.rememberOrder(c, &shardpb.OrderRecord{Order: m.Order, Term: c.shardState.Term, Cancelled: true}, nil)
+	return refused(errCancelled())
+}
+
+func errCancelled() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_INVALID, "the order was cancelled; order again")
 }
 
 // CarriedOut reports whether the shard remembers a move, so that a repeat of it would change nothing.

@@ -90,7 +90,7 @@ func (d *Driver) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 	case *pb.Request_Vouch:
 		l.vouch(actor, body.Vouch, reply)
 	case *pb.Request_GetOperation:
-		reply(l.getOperation(body.GetOperation.GetId()))
+		reply(l.Operation(body.GetOperation.GetId()))
 	case *pb.Request_ListOperations:
 		reply(l.listOperations())
 	default:

@@ -33,6 +33,8 @@ type try struct {
 	busy bool
 	// ended is when the last try did, and conflicts is when an unbroken run of conflicts began.
 	ended, conflicts machine.Instant
+	// refusal, once set, is why the order is being cancelled.
+	refusal *pb.Error
 }
 
 func (j *job) order(shard uint32) ownership.Order {
@@ -55,10 +57,10 @@ func (l *leadership) advance(j *job) {
 	switch {
 	case !j.stored || !j.running() || standing.Term == 0 || standing.Waiting:
 	case standing.Deposed == l.region && j.record.GetTerm() <= standing.Term:
-		j.end(stateFailed, fmt.Sprintf("%s was taken over in term %d, and %s owns every tenant",
+		j.end(stateFailed, fmt.Sprintf("%s was taken over in term %d, and %s owns every tenant; see where their homes are",
 			l.region.Name(), standing.Term, l.region.Other().Name()))
 	case j.record.GetTerm() < standing.Term:
-		j.end(stateFailed, fmt.Sprintf("%s took over every tenant in term %d; nothing more will be moved",
+		j.end(stateFailed, fmt.Sprintf("%s took over every tenant in term %d; nothing more will be moved; see where their homes are",
 			standing.Survivor.Name(), standing.Term))
 	case j.record.GetOperation().GetKind() == kindFailover: // the shards do it, and watchTakeover follows
 	case len(j.record.GetPending()) > 0 && j.record.GetTo() != l.region && standing.LinkUp && !l.remoteLed():
@@ -92,7 +94,9 @@ func (l *leadership) dispatch(j *job) {
 		}
 		j.tries[shard], t.busy = t, true
 		j.busy++
-		l.shards.Move(shard, j.order(shard), func(tenants uint64, _ ownership.Mark, err *pb.Error) {
+		order := j.order(shard)
+		order.Cancel = t.refusal != nil
+		l.shards.Move(shard, order, func(tenants uint64, _ ownership.Mark, err *pb.Error) {
 			// The answer may have come at once, in the middle of this loop.
 			l.m.Soon(func() {
 				if !l.over() && j.running() {
@@ -105,7 +109,7 @@ func (l *leadership) dispatch(j *job) {
 }
 
 // answered takes a shard's answer. A timeout or a cut ends nothing: the order may be in the shard's
-// log already, and only asking again can tell.
+// log already, and only asking again can tell. Nor does a refusal that may not last, until the shard has cancelled the order.
 func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, err *pb.Error) {
 	t, o := j.tries[shard], j.record.GetOperation()
 	t.busy, t.ended = false, now
@@ -119,8 +123,15 @@ func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, err *p
 	case err == nil:
 		o.Done += tenants
 		o.Total, o.Detail = max(o.GetTotal(), o.GetDone()), ""
-	case final(err) || t.conflicts != 0 && now.Sub(t.conflicts) >= timeout:
-		j.record.Refusal = cmp.Or(j.record.GetRefusal(), fmt.Sprintf("shard %d did not move its tenants: %s", shard, err.GetDetail()))
+	case err.GetCode() == pb.Code_CODE_INVALID:
+		why := err.GetDetail()
+		if t.refusal != nil {
+			why = t.refusal.GetDetail() + "; " + why
+		}
+		j.record.Refusal = cmp.Or(j.record.GetRefusal(), fmt.Sprintf("shard %d did not move its tenants: %s", shard, why))
+	case err.GetCode() == pb.Code_CODE_TENANT_NOT_FOUND || t.conflicts != 0 && now.Sub(t.conflicts) >= timeout:
+		t.refusal = err.CloneVT()
+		return
 	default:
 		if o.GetDetail() == "" {
 			o.Detail, j.dirty = fmt.Sprintf("waiting for shard %d: %s", shard, err.GetDetail()), true
@@ -129,8 +140,4 @@ func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, err *p
 	}
 	j.record.Pending = slices.DeleteFunc(j.record.GetPending(), func(s uint32) bool { return s == shard })
 	j.dirty = true
-}
-
-func final(err *pb.Error) bool {
-	return err.GetCode() == pb.Code_CODE_INVALID || err.GetCode() == pb.Code_CODE_TENANT_NOT_FOUND
 }

@@ -134,7 +134,7 @@ func (l *leadership) save(j *job) {
 			j.unsaved = j.unsaved[:parts-1]
 		default:
 			j.stored = true
-			j.answer(func() *pb.Response { return l.getOperation(j.record.GetOperation().GetId()) })
+			j.answer(func() *pb.Response { return l.Operation(j.record.GetOperation().GetId()) })
 		}
 		l.advance(j)
 	})
@@ -159,16 +159,16 @@ func (l *leadership) sweep() {
 	}
 }
 
-// getOperation answers from the directory, so that what a caller has seen never goes back.
-func (l *leadership) getOperation(id string) *pb.Response {
-	digits, ours := strings.CutPrefix(id, l.region.Name()+"-")
+// Operation answers from the directory, so that what a caller has seen never goes back.
+func (d *Driver) Operation(id string) *pb.Response {
+	digits, ours := strings.CutPrefix(id, d.region.Name()+"-")
 	if serial, err := strconv.ParseUint(digits, 10, 64); ours && err == nil {
-		if o := l.load(recordName(serial)).GetOperation(); o.GetId() == id {
+		if o := d.load(recordName(serial)).GetOperation(); o.GetId() == id {
 			return operationResponse(o)
 		}
 	}
 	return pb.Errorf(pb.Code_CODE_NOT_FOUND, "%s has no operation %q; a region knows only the last %d that it accepted itself",
-		l.region.Name(), id, limits.KeptOperations).Response()
+		d.region.Name(), id, limits.KeptOperations).Response()
 }
 
 // listOperations returns the newest first.
@@ -181,15 +181,15 @@ func (l *leadership) listOperations() *pb.Response {
 }
 
 // load returns an empty record if there is no such document.
-func (l *leadership) load(name string) *failoverpb.Record {
+func (d *Driver) load(name string) *failoverpb.Record {
 	record := &failoverpb.Record{}
-	l.decode(name, record)
+	d.decode(name, record)
 	return record
 }
 
-func (l *leadership) decode(name string, into interface{ UnmarshalVT([]byte) error }) {
-	value, _ := l.directory.Document(name)
+func (d *Driver) decode(name string, into interface{ UnmarshalVT([]byte) error }) {
+	value, _ := d.directory.Document(name)
 	if err := into.UnmarshalVT(value); err != nil {
-		l.m.Fail(fmt.Errorf("the directory's document %s is damaged: %w", name, err))
+		d.m.Fail(fmt.Errorf("the directory's document %s is damaged: %w", name, err))
 	}
 }

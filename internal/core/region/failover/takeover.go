@@ -102,7 +102,7 @@ func (l *leadership) ordered(actor, reason string, err *pb.Error, reply func(*pb
 	l.directory.Audit(actor, kindFailover, reason)
 	j := l.recordTakeover(l.lease.Standing())
 	if j.stored {
-		reply(l.getOperation(j.record.GetOperation().GetId()))
+		reply(l.Operation(j.record.GetOperation().GetId()))
 	} else {
 		j.callers = append(j.callers, reply)
 	}

@@ -37,6 +37,8 @@ type Order struct {
 	Failback bool
 	// DryRun counts and checks, and changes nothing.
 	DryRun bool
+	// Cancel has the shard refuse the order for good, as invalid, unless it has carried it out.
+	Cancel bool
 	// Since, unless zero, is how the dry run found the shard. It carries the order out only while it remembers every order since.
 	Since Mark
 }

@@ -940,7 +940,9 @@ type Move struct {
 	// Unless zero, the only term in which it may be carried out.
 	Term uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	// With term: the last order that the shard had carried out by this one's dry run, or zero.
-	LastOrder     uint64 `protobuf:"fixed64,7,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
+	LastOrder uint64 `protobuf:"fixed64,7,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
+	// The shard is never to carry the order out, unless it has already.
+	Cancel        bool `protobuf:"varint,8,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1024,13 @@ func (x *Move) GetLastOrder() uint64 {
 		return x.LastOrder
 	}
 	return 0
+}
+
+func (x *Move) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
 }
 
 type Resolve struct {
@@ -3834,9 +3843,11 @@ type OrderRecord struct {
 	Tenants uint64                 `protobuf:"varint,2,opt,name=tenants,proto3" json:"tenants,omitempty"`
 	Offset  uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The term of the entry at that offset, how many tenants it gave the other region, and the first few of them.
-	Term          uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	GivenUp       uint64   `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
-	Names         []string `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`
+	Term    uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	GivenUp uint64   `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	Names   []string `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`
+	// It was not carried out, and must never be.
+	Cancelled     bool `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3911,6 +3922,13 @@ func (x *OrderRecord) GetNames() []string {
 		return x.Names
 	}
 	return nil
+}
+
+func (x *OrderRecord) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
 }
 
 type Milestone struct {
@@ -4216,7 +4234,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0eabove_stranded\x18x \x01(\bR\raboveStranded\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
-	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\xc3\x01\n" +
+	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\xdb\x01\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
@@ -4225,7 +4243,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"last_order\x18\a \x01(\x06R\tlastOrder\"}\n" +
+	"last_order\x18\a \x01(\x06R\tlastOrder\x12\x16\n" +
+	"\x06cancel\x18\b \x01(\bR\x06cancel\"}\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
@@ -4498,14 +4517,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12+\n" +
 	"\x04loss\x18\x05 \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12*\n" +
-	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\"\x9a\x01\n" +
+	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\"\xb8\x01\n" +
 	"\vOrderRecord\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bgiven_up\x18\x05 \x01(\x04R\agivenUp\x12\x14\n" +
-	"\x05names\x18\x06 \x03(\tR\x05names\"\xdb\x01\n" +
+	"\x05names\x18\x06 \x03(\tR\x05names\x12\x1c\n" +
+	"\tcancelled\x18\a \x01(\bR\tcancelled\"\xdb\x01\n" +
 	"\tMilestone\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1d\n" +
 	"\n" +
