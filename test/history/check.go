@@ -14,6 +14,8 @@ type checker struct {
 	final   [2]*finalState
 	tenants map[string]*tenant
 	tokens  map[string]*write // of acknowledged and stranded writes
+	// operations is by start.
+	operations []*operation
 	// lossReported says that some takeover has a loss window.
 	lossReported bool
 }
@@ -36,6 +38,7 @@ func Check(h *History) *Report {
 	c.checkLogs()
 	c.checkTakeovers()
 	c.checkCuts()
+	c.gatherOperations()
 
 	c.sortByTenant()
 	// Tenants that the cluster had before the recording are compared between the regions, no more.
@@ -52,7 +55,9 @@ func Check(h *History) *Report {
 		t.checkFencing()
 		t.checkReads()
 		t.checkLinearizable()
+		t.checkOperations()
 	}
+	c.checkFailures()
 	c.Tenants = len(names)
 	slices.SortStableFunc(c.Violations, func(a, b Violation) int { return cmp.Compare(a.Rule, b.Rule) })
 	return c.Report
@@ -82,6 +87,12 @@ func (c *checker) sortByTenant() {
 			if entry.Kind == "write" {
 				t := c.tenant(entry.Tenant)
 				t.logged = append(t.logged, entry)
+			}
+			if entry.Kind == "move" && !entry.Stranded {
+				for _, left := range entry.Tenants {
+					t := c.tenant(left.Name)
+					t.handovers = append(t.handovers, handover{name.origin, left})
+				}
 			}
 		}
 	}

@@ -13,6 +13,7 @@ type tenant struct {
 	info      *pb.Tenant // at the end; nil if it does not exist then
 	calls     []*Call    // by start
 	logged    []*pb.LogEntry
+	handovers []handover
 	ledger    []*pb.StrandedWrite // its writes
 	requests  []*pb.StrandedWrite // those whose outcome is unknown, and which have no place in any order
 	creations []*pb.StrandedWrite // the rest of its items

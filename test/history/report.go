@@ -21,6 +21,7 @@ const (
 	ruleOneWriter   Rule = "P2 an epoch has one writer"
 	ruleFence       Rule = "P2 nothing is acknowledged under an old epoch"
 	ruleEpochHeader Rule = "P2 a write is judged by the epoch it names"
+	ruleOutcome     Rule = "P2 an operation does what it says, once"
 	ruleOrder       Rule = "P3 the order has no gaps and no duplicates"
 	ruleAsked       Rule = "P3 only what a client asked for is applied"
 	ruleOnce        Rule = "P3 a repeat returns the first answer and writes nothing"

@@ -679,6 +679,21 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost"},
 	},
 	{
+		"forget an order that was cancelled",
+		[]edit{{"shard/handover.go", "		return w.cancel(c, m)\n", "		return refused(errCancelled())\n"}},
+		catcher{"internal/core", "TestAMoveThatFailedDoesNotRunAgainOnOldDisks"},
+	},
+	{
+		"call a move done before its shards have answered",
+		[]edit{{"region/failover/move.go", "		l.dispatch(j)\n", "		l.dispatch(j)\n		j.end(stateDone, \"\")\n"}},
+		simulator,
+	},
+	{
+		"call a move failed that its shards carried out",
+		[]edit{{"region/failover/move.go", "		o.Done += tenants\n", "		j.record.Refusal = \"no\"\n"}},
+		simulator,
+	},
+	{
 		"give an empty page for a mark that nobody was asked about",
 		[]edit{{"frontdoor/router/read.go", "	case r.inquireFirst(j, s, response):\n", ""}},
 		catcher{"internal/core", "TestAReaderWhoseMarkIsPastTheEndIsToldThatItsEntriesWereLost"},

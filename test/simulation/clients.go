@@ -79,6 +79,9 @@ func (c *clients) answer(p *process, call *history.Call, response *pb.Response) 
 	if response.GetCommit() != nil && !p.relaying {
 		c.r.noteFirstHand(p, call)
 	}
+	if o := response.GetOperation(); o.GetState() == "running" {
+		c.follow(p.region(), o.CloneVT())
+	}
 	done(call)
 }
 
