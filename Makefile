@@ -78,7 +78,7 @@ processes:
 	go test -race -timeout 120m ./client $$(go list ./test/... | grep -v -e /simulation -e /test/audit -e /test/history)
 
 ## To attack it harder. See docs/testing.md.
-.PHONY: simulate simulate-load torture audit mutants fuzz model schemathesis alerts
+.PHONY: simulate simulate-load torture audit audit-witness audit-two-sites audit-rivals mutants fuzz model schemathesis alerts
 
 # Whole clusters on simulated machines, on every core. SEED replays one run with its logs, and
 # TENANT adds that tenant's timeline.
@@ -107,11 +107,18 @@ torture:
 	go test -count=1 -timeout 0 ./test/bench -run TestRecoveryUnderLoad -v -recovery.writes $(WRITES)
 
 # A second opinion, from a client and a checker that share nothing with the rest. See docs/promises.md.
+# Its stories mostly wait, so three clusters share them.
 audit: BASE_PORT ?= 8100
 audit: build
 	go build -o bin/audit ./test/audit
+	$(MAKE) --keep-going --jobs --output-sync audit-witness audit-two-sites audit-rivals BASE_PORT=$(BASE_PORT)
+
+audit-witness:
 	test/audit/run witness $(BASE_PORT)
-	test/audit/run two-sites $(BASE_PORT)
+audit-two-sites:
+	test/audit/run two-sites $$(($(BASE_PORT) + 1000)) plain_stories
+audit-rivals:
+	test/audit/run two-sites $$(($(BASE_PORT) + 2000)) rival_stories
 
 # Plants one bug at a time, and demands that a test catches each.
 mutants:

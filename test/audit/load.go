@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/url"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,7 +25,7 @@ type buyers struct {
 
 	mu      sync.Mutex
 	tenants []*belief
-	offsets map[string]int
+	places  map[string]bookmark // of the logs' readers, by region and log
 }
 
 type belief struct {
@@ -37,7 +38,7 @@ type belief struct {
 }
 
 func load(stop context.Context, c *client, rate int) (err error) {
-	b := &buyers{client: c, name: fmt.Sprintf("audit-%04x", rand.IntN(1<<16)), offsets: map[string]int{}}
+	b := &buyers{client: c, name: fmt.Sprintf("audit-%04x", rand.IntN(1<<16)), places: map[string]bookmark{}}
 	for i := range firstTenants {
 		name, home := b.fresh(), regions[i%2]
 		if _, err := insist(func() *call { return c.create(home, name, home) }); err != nil {
@@ -194,14 +195,28 @@ func (b *buyers) look(region string, t *belief) {
 	})
 }
 
+// A bookmark is the last offset that a log's reader was given, and the mark that came with it.
+type bookmark struct {
+	offset int
+	mark   string
+}
+
+// follow reads on in a log, by its mark or by its offset alone. A log that has had a possible loss refuses
+// the offset. If it refuses the mark too, the reader starts again.
 func (b *buyers) follow(region, log string) {
-	k, path := call{Region: region, Kind: "log", Subject: log}, "/v1/logs/"+log
-	b.locked(func() { k.Offset = b.offsets[region+log] })
-	if k.Offset > 0 {
-		path += fmt.Sprint("?after=", k.Offset)
+	var at bookmark
+	b.locked(func() { at = b.places[region+log] })
+	k, path := call{Region: region, Kind: "log", Subject: log, Offset: at.offset}, "/v1/logs/"+log
+	if at.offset > 0 && chance(0.75) {
+		k.Mark, path = at.mark, path+"?mark="+url.QueryEscape(at.mark)
+	} else if at.offset > 0 {
+		path += fmt.Sprint("?after=", at.offset)
 	}
-	if items := b.send(k, "GET", path, "").answer().Items; len(items) > 0 {
-		b.locked(func() { b.offsets[region+log] = items[len(items)-1].Offset })
+	switch a := b.send(k, "GET", path, "").answer(); {
+	case len(a.Items) > 0:
+		b.locked(func() { b.places[region+log] = bookmark{a.Items[len(a.Items)-1].Offset, a.Mark} })
+	case k.Mark != "" && (a.Code == "lost" || a.Code == "stranded" && !a.Provisional):
+		b.locked(func() { delete(b.places, region+log) })
 	}
 }
 

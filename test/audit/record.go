@@ -30,6 +30,7 @@ type call struct {
 	Tenant  string `json:",omitempty"`
 	Subject string `json:",omitempty"` // the key, log, ledger item or home that it is about
 	After   string `json:",omitempty"`
+	Mark    string `json:",omitempty"`
 	Offset  int    `json:",omitempty"` // the last that a log's reader was given
 	Force   bool   `json:",omitempty"`
 	Write   *write `json:",omitempty"`
@@ -93,7 +94,7 @@ type answer struct {
 	Offset, Cut                       int
 	Stranded, Provisional             bool
 	Items                             []answer
-	Next                              string
+	Next, Mark                        string
 	Ops                               []itemOp
 	Link                              struct {
 		Up      bool
