@@ -146,6 +146,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Doubts from reading](findings/doubts-from-reading.md): six suspicions about restarts and words, the bugs behind them, and two seeds that never recovered
 - [Bugs found on real processes](findings/bugs-found-by-fault-tests.md): and what the tests themselves got wrong
 - [Planted bugs](findings/planted-bugs.md): whether the tests can fail, and the nine that they first missed
+- [Loose ends of the gateway, of guards and of reads in a cut](findings/loose-ends-checks.md): what was known only by reading, and is no bug or cannot be mended
 - [An outside audit](findings/an-outside-audit.md): a second checker, written from the documents alone, and what it found
 
 ## Bugs
@@ -227,6 +228,8 @@ what that cost and which test shows it.
 - [72. A cut leaves a tenant that is being moved with no writer](bugs/72-a-cut-leaves-a-moving-tenant-with-no-writer.md)
 - [73. A restart of the process after a torn write voided `vouch-after`](bugs/73-a-restart-after-a-torn-write-voided-the-standing-word.md)
 - [74. A reader whose mark is past the end of a log is not told of a loss](bugs/74-a-logs-reader-is-not-told-of-a-loss.md)
+- [77. A move that had failed ran again](bugs/77-a-failed-move-ran-again.md)
+- [78. A gateway cut a digest off after 10 s](bugs/78-a-gateway-cut-a-digest-off.md)
 
 ## Old words and new
 
