@@ -684,8 +684,8 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAMoveThatFailedDoesNotRunAgainOnOldDisks"},
 	},
 	{
-		"call a move done before its shards have answered",
-		[]edit{{"region/failover/move.go", "		l.dispatch(j)\n", "		l.dispatch(j)\n		j.end(stateDone, \"\")\n"}},
+		"call a move done that left a tenant behind",
+		[]edit{{"region/failover/move.go", "j.tenants[shard],\n", "j.tenants[shard][min(1, len(j.tenants[shard])):],\n"}},
 		simulator,
 	},
 	{
