@@ -3,12 +3,14 @@ package simulation
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/lease"
-	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
@@ -87,8 +89,8 @@ func (r *run) anyNode(region pb.Region, matches func(*process) bool) bool {
 	return slices.ContainsFunc(r.running(region), matches)
 }
 
-// hiccup stops the region, or two of its machines, and returns when that is over. Only if the two lose power is there any doubt about
-// the disks, and only then does an operator step in.
+// hiccup stops the region, or two of its machines, and returns when that is over. There is doubt only about a group
+// that has a replica on each of two machines that lose power, and only then may an operator step in.
 func (f *fault) hiccup() {
 	victims, powerLoss := f.nodes[f.region], false
 	if f.chance(0.5) {
@@ -102,6 +104,10 @@ func (f *fault) hiccup() {
 	}
 	f.lasts = between(f.rand, 0, 12*time.Second)
 	f.note(f.kind, f.region.Name(), "machines", len(victims), "frozen", frozen, "power_loss", powerLoss && !frozen)
+	var doubted []replica.GroupID
+	if powerLoss && !frozen {
+		doubted = sharedGroups(victims[0], victims[1])
+	}
 	for _, p := range victims {
 		stop(p)
 	}
@@ -109,25 +115,65 @@ func (f *fault) hiccup() {
 	for _, p := range victims {
 		restart(p)
 	}
-	f.await("the end of a hiccup", func() error {
-		switch {
-		case !powerLoss || frozen:
-		case len(f.running(f.region)) < len(f.nodes[f.region]):
-			return errors.New("a machine has yet to boot")
-		case !f.waitsForConfirmation():
-		case f.anyNode(f.region.Other(), f.rules):
-			return nil // It has been taken over, so no word is true, and none is needed.
-		default:
-			return errors.New(f.clients.record(f.clients.ask(f.region, vouchFor("region"))).String())
-		}
-		return f.ready(f.running(f.region))
-	})
+	if len(doubted) > 0 && !f.vouchForDoubted(doubted) {
+		return
+	}
+	f.await("the end of a hiccup", func() error { return f.ready(f.running(f.region)) })
 	f.world.Run(time.Second) // a node that lost power has then armed its watermark
 }
 
-func (f *fault) waitsForConfirmation() bool {
-	return f.anyNode(f.region, func(p *process) bool { return p.core.Vitals().Standing.Waiting }) ||
-		f.anyReplica(f.region, func(s *shard.Shard) bool { return s.ShardState().Waiting })
+// sharedGroups returns the groups of which both nodes have a replica.
+func sharedGroups(a, b *process) (shared []replica.GroupID) {
+	others := b.core.Vitals().Replicas
+	for _, one := range a.core.Vitals().Replicas {
+		if slices.ContainsFunc(others, func(other replica.ReplicaReport) bool { return other.ID == one.ID }) {
+			shared = append(shared, one.ID)
+		}
+	}
+	return shared
+}
+
+// vouchForDoubted gives one word for the region, if the status asks for it. No group may need it but those in doubt.
+// It reports whether the region must then go on. One that was taken over need not, since no word is true for it.
+func (f *fault) vouchForDoubted(doubted []replica.GroupID) bool {
+	const settled = 3 * time.Second // by when every group has a leader, and a wait that needs no word has ended
+	f.world.Run(settled)
+	waiting := f.waitingGroups()
+	switch {
+	case len(waiting) == 0:
+		return true
+	case f.anyNode(f.region.Other(), f.rules):
+		return false
+	case slices.ContainsFunc(waiting, func(id replica.GroupID) bool { return !slices.Contains(doubted, id) }):
+		f.failf("groups %v wait to be confirmed, though only %v lost the power of two machines", waiting, doubted)
+	}
+	status := f.clients.ask(f.region, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}})
+	if !strings.Contains(strings.Join(status.Response.GetStatus().GetAlarms(), "\n"), "see `homeport vouch`") {
+		f.failf("groups %v wait for a word that the status does not ask for: %v", waiting, status)
+	}
+	word := f.clients.record(f.clients.ask(f.region, vouchFor("region")))
+	f.log.Warn("ORDER", "call", word)
+	takenOver := false
+	f.await("the end of the wait", func() error {
+		if takenOver = f.anyNode(f.region.Other(), f.rules); !takenOver && len(f.waitingGroups()) > 0 {
+			return fmt.Errorf("groups %v wait after %v", f.waitingGroups(), word)
+		}
+		return nil
+	})
+	return !takenOver
+}
+
+// waitingGroups returns those of the region's groups that wait to be confirmed.
+func (f *fault) waitingGroups() (waiting []replica.GroupID) {
+	for _, s := range f.replicas(f.region) {
+		if s.ShardState().GetWaiting() {
+			waiting = append(waiting, replica.GroupID(s.ID))
+		}
+	}
+	if f.anyNode(f.region, func(p *process) bool { return p.core.Vitals().Standing.Waiting }) {
+		waiting = append(waiting, replica.DirectoryGroup)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(waiting)))
 }
 
 // hiccupsAlone demands that a survivor goes on with no operator, after a hiccup before its takeover or after it.
