@@ -230,6 +230,7 @@ what that cost and which test shows it.
 - [74. A reader whose mark is past the end of a log is not told of a loss](bugs/74-a-logs-reader-is-not-told-of-a-loss.md)
 - [77. A move that had failed ran again](bugs/77-a-failed-move-ran-again.md)
 - [78. A gateway cut a digest off after 10 s](bugs/78-a-gateway-cut-a-digest-off.md)
+- [76. A discard's actor was read from a reused buffer, and the regions never agreed again](bugs/76-a-discards-actor-was-read-from-a-reused-buffer.md)
 
 ## Old words and new
 

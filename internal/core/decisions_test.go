@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -207,4 +209,39 @@ func TestStrandedQuotasAreMadeAgainForMoreTenantsThanATakeoverNames(t *testing.T
 	for i := range quotas {
 		equal(c, "the quota", c.tenant(east, fmt.Sprint("shop-", i)).GetMaxBytes(), 10)
 	}
+}
+
+// West takes over in turn before East has heard of its stranded discard. So West finds that itself, as it goes through its ledger.
+func TestAStrandedDiscardThatIsFoundInTheLedgerKeepsItsActor(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.strand("acme", put("acme", "refund", "100", ""))
+	c.bringBack(east)
+	c.cut()
+	c.expect(pb.Code_CODE_UNAVAILABLE, west, resolve(c.ledger(west)[0].Id, true))
+	for _, n := range c.nodes[west] {
+		n.crash()
+	}
+	c.awaitOwner("acme", east)
+	c.heal()
+	c.start(west)
+	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	undone := func() bool {
+		for s := range c.nodes[west][0].core.Replicas {
+			if a := s.ShardState(); s.ID == pb.ShardOf("acme", 2) && len(a.GetOutbox().GetStrandings()) > 0 && a.Phase == ownership.Phase_PHASE_SOUND {
+				return true
+			}
+		}
+		return false
+	}
+	if !c.RunUntil(time.Minute, undone) {
+		t.Fatal("West never undid the discard")
+	}
+	c.kill(east)
+	c.Run(10 * time.Second)
+	c.must(west, confirmDown(east))
+	c.eventually("West has taken over", func() bool { return c.do(west, put("acme", "other", "1", "")).GetError() == nil })
+	c.bringBack(east)
+	c.eventually("the discard is made again", func() bool { return c.outline() == "discarded" })
+	equal(c, "who discarded it", c.ledger(west)[0].ResolvedBy, "test")
 }

@@ -216,6 +216,11 @@ var mutants = []mutant{
 		catcher{"internal/core/shard", "TestEarlierTermsAreMatchedWithTheirRetriesInBoundedSteps"},
 	},
 	{
+		"keep a name that a scan has only lent",
+		[]edit{{"shard/ledger.go", "strings.Clone(*by)", "*by"}},
+		catcher{"internal/core", "TestAStrandedDiscardThatIsFoundInTheLedgerKeepsItsActor"},
+	},
+	{
 		"give one span to the writes before and after old disks",
 		[]edit{{"shard/commit.go", "Span: p.Incarnation + ", "Span: "}},
 		catcher{"internal/core", "TestAClientCanTellTheWritesBeforeOldDisksFromThoseAfter"},

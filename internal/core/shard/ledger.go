@@ -200,7 +200,7 @@ func (l *ledger) noteIfDecided(c *change, f *filing, item *shardpb.Item) {
 	} else if original := c.discardedOriginal(item); original != nil {
 		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: original.ResolvedBy})
 	} else if by := cmp.Or(item.StrandedDiscardBy, c.original(item).StrandedDiscardBy); by != nil {
-		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: *by})
+		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: strings.Clone(*by)}) // a scan may have lent the item
 	}
 }
 

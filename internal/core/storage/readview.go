@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"testing"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/core/storage/segments"
@@ -65,6 +66,9 @@ func (s *Space) scan(at progress, start, end []byte, visit func(key, value []byt
 
 // merge visits the memtables' keys and the saved ones, in order.
 func (m readView) merge(saved *segments.Iterator, start, end []byte, visit func(key, value []byte) bool) error {
+	if testing.Testing() {
+		visit = spoiling(visit)
+	}
 	cursors := make([]*cursor, len(m.memtables))
 	for i := range m.memtables {
 		cursors[i] = m.memtables[i].order.within(start, end)
@@ -89,6 +93,20 @@ func (m readView) merge(saved *segments.Iterator, start, end []byte, visit func(
 			more = saved.Next()
 		}
 		changed = takeLeast(cursors)
+	}
+}
+
+// spoiling lends visit a copy of each key and value, and writes over it afterwards. The store does that only to saved
+// keys, and only now and then, so a caller that keeps what it was lent would pass most tests.
+func spoiling(visit func(key, value []byte) bool) func(key, value []byte) bool {
+	var lent []byte
+	return func(key, value []byte) bool {
+		lent = append(append(lent[:0], key...), value...)
+		more := visit(lent[:len(key):len(key)], lent[len(key):len(lent):len(lent)])
+		for i := range lent {
+			lent[i] = '?'
+		}
+		return more
 	}
 }
 
