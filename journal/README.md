@@ -148,6 +148,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Planted bugs](findings/planted-bugs.md): whether the tests can fail, and the nine that they first missed
 - [Loose ends of the gateway, of guards and of reads in a cut](findings/loose-ends-checks.md): what was known only by reading, and is no bug or cannot be mended
 - [An outside audit](findings/an-outside-audit.md): a second checker, written from the documents alone, and what it found
+- [The checker's allowances, looked at again](findings/loose-ends-sweep.md): one that is gone, four that stay and why, and when the simulator's operator may vouch
 
 ## Bugs
 

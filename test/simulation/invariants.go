@@ -129,20 +129,15 @@ func (f *fences) forgetTakeovers(region pb.Region) {
 // checkFences checks that no stranded write was acknowledged once its takeover was in effect. An answer
 // that another node passed on may have been on its way for any time, so those prove nothing.
 func (r *run) checkFences() {
-	strandedIn, listed := map[string]uint64{}, map[string]*history.Call{}
+	strandedIn := map[string]uint64{}
 	for _, call := range r.history.Calls {
 		for _, item := range call.Response.GetListStranded().GetItems() {
-			strandedIn[item.Token], listed[item.Token] = item.Term, call
+			strandedIn[item.Token] = item.Term
 		}
 	}
 	for _, ack := range r.firstHand {
 		call := ack.Call
-		token := call.Response.GetCommit().GetToken()
-		taker := ownership.OwnerOf(call.Response.GetCommit().GetEpoch()).Other()
-		if last := listed[token]; last != nil && r.disksLostBetween(taker, last.End, call.Start) {
-			continue // the takeover that had stranded it was lost, and no ledger has listed it since
-		}
-		t := takeover{call.Region, strandedIn[token]}
+		t := takeover{call.Region, strandedIn[call.Response.GetCommit().GetToken()]}
 		if oldLeaseExpired := r.oldLeaseExpired[t]; oldLeaseExpired != 0 && call.End > oldLeaseExpired && !r.excused(call.End) && !r.byLaterRival(call, oldLeaseExpired) && !r.byLaterRound(ack, t) {
 			r.failf("a write was acknowledged after the takeover that stranded it, which took effect at %v: %v", oldLeaseExpired, call)
 		}
@@ -192,12 +187,6 @@ func (r *run) firstSent(call *history.Call) time.Duration {
 		}
 	}
 	return first
-}
-
-func (r *run) disksLostBetween(region pb.Region, from, to time.Duration) bool {
-	return slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool {
-		return f.Kind == history.LostDisks && f.Target == region.Name() && from < f.Start && f.Start < to
-	})
 }
 
 // byLaterRival reports whether the region that answered a call had itself taken over since the other last did, and

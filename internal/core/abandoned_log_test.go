@@ -1,0 +1,33 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+)
+
+// This is why the checker has yetToGiveWay. Every word is true, and East cannot know that West has abandoned its log.
+func TestALaterRivalRepeatsAnAnswerAndThenGivesWayToAnAbandonedLog(t *testing.T) {
+	c := newCluster(t, tinyBudget, func(c *core.Config) { c.Shards = 1 })
+	c.create("acme", east)
+	c.cut()
+	write := put("acme", "order", "1", "key")
+	first := c.must(east, write).GetCommit()
+	for _, n := range c.nodes[east] {
+		n.crash()
+	}
+	c.awaitOwner("acme", west)
+	c.putFiller(west, 100)
+	c.Run(10 * time.Second)
+
+	c.kill(west)
+	c.start(east)
+	c.Run(10 * time.Second)
+	c.must(east, confirmDown(west))
+	c.eventually("East repeats its answer", func() bool { return c.do(east, write).GetCommit().GetToken() == first.Token })
+
+	c.bringBack(west)
+	equal(c, "the ledger's item", c.ledger(west)[0].Token, first.Token)
+	equal(c, "the record", c.document("acme", "order"), "")
+}

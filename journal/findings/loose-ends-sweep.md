@@ -1,0 +1,45 @@
+# The checker's allowances, and the simulator's operator, looked at again
+
+Each of these was added after a seed had failed, and no kept seed needed them any more. An allowance that outlives its reason hides bugs, so each was argued afresh against the present protocol.
+Sweeps were also run with all five switched off. One is gone, and four stay.
+
+## Gone: a write that a lost takeover had stranded
+
+The check of fences passed over an answer if the ledger had listed its write, the survivor had then lost its disks, and no ledger had listed it since (`disksLostBetween`).
+The check forgets a survivor's takeovers with its disks. So that mattered only if the survivor later took over again under the same number, with the write in force.
+
+A ledger lists a write only once its own shard has adopted the takeover's term, and a takeover is now counted from the highest term that any shard is known to have. The write cannot reach the survivor before that is known.
+So the number is not used again, and if it ever is, the check should say so.
+
+## Stays: the later rival repeats an answer, and then gives way (`yetToGiveWay`)
+
+1. East acknowledges a write that does not cross the link, and dies. West takes over, and abandons its log.
+2. West dies. East returns and takes over on a true word. The write is in its records, so it answers a retry as before.
+3. West returns. Its records are the only copy of what it trimmed, so East gives way, and the write goes to the ledger.
+
+At step 2 East sees just what it would see if West had kept its log, when the write would stand. To refuse the retry it would have to refuse the failover.
+The allowance ends once West has acknowledged another write. `TestALaterRivalRepeatsAnAnswerAndThenGivesWayToAnAbandonedLog` tells the story, and seed 71000195 failed without the allowance.
+
+## Stays: old disks bring back a first attempt (`oldDisksMayRevive`)
+
+A leader that is cut off appends a write, and its successor acknowledges the retry. The whole region then comes back on disks from between the two, and commits the first attempt.
+Those disks are exactly what a power loss at that moment would have left. Nobody can tell then whether the first attempt was acknowledged, so it must be kept. [A seed has shown this](four-loose-ends.md#a-lost-write-and-its-first-attempt).
+
+The allowance lets one write survive for one idempotency key, and only if every known write under that key was lost, and its region's disks were rolled back after it was sent.
+
+## Stays: a later round of the same term (`byLaterRound`)
+
+The ledger shows only a term's number. A write that is acknowledged after a rejoin, and salvaged in a later re-seed of its shard, is listed under the number of the takeover that came before it.
+That takeover did not strand it, so the fence was not broken. The check demands that the write was first sent after the rejoin, and that the round began after the answer and before any listing.
+`TestOnlyALaterRoundExplainsAWriteThatIsStrandedInItsOwnTerm` has nine cases that it must refuse. It could go only if the ledger showed rounds.
+
+## Stays: lag is judged by the whole call
+
+A status claims that its region had the other's writes at some time during the call. A replica that is held by damage goes back to its last checkpoint, so it may have a write in the middle of a call and at neither end.
+With damaged disks the check therefore also looks every 20 ms. It counts only what it has seen a replica hold, so it adds no tolerance.
+
+## The word after a hiccup
+
+When two machines lost power in a cut, or with the other region dead, the simulator's operator vouched twice a second for as long as anything waited. That would have hidden a wait that must end by itself, or a word that did not work.
+
+A wait is now allowed only for a group that had a replica on both machines. For any other group this was one machine's failure. The status must ask for the word, the operator gives it once, after three seconds, and that must be enough.
