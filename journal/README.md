@@ -232,6 +232,7 @@ what that cost and which test shows it.
 - [77. A move that had failed ran again](bugs/77-a-failed-move-ran-again.md)
 - [78. A gateway cut a digest off after 10 s](bugs/78-a-gateway-cut-a-digest-off.md)
 - [76. A discard's actor was read from a reused buffer, and the regions never agreed again](bugs/76-a-discards-actor-was-read-from-a-reused-buffer.md)
+- [75. A replaced leader told the other region that it had every revocation](bugs/75-a-replaced-leader-ended-a-catch-up.md)
 
 ## Old words and new
 

@@ -192,3 +192,31 @@ func TestAnEarlierVouchDoesNotCoverALaterAbsence(t *testing.T) {
 	c.start(east)
 	c.watchCredentials(c.nodes[east], 20*time.Second)
 }
+
+// West's directory has replaced its leader, which was frozen, and has recorded a revocation. That leader wakes
+// as East is catching up, and is the only node of West that East hears on the subject.
+func TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp(t *testing.T) {
+	c := withCredentials(t, 3)
+	old, replaced := c.disks(east), c.leader(west, replica.DirectoryGroup)
+	replaced.machine.Pause()
+	c.Run(10 * time.Second)
+	c.poll(east, revokeCredential("stolen"), func(r *pb.Response) bool { return r.GetDone() != nil && !r.GetDone().Provisional })
+
+	var aboutCredentials bool
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		aboutCredentials = topic == machine.TopicTopology
+	}
+	c.Blocked = func(from, to machine.Peer) bool {
+		if from.Site == to.Site {
+			return from != to && (from == replaced.peer || to == replaced.peer)
+		}
+		return aboutCredentials && from.Site == replaced.peer.Site && from != replaced.peer
+	}
+	c.restartWith(east, old)
+	c.watchCredentials(c.nodes[east], 5*time.Second)
+	replaced.machine.Resume()
+	c.watchCredentials(c.nodes[east], 10*time.Second)
+	c.heal()
+	c.watchCredentials(c.nodes[east], 10*time.Second)
+	c.expectVerdict(c.nodes[east], "good", "honoured")
+}

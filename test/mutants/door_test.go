@@ -27,6 +27,11 @@ var doorMutants = []mutant{
 		[]edit{{"shard/undelivered.go", "u.bytes += int64(result.WrittenBytes)", ""}},
 		catcher{"internal/core", "TestATenantWithAQuotaCannotFillTheDisksDuringACut"},
 	},
+	{
+		"door: answer a catch-up on credentials though the barrier failed",
+		[]edit{{"region/directory/credential_lease.go", "if err == nil && st.current() && (st.publishedAll()", "if (st.publishedAll()"}},
+		catcher{"internal/core", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

@@ -23,6 +23,7 @@ import (
 //  5. A controller renews nothing while it knows of a revocation that it has not committed. A barrier needs no disk, so
 //     it would otherwise go on granting for as long as its disks hang.
 //  6. A directory that may have forgotten revocations grants nothing until it has recorded that it has caught up.
+//  7. Only a controller that has passed a barrier since it was asked tells the other region that it has caught up.
 
 // caughtUpName names the document that has the nonce of the last restart after which the directory caught up on credentials.
 const caughtUpName = "credentials/caught-up"
@@ -47,6 +48,8 @@ type catchUp struct {
 	// nonce goes out with each pull. An answer that repeats it is no older than this attempt.
 	nonce    uint64
 	answered bool
+	// told is the list of that answer. The feed will not do, since a replaced controller can take it back.
+	told []*credential
 }
 
 // spreading is a committed change of credentials that some node may not have yet.
@@ -141,7 +144,7 @@ func (st *controller) renewCredentialLease(asked machine.Instant) {
 // or for an operator's word. That its lease record was confirmed says nothing of its credentials.
 func (st *controller) caughtUp(now machine.Instant) bool {
 	c := st.grantor.catchUp
-	if !st.census.over || !isEmpty(st.mergeCredentials()) {
+	if !st.census.over || !isEmpty(st.mergeCredentials()) || len(newer(st.clusterMap().Credentials, c.told)) > 0 {
 		return false
 	}
 	alone, vouched := st.alone()
@@ -193,12 +196,14 @@ func (st *controller) publishedAll() bool {
 	return st.published && st.near.clusterMap.Version == st.clusterMap().Version
 }
 
-// nonceFor returns what to answer to a pull's nonce. A region that was never founded has revoked nothing.
-func (s *Service) nonceFor(asked uint64) uint64 {
-	if st := s.controller; st != nil && (st.publishedAll() || len(st.clusterMap().Groups) == 0 && st.census.remembered == 0) {
-		return asked
-	}
-	return 0
+// answerCatchUp repeats a pull's nonce, with what has changed since an edition. It needs a barrier: a controller that was replaced,
+// and does not know it yet, lacks what its successor has revoked. A region that was never founded has revoked nothing.
+func (st *controller) answerCatchUp(to machine.Peer, edition, nonce uint64) {
+	st.Barrier(func(err error) {
+		if err == nil && st.current() && (st.publishedAll() || len(st.clusterMap().Groups) == 0 && st.census.remembered == 0) {
+			st.offer(to, edition, nonce)
+		}
+	})
 }
 
 // spread calls done once no node can judge a caller by an older cluster map than the committed one.

@@ -99,7 +99,10 @@ func (s *Service) receiveRemote(from machine.Sender, e *directorypb.Exchange) {
 	st := s.controller
 	if e.Pull != nil {
 		s.pulledAt = s.m.Now()
-		s.offer(from.Peer, *e.Pull, s.nonceFor(e.Nonce))
+		s.offer(from.Peer, *e.Pull, 0)
+		if st != nil && e.Nonce != 0 {
+			st.answerCatchUp(from.Peer, s.near.edition, e.Nonce)
+		}
 	}
 	switch {
 	case st == nil:
@@ -127,7 +130,7 @@ func (st *controller) offered(from machine.Peer, e *directorypb.Exchange) {
 	before := st.remote.edition
 	st.remote.follow(e.Deltas)
 	if c := st.grantor.catchUp; c != nil && e.Nonce == c.nonce && (e.Edition == st.remote.edition || e.Edition == 0) {
-		c.answered = true
+		c.answered, c.told = true, st.remote.clusterMap.Credentials
 	}
 	if st.remote.edition != before {
 		st.stale, st.unplanned = true, true
