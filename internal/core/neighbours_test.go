@@ -11,8 +11,8 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // A leader lets two large commits in, and then a flood of reads takes all that it may, which leaves their tenant over its share.
@@ -209,7 +209,6 @@ func TestABusyTenantWithAQuotaWritesThroughACut(t *testing.T) {
 }
 
 func TestATenantWithNoQuotaCannotFillTheDisksDuringACut(t *testing.T) {
-	knownissue.Expect(t, 68, "a tenant that holds one record has put")
 	const recordBytes, room = 700_000, 16 << 20
 	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
 	c.create("mallory", east)
@@ -219,4 +218,64 @@ func TestATenantWithNoQuotaCannotFillTheDisksDuringACut(t *testing.T) {
 	if most := room / recordBytes; c.overwrite("mallory", c.noise(recordBytes), most, time.Second) == most {
 		t.Errorf("a tenant that holds one record has put %d MiB in the outbox, which is all the room that its neighbours had", room>>20)
 	}
+}
+
+// The disks report less room as the tenant writes, as real ones do. Those of the followers may be the fuller.
+func TestATenantWithNoQuotaLeavesRoomForItsNeighbours(t *testing.T) {
+	const recordBytes, room, least = 300_000, 24 << 20, 8 << 30 / 16
+	for name, story := range map[string]struct {
+		cut        bool
+		leaderMore uint64
+		refusal    pb.Code
+	}{
+		"overwriting in a cut":                           {true, 0, pb.Code_CODE_OVERLOADED},
+		"overwriting in a cut, at a roomier leader":      {true, 1 << 30, pb.Code_CODE_OVERLOADED},
+		"adding records":                                 {false, 0, pb.Code_CODE_DISK_FULL},
+		"adding records, at a leader that has more room": {false, 1 << 30, pb.Code_CODE_DISK_FULL},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+			c.create("mallory", east)
+			c.create("shop", east)
+			leader, followers := c.leaderOf(east, "shop")
+			if story.cut {
+				c.cut()
+			}
+			var refusal *pb.Error
+			key, written := "k", 0
+			for ; refusal == nil; written++ {
+				free := uint64(least + room - 2*written*recordBytes)
+				leader.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: free + story.leaderMore, TotalBytes: 8 << 30})
+				for _, n := range followers {
+					n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: free, TotalBytes: 8 << 30})
+				}
+				c.Run(time.Second)
+				if !story.cut {
+					key = fmt.Sprint(written)
+				}
+				refusal = c.do(east, put("mallory", key, c.noise(recordBytes), "")).GetError()
+			}
+			if refusal.Code != story.refusal || refusal.OutcomeUnknown || 2*written*recordBytes < room/2 {
+				t.Errorf("write %d got %v", written, refusal)
+			}
+			c.Run(3 * time.Second)
+			c.must(east, put("shop", "k", c.noise(recordBytes), ""))
+			if !story.cut {
+				c.must(east, put("mallory", "0", "", ""))
+				c.must(east, setQuota("mallory", new(uint64(1<<30))))
+				c.must(east, put("mallory", "0", "1", ""))
+			}
+		})
+	}
+}
+
+// It writes faster than a tenant with a quota may, and more than that may at once.
+func TestATenantWithNoQuotaIsLoadedAtAnySpeedDuringACut(t *testing.T) {
+	const recordBytes = 700_000
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("shop", east)
+	c.leaveRoom(east, 4<<30)
+	c.cut()
+	most := limits.UndeliveredBytes / recordBytes
+	equal(c, "the writes that are accepted", c.overwrite("shop", c.noise(recordBytes), most, 0), most)
 }

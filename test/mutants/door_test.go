@@ -32,6 +32,11 @@ var doorMutants = []mutant{
 		[]edit{{"region/directory/credential_lease.go", "if err == nil && st.current() && (st.publishedAll()", "if (st.publishedAll()"}},
 		catcher{"internal/core", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},
 	},
+	{
+		"door: let a tenant with no quota take the last of the room",
+		[]edit{{"shard/undelivered.go", "room < min(t.size.bytes/2, kept)", "room < -kept"}},
+		catcher{"internal/core", "TestATenantWithNoQuotaLeavesRoomForItsNeighbours"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

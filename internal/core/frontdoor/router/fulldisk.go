@@ -36,10 +36,10 @@ func (w *writer) lackOfRoom(j *job, s *shard.Shard) (why *pb.Error, passing bool
 	case w.m.Now() < w.nextDelete || space.Room.Deletes < 0:
 		return pb.Errorf(pb.Code_CODE_OVERLOADED, "node %s is freeing the room of earlier deletes; wait a second and try again", space.Node), true
 	}
-	if j.repeats {
+	if j.repeats || request.GetCommit() == nil {
 		return nil, false
 	}
-	return s.TooMuchUndelivered(request.GetCommit().GetTenant()), false
+	return s.OverItsShare(request.GetCommit()), false
 }
 
 // takeRoom charges a write that is being proposed for the most that it can replace, if the disk is full. The

@@ -35,6 +35,7 @@ type peer struct {
 	hearsUs    bool
 	stalled    bool
 	turnaround time.Duration
+	room       int64 // for clients' writes
 	handicaps  map[GroupID]*replicapb.Handicap
 	standings  standings
 	changedAt  ticks // when it last came up or went down
@@ -121,7 +122,7 @@ func (p *peer) heartbeat() {
 	}
 	heartbeat := &replicapb.NodeHeartbeat{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
 	heartbeat.TurnaroundUs, heartbeat.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
-	heartbeat.Clock = int64(h.m.Now())
+	heartbeat.Clock, heartbeat.RoomForWrites = int64(h.m.Now()), h.pressure.Load().MeasuredRoom().Writes
 	heartbeat.Disk, heartbeat.PeerDisks = h.disksToTell()
 	if p.heard && !p.clogged {
 		heartbeat.Hears, heartbeat.Echo, heartbeat.Standings = p.bootID, int64(p.standings.clock), h.standingsFor(p)
@@ -150,7 +151,7 @@ func (h *Host) receiveNodeHeartbeat(from machine.Sender, body []byte) {
 	p.turnaround = time.Duration(heartbeat.TurnaroundUs) * time.Microsecond
 	p.hearHandicaps(heartbeat.Handicaps)
 	p.hearStandings(&heartbeat)
-	p.address, p.stalled = from.Peer, heartbeat.Stalled
+	p.address, p.stalled, p.room = from.Peer, heartbeat.Stalled, heartbeat.RoomForWrites
 
 	wasSilent := !p.heard
 	p.noteMessage(h.now)

@@ -62,8 +62,8 @@ type Space struct {
 	Measured, Room Room
 }
 
-// Space is that of the leader's own disk, or of its roomiest follower's if that has less. A follower takes whatever it is sent, and
-// stops when its disk is full. The group can spare one, but not its majority.
+// Space is that of the leader's own disk, or of its roomiest follower's if that has less. A follower whose disk is full
+// falls behind. The group can spare one, but not its majority.
 func (g *Group) Space() Space {
 	h := g.host
 	pressure := h.pressure.Load()
@@ -89,4 +89,20 @@ func (g *Group) Space() Space {
 		return Room{Writes: min(r.Writes, 0), Deletes: min(r.Deletes, declared.RoomForDeletes), Inbox: min(r.Inbox, declared.RoomForInbox)}
 	}
 	return Space{Node: space.Node, Full: true, Measured: lessen(space.Measured), Room: lessen(space.Room)}
+}
+
+// SharedRoom returns how many more bytes of writes the leader and its roomiest follower were both measured to have room for.
+// Once that is gone, every tenant's puts are refused. It also returns how much of the end of that room is kept for small tenants.
+func (g *Group) SharedRoom() (room, kept int64) {
+	h := g.host
+	pressure, followers := h.pressure.Load(), int64(math.MinInt64)
+	for _, node := range g.membership().GetVoters() {
+		if p := h.peers[raftID(node)]; p != nil && p.up() {
+			followers = max(followers, p.room)
+		}
+	}
+	if room = pressure.MeasuredRoom().Writes; followers != math.MinInt64 {
+		room = min(room, followers)
+	}
+	return room, int64(leastFreeBytes(pressure.DiskTotal))
 }

@@ -905,7 +905,9 @@ type NodeHeartbeat struct {
 	Disk      *Disk   `protobuf:"bytes,30,opt,name=disk,proto3" json:"disk,omitempty"`
 	PeerDisks []*Disk `protobuf:"bytes,31,rep,name=peer_disks,json=peerDisks,proto3" json:"peer_disks,omitempty"`
 	// This only answers a heartbeat from an earlier disk than the latest, and has nothing but peer_disks and that boot.
-	Refusal       bool `protobuf:"varint,32,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal bool `protobuf:"varint,32,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// How many more bytes of clients' writes the sender's disk can take, as last measured.
+	RoomForWrites int64 `protobuf:"zigzag64,40,opt,name=room_for_writes,json=roomForWrites,proto3" json:"room_for_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1024,13 @@ func (x *NodeHeartbeat) GetRefusal() bool {
 		return x.Refusal
 	}
 	return false
+}
+
+func (x *NodeHeartbeat) GetRoomForWrites() int64 {
+	if x != nil {
+		return x.RoomForWrites
+	}
+	return 0
 }
 
 // Disk is the ID under which a disk stands for a node. The later of two has the higher generation, or else the higher name.
@@ -2634,7 +2643,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\fforked_since\x18G \x01(\aH\x00R\vforkedSince\x88\x01\x01\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedB\x0f\n" +
-	"\r_forked_sinceJ\x04\b)\x10*\"\xb3\x03\n" +
+	"\r_forked_sinceJ\x04\b)\x10*\"\xdb\x03\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -2648,7 +2657,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04disk\x18\x1e \x01(\v2\x16.homeport.replica.DiskR\x04disk\x125\n" +
 	"\n" +
 	"peer_disks\x18\x1f \x03(\v2\x16.homeport.replica.DiskR\tpeerDisks\x12\x18\n" +
-	"\arefusal\x18  \x01(\bR\arefusal\"d\n" +
+	"\arefusal\x18  \x01(\bR\arefusal\x12&\n" +
+	"\x0froom_for_writes\x18( \x01(\x12R\rroomForWrites\"d\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1e\n" +
 	"\n" +

@@ -273,6 +273,7 @@ func (m *NodeHeartbeat) CloneVT() *NodeHeartbeat {
 	r.Echo = m.Echo
 	r.Disk = m.Disk.CloneVT()
 	r.Refusal = m.Refusal
+	r.RoomForWrites = m.RoomForWrites
 	if rhs := m.Handicaps; rhs != nil {
 		tmpContainer := make([]*Handicap, len(rhs))
 		for k, v := range rhs {
@@ -1599,6 +1600,13 @@ func (m *NodeHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RoomForWrites != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.RoomForWrites)<<1)^uint64((m.RoomForWrites>>63))))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Refusal {
 		i--
@@ -3466,6 +3474,9 @@ func (m *NodeHeartbeat) SizeVT() (n int) {
 	}
 	if m.Refusal {
 		n += 3
+	}
+	if m.RoomForWrites != 0 {
+		n += 2 + protohelpers.SizeOfZigzag(uint64(m.RoomForWrites))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6248,6 +6259,27 @@ func (m *NodeHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refusal = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoomForWrites", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.RoomForWrites = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
