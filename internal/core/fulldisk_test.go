@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -200,7 +199,6 @@ func TestTheRepeatOfAWriteIsNeverCalledNotAppliedForWantOfRoom(t *testing.T) {
 
 // The other two rightly go on taking writes. A real disk would be full by the end, and its node would stop.
 func TestAFollowerTakesNoMoreThanItsDiskHasRoomFor(t *testing.T) {
-	knownissue.Expect(t, 49, "a follower with 1 MiB free took")
 	const writes = 4
 	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
 	c.create("acme", east)
@@ -218,5 +216,38 @@ func TestAFollowerTakesNoMoreThanItsDiskHasRoomFor(t *testing.T) {
 	c.Run(time.Second)
 	if outboxEnd() >= before+writes {
 		t.Errorf("a follower with 1 MiB free took all %d writes of 700 kB", writes)
+	}
+}
+
+// Small writes would fill it as surely. It is needed again once the other follower is down.
+func TestAFullFollowerFallsBehindAndCatchesUpOnceItCan(t *testing.T) {
+	for name, ends := range map[string]func(c *cluster, full, other *node){
+		"it is given room": func(_ *cluster, full, _ *node) {
+			full.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: 4 << 30, TotalBytes: 8 << 30})
+		},
+		"it is needed": func(_ *cluster, _, other *node) { other.kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+			c.create("acme", east)
+			leader, followers := c.leaderOf(east, "acme")
+			full := followers[0]
+			full.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: floorBytes / 8, TotalBytes: 8 << 30})
+			c.Run(5 * time.Second)
+			outboxEnd := func(n *node) (end uint64) {
+				n.core.Replicas(func(s *shard.Shard) bool { end = s.ShardState().Outbox.End; return true })
+				return end
+			}
+			before := outboxEnd(full)
+			for i := range 20 {
+				equal(c, "the answer to a put", c.doAt(leader, put("acme", "a", fmt.Sprint(i), "")).GetError().GetCode(), 0)
+				c.Run(500 * time.Millisecond)
+			}
+			equal(c, "the end of the full follower's outbox", outboxEnd(full), before)
+			equal(c, "what is read through it", string(c.doAt(full, get("acme", "a", "")).GetGet().GetValue()), "19")
+
+			ends(c, full, followers[1])
+			c.eventually("it catches up", func() bool { return outboxEnd(full) == outboxEnd(leader) })
+		})
 	}
 }

@@ -19,7 +19,9 @@ A write that only the estimate keeps out waits for the next measurement.
 
 **Two holes in the first fix.** Only the leader's disk was judged, and leadership [goes to a node that has room](50-one-nearly-full-disk-refused-all-puts.md). So where two disks of three were fuller than the third, clients
 could fill both and stop the shard. A nearly full follower now says in its heartbeats what room it has, and the three limits hold for the leader and for its roomiest follower that is up (`Group.Space`).
-One follower whose disk is fuller than both others can still stop, which to them is the failure of one machine. To refuse writes for its sake would bring bug 50 back.
+To refuse writes for the sake of one follower whose disk is fuller than both others would bring bug 50 back. So that follower declines entries once it has a quarter of the deletes' floor left, and falls behind (`Group.lacksRoomFor`).
+Its node stays up, keeps its part in the directory, and passes reads on. If the shard has no majority with room without it, the leader is refusing clients already. The follower then takes the little that is still proposed, and catches up
+down to a sixteenth of the floor.
 
 And the repeat of an acknowledged write was refused as `not_applied`, as in [46](46-a-repeat-for-both-regions-was-refused-in-a-cut.md). The leader now looks for the key before it refuses for want of room, or for
 [a tenant's backlog](68-a-quota-did-not-bound-a-cut.md). Past the bound on a backlog, a repeat gets its first answer. On a full disk it is `disk_full` with an unknown outcome.
@@ -27,9 +29,8 @@ Giving it its first answer there too was tried, and failed the fault tests, whic
 
 **The tests.** `TestWritesThatAreNotYetOnTheDiskCountAsUsed`, `TestDeletesAreRefusedBelowAFloor` and `TestTheOtherRegionsWritesDoNotTakeTheLastOfADisk`, in `internal/core`.
 The holes have `TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority` and `TestTheRepeatOfAWriteIsNeverCalledNotAppliedForWantOfRoom`.
+The fullest follower has `TestAFollowerTakesNoMoreThanItsDiskHasRoomFor` and `TestAFullFollowerFallsBehindAndCatchesUpOnceItCan`.
 `TestDeletesTakeAFullDisksRoomOnlySlowly` now has its 4 MiB of room above the floor.
 
 **What it cost.** Writes are refused sooner, by what is unsaved. Below the floor a client can no longer make room by deleting, and an operator must. A shard with one nearly full disk refuses puts while another of its machines is down.
-
-**What is still open.** One follower whose disk is fuller than both others' goes on taking the shard's entries, and stops when it is full. The shard goes on. Refusing the writes would be [bug 50](50-one-nearly-full-disk-refused-all-puts.md) again, so the follower would have to decline entries, which was not tried.
-`TestAFollowerTakesNoMoreThanItsDiskHasRoomFor` is expected to fail.
+A follower that declines is sent the same entries again at each heartbeat, until it has room or the leader's log has moved on. If another machine fails meanwhile, and it has no room to catch up, its shard waits for an operator to make room.

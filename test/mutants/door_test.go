@@ -37,6 +37,11 @@ var doorMutants = []mutant{
 		[]edit{{"shard/undelivered.go", "room < min(t.size.bytes/2, kept)", "room < -kept"}},
 		catcher{"internal/core", "TestATenantWithNoQuotaLeavesRoomForItsNeighbours"},
 	},
+	{
+		"door: let a follower take entries that it has no room for",
+		[]edit{{"raft/replica/group.go", " || g.lacksRoomFor(m)", ""}},
+		catcher{"internal/core", "TestAFollowerTakesNoMoreThanItsDiskHasRoomFor"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

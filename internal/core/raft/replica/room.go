@@ -1,6 +1,10 @@
 package replica
 
-import "math"
+import (
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // A disk is measured once a second, and shows only what has been written. But a write is accepted long before it is all on
 // the disk: its record and its entry of the outbox stay in memory until a checkpoint, which may bring 160 MiB at once.
@@ -105,4 +109,36 @@ func (g *Group) SharedRoom() (room, kept int64) {
 		room = min(room, followers)
 	}
 	return room, int64(leastFreeBytes(pressure.DiskTotal))
+}
+
+// lacksRoomFor reports whether a follower should decline entries, and fall behind, because they would take the last of its disk.
+// Its node would otherwise stop, and with it its part in the directory. Its leader sends them again until there is room.
+//
+// It declines with half as much left as the other region's entries leave, so it never holds up what Space has let in.
+// If the group has no majority with room, its leader proposes only what keeps it going, such as its first entry, or a trim that frees
+// the disks. The follower then takes whatever is new or tiny, and catches up for as long as it can without stopping.
+func (g *Group) lacksRoomFor(m *raftpb.Message) bool {
+	h := g.host
+	pressure := h.pressure.Load()
+	if !pressure.DiskFull || g.id == DirectoryGroup {
+		return false
+	}
+	const fewBytes = 4 << 10
+	floor, bytes := floorBytes(pressure.DiskTotal), dataBytes(m.Entries)
+	left := h.Room().Inbox + floor/2 - int64(DiskCopies*bytes)
+	if g.othersHaveRoom() {
+		return left < floor/4
+	}
+	return left < floor/16 && m.GetIndex() < m.GetCommit() && bytes > fewBytes
+}
+
+// othersHaveRoom reports whether a majority of the group can take entries without this replica.
+func (g *Group) othersHaveRoom() bool {
+	voters, able := g.membership().GetVoters(), 0
+	for _, node := range voters {
+		if p := g.host.peers[raftID(node)]; p != nil && p.up() && !p.stalled && p.handicaps[g.id].GetRoomForInbox() >= 0 {
+			able++
+		}
+	}
+	return able > len(voters)/2
 }
