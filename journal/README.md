@@ -149,6 +149,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Loose ends of the gateway, of guards and of reads in a cut](findings/loose-ends-checks.md): what was known only by reading, and is no bug or cannot be mended
 - [An outside audit](findings/an-outside-audit.md): a second checker, written from the documents alone, and what it found
 - [The checker's allowances, looked at again](findings/loose-ends-sweep.md): one that is gone, four that stay and why, and when the simulator's operator may vouch
+- [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
 
 ## Bugs
 

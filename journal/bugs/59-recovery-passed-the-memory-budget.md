@@ -1,7 +1,5 @@
 # 59. Recovery passed the memory budget
 
-Still open, for a rejoin of many shards that each have a large stranded commit.
-
 **No idempotency key expired while a region was deposed.** The survivor kept them all, to match stranded writes with their retries, so its disk and its Bloom filters grew for as long as the outage lasted.
 A retry is promised for an hour, so the survivor now holds the generations of the hour before its takeover and the hour after, and the rest expire as usual. It also goes on counting time after it has dropped its outbox.
 `TestASurvivorHoldsOnlyTheKeysOfTheHourAfterItsTakeover` shows it. The cost: a retry that comes over an hour after the takeover, and over an hour before the rejoin, leaves its item open, with the conflict `written`.
@@ -12,6 +10,17 @@ But the ledger shows no overwritten document of a write that has over 8 MiB of t
 
 On real processes the worst node then had 228 MiB. With the same records in commits of 8 MB, which keep their documents, it had 238. These are single runs, with eight shards on three nodes a region.
 
-**What is open.** Nothing reserves memory for a rejoin's steps, or for the large entries that it sends, so the peak grows with the shards of a node. With one stranded commit of 7 or 8 MB in each shard, a node of 256 MiB
-had 280 with 32 shards, and 513 and 805 in two runs with 64. A fix needs one bound for all of a node's shards, in the undo, the sender and the receiver, and has not been tried.
-`TestARejoinOfManyShardsWithLargeCommitsStaysWithinTheBudget` shows it, and is expected to fail. It takes minutes, so it runs only with `HOMEPORT_HEAVY_TESTS=1`.
+**The peak still grew with the shards of a node.** With one stranded commit of 7 MB in each of 64 shards, a node of 256 MiB had 513 to 805. Every bound was for one shard, and let one entry through however large. All shards rejoin at the same moment.
+There are now three bounds for the whole node, each a part of the memory that takeovers have:
+
+| What | Bound | Where |
+|---|---|---|
+| Applying | A shard that is undoing or matching, or whose next entry is large, reserves memory for its job, and waits for checkpoints, as a large takeover does | `replica/largejobs.go` |
+| Sending | Batches of over 256 KiB that are read from the store share one window, and their streams take turns. A stream that waits says so, and is not taken for stalled | `mirror/largebatches.go` |
+| Following | A follower declines an entry of over 1 MiB while too many wait for that memory | `replica/largejobs.go` |
+
+With the first two, the worst node of the same rejoin had 206 MiB. `TestARejoinOfManyShardsWithLargeCommitsStaysWithinTheBudget` measures that. It takes minutes and several GB of disk, so it runs only with `HOMEPORT_HEAVY_TESTS=1`.
+`TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits`, in `internal/core`, always runs, and fails without either of the first two. The third has no test of its own.
+
+**What it cost.** A node of 256 MiB undoes one shard at a time, and that rejoin took 23 s. Large commits wait their turn too, to be applied on a small node and to cross the link, and a batch that had to wait is read twice.
+The window is the sender's, so a node whose peer shards are led by many nodes can be sent one window by each.

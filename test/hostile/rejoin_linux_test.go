@@ -9,12 +9,10 @@ import (
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // Each shard has one stranded commit that deleted 7 MiB of records. All rejoin at once.
 func TestARejoinOfManyShardsWithLargeCommitsStaysWithinTheBudget(t *testing.T) {
-	knownissue.Expect(t, 59, "a node with a budget of 256 MiB held")
 	if os.Getenv("HOMEPORT_HEAVY_TESTS") == "" {
 		t.Skip("it takes minutes and several GB of disk; set HOMEPORT_HEAVY_TESTS=1")
 	}
@@ -61,7 +59,9 @@ func TestARejoinOfManyShardsWithLargeCommitsStaysWithinTheBudget(t *testing.T) {
 	measured.peaks(t)
 	c.Must(c.Heal())
 	awaitInWest("the rejoin", func(s *pb.StatusResponse) bool { return s.StrandedOpen == manyShards })
-	if peaks := measured.peaks(t); slices.Max(peaks) > smallMiB*5/4 {
+	peaks := measured.peaks(t)
+	t.Log("the peaks were", peaks)
+	if slices.Max(peaks) > smallMiB*5/4 {
 		t.Fatalf("a node with a budget of %d MiB held %d: the peaks were %v", smallMiB, slices.Max(peaks), peaks)
 	}
 }

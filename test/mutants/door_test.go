@@ -42,6 +42,16 @@ var doorMutants = []mutant{
 		[]edit{{"raft/replica/group.go", " || g.lacksRoomFor(m)", ""}},
 		catcher{"internal/core", "TestAFollowerTakesNoMoreThanItsDiskHasRoomFor"},
 	},
+	{
+		"door: let every shard undo at once",
+		[]edit{{"shard/workspace.go", "max(s.work.handoverBytes, mostStepBytes(s.work.state))", "s.work.handoverBytes"}},
+		catcher{"internal/core", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
+	},
+	{
+		"door: let every shard send a large batch at once",
+		[]edit{{"shard/mirror/largebatches.go", "s.flowing() && taken > 0 &&", "s.flowing() && taken < 0 &&"}},
+		catcher{"internal/core", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

@@ -5,6 +5,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
 )
 
 // One step of an undo stops at either bound, so that memory and the wait of other shards are bounded too.
@@ -16,6 +17,15 @@ const (
 	// carries ballast, or a replica that lagged would undo everything in one commit.
 	undoStepBallast = 64 << 10
 )
+
+// mostStepBytes returns the memory that a step may need, if the shard is taking steps. The last entry that a step takes may have
+// overwritten many documents, which it then holds as records, in the outbox and in the ledger.
+func mostStepBytes(state *shardpb.State) int {
+	if state.ShardState.Phase != ownership.Phase_PHASE_UNDOING && state.MatchFrom == nil {
+		return 0
+	}
+	return 3 * limits.StrandedContextBytes
+}
 
 // UndoStep returns the command for the next step, of at most so many entries. Zero means UndoStepEntries.
 func UndoStep(entries uint32) *shardpb.Command {

@@ -116,7 +116,7 @@ func (bs *banks) openBank(c *change) {
 // showTenants gives the workspace's cache to the loop and the readers. The store must already show the cache's bank.
 // Otherwise a reader could fetch a row that a re-seed is about to add, and cache that the tenant does not exist.
 func (s *Shard) showTenants() {
-	s.group.SetJobBytes(s.work.handoverBytes)
+	s.group.SetJobBytes(max(s.work.handoverBytes, mostStepBytes(s.work.state)))
 	if s.census = s.work.census; s.tenants.Load() != s.work.tenants {
 		s.tenants.Store(s.work.tenants)
 	}

@@ -155,7 +155,7 @@ func (g *Group) screen(from *peer, m *raftpb.Message) bool {
 			return false
 		}
 		g.memberKeeper.withholdUncommitted(m)
-		if len(m.Entries) > 0 && (g.host.syncer.full() || g.holder.backlogged() || g.lacksRoomFor(m)) {
+		if len(m.Entries) > 0 && (g.host.syncer.full() || g.holder.backlogged() || g.lacksMemoryFor(m.Entries) || g.lacksRoomFor(m)) {
 			return false
 		}
 	case raftpb.MsgHeartbeat:

@@ -1,22 +1,33 @@
 package replica
 
+import "go.etcd.io/raft/v3/raftpb"
+
 // A job ends once it has written mostJobBytes, but only between two entries, and one entry may be as large as its
 // state machine is: a takeover hands over every tenant of its shard. All shards apply theirs at the same moment, and
 // nothing in an entry says that it is one. So a state machine declares the most memory that an entry may need,
-// and each of its jobs reserves that much of Config.JobBytes.
+// and each of its jobs reserves that much of Config.JobBytes. A job whose entries are large themselves reserves for those.
 //
 // Half of that memory is shared out evenly, and a group that stays within its share never waits. So the rule
 // costs an ordinary cluster nothing. The larger groups take turns in the other half.
+
+// jobCopies is about how often a job holds an entry's bytes: in a record or the ledger, in a log, and on the way to each.
+const jobCopies = 4
 
 // SetJobBytes declares the most memory that applying one entry may need.
 func (g *Group) SetJobBytes(bytes int) { g.applier.jobBytes = bytes }
 
 // reservation returns what the group's next job would take of the memory for large jobs.
 func (ap *applier) reservation() int {
-	if h := ap.host; h.config.JobBytes == 0 || ap.jobBytes*len(h.sorted) <= h.config.JobBytes/2 {
+	h, bytes := ap.host, ap.jobBytes
+	if len(ap.committed) > 0 && ap.id != DirectoryGroup {
+		if next := dataBytes(ap.committed[0].Entries); next > applyBytes {
+			bytes = max(bytes, jobCopies*next)
+		}
+	}
+	if h.config.JobBytes == 0 || bytes*len(h.sorted) <= h.config.JobBytes/2 {
 		return 0
 	}
-	return ap.jobBytes
+	return bytes
 }
 
 // awaitsLargeJobs reports whether the group must wait until others have given back that memory. What they have
@@ -29,4 +40,20 @@ func (ap *applier) awaitsLargeJobs() bool {
 
 func (ap *applier) awaitsMemory() bool {
 	return ap.checkpointer.awaitsCheckpoints() || ap.awaitsLargeJobs()
+}
+
+// lacksMemoryFor reports whether a follower should decline a large entry for now. Each group may have a backlog of its own, but
+// a node that applies more slowly than its leaders would otherwise hold one such entry for each. A replica that is held
+// takes what it is sent, since the entry that ends its hold may come after this one.
+func (g *Group) lacksMemoryFor(entries []*raftpb.Entry) bool {
+	h, waiting := g.host, 0
+	if h.config.JobBytes == 0 || dataBytes(entries) <= appendBytes || g.holder.held != nil || g.id == DirectoryGroup {
+		return false
+	}
+	for _, other := range h.unapplied {
+		if len(other.applier.committed) > 0 && other.applier.awaitsMemory() {
+			waiting += dataBytes(other.applier.committed[0].Entries)
+		}
+	}
+	return waiting > h.config.JobBytes
 }

@@ -41,6 +41,8 @@ type Config struct {
 	Retention time.Duration
 	// BudgetBytes is the disk that this node's outboxes may take for the sake of a deposed region.
 	BudgetBytes uint64
+	// LargeBatchBytes, unless zero, bounds the large batches that the node has in flight.
+	LargeBatchBytes int
 	// UndoStepEntries is set by the simulator, whose runs strand too little to fill the usual step.
 	UndoStepEntries uint32
 	// SnapshotPieceBytes is set by the simulator too, whose shards would fit in one piece of the usual size.
@@ -67,7 +69,8 @@ type Mirror struct {
 	streams        []*stream             // by shard number
 	peers          []*peer
 	readers        readers
-	draining       bool // it waits for a turn of spare capacity
+	awaitingLarge  []*stream // see largebatches.go
+	draining       bool      // it waits for a turn of spare capacity
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant
 	bodies      bodies
@@ -151,6 +154,7 @@ func (mr *Mirror) heartbeat() {
 	for _, s := range slices.Clone(mr.streams) {
 		s.heartbeat(standing)
 	}
+	mr.grantLarge()
 	mr.followCatchUp(mr.m.Now())
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.heartbeat() })
 }

@@ -41,13 +41,17 @@ type sender struct {
 	tailSize int
 	fetching bool
 	fetched  []*shardpb.Batch
-	waiters  []waiter
-	counted  counted
+	// wanted is the size of a large batch that waits for room, and granted is what is reserved for one that is being fetched. See largebatches.go.
+	wanted, granted int
+	waiters         []waiter
+	counted         counted
 }
 
 type flight struct {
 	last uint64
 	size int
+	// takesRoomUntil is set for a batch that had a turn as a large one.
+	takesRoomUntil machine.Instant
 }
 
 func (s *stream) resetSender() {
@@ -91,6 +95,7 @@ func (s *stream) hearInbox(term uint64, open bool, incarnation, end uint64) {
 		s.flights = s.flights[1:]
 	}
 	s.shard.Delivered(end)
+	s.mirror.grantLarge()
 	s.release()
 	if s.next <= a.Outbox.End {
 		s.peer.data.Kick()
@@ -201,20 +206,22 @@ func (s *stream) launch(entries [][]byte, strandedBy uint64) *shardpb.Batch {
 
 // fetch reads more of a backlog from the store.
 func (s *stream) fetch() {
-	if s.fetching || s.flying >= s.backlogWindow {
+	if s.fetching || s.wanted > 0 || s.flying >= s.backlogWindow {
 		return
 	}
 	s.fetching = true
 	var batch *shardpb.Batch
 	attempt, first := s.attempt, s.next
 	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, fetchBytes) }, func() {
-		s.fetching = false
-		if batch == nil || !s.flowing() {
+		usable := batch != nil && s.flowing()
+		send := usable && attempt == s.attempt && first == s.next && s.hasTurnFor(batch.SizeVT())
+		if s.fetching, s.granted = false, 0; !usable {
 			return
 		}
-		if attempt == s.attempt && first == s.next {
+		if send {
 			for s.next-first < uint64(len(batch.Entries)) {
 				s.fetched = append(s.fetched, s.launch(batch.Entries[s.next-first:], batch.StrandedBy))
+				s.flights[len(s.flights)-1].takeRoom(s.m.Now())
 			}
 		}
 		s.peer.data.Kick()

@@ -59,6 +59,8 @@ type stall struct {
 	fedTo uint64
 	// peerStarved is the peer shard's latest word that what this stream sends does not arrive.
 	peerStarved bool
+	// peerQueued is its word that it sends nothing because it waits its turn (largebatches.go), so the path is not at fault.
+	peerQueued bool
 	// peerLeader is the node that leads the peer shard, as one of its followers said at referredAt.
 	peerLeader string
 	referredAt machine.Instant
@@ -80,7 +82,7 @@ func (s *stream) stalled() bool {
 // watchStall runs at every heartbeat.
 func (s *stream) watchStall(linkUp bool) {
 	now, a := s.m.Now(), s.shard.ShardState()
-	if !s.flowing() || a.Halted || s.missing() == 0 || s.proposals+len(s.held) > 0 || a.Inbox.End != s.fedTo {
+	if !s.flowing() || a.Halted || s.missing() == 0 || s.peerQueued || s.proposals+len(s.held) > 0 || a.Inbox.End != s.fedTo {
 		s.fedAt, s.fedTo = now, a.Inbox.End
 	}
 	if !linkUp || !s.stalled() {

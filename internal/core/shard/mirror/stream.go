@@ -164,13 +164,14 @@ func (s *stream) beat() *mirrorpb.Beat {
 		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(), InboxKey: a.InboxKey,
 		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.ledAt()), Starved: s.starved(),
 		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: len(s.held) > 0,
+		Queued: s.wanted+s.granted > 0,
 	}
 	s.acknowledged, s.gap = a.Inbox.End, nil
 	return b
 }
 
 func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
-	s.heard, s.peerStarved = s.m.Now(), b.Starved
+	s.heard, s.peerStarved, s.peerQueued = s.m.Now(), b.Starved, b.Queued
 	s.hearInboxKey(b.InboxKey)
 	s.hearAppetite(b)
 	s.hearInbox(b.Term, b.Open, b.InboxIncarnation, b.InboxEnd)

@@ -362,7 +362,9 @@ type Beat struct {
 	// The receiver has written entries that have not arrived, and none has for a while.
 	Starved bool `protobuf:"varint,15,opt,name=starved,proto3" json:"starved,omitempty"`
 	// What the receiver's batches must carry.
-	InboxKey      uint64 `protobuf:"fixed64,120,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	InboxKey uint64 `protobuf:"fixed64,120,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	// The sender's next batch is large, and waits its turn among those of its node.
+	Queued        bool `protobuf:"varint,140,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,6 +495,13 @@ func (x *Beat) GetInboxKey() uint64 {
 		return x.InboxKey
 	}
 	return 0
+}
+
+func (x *Beat) GetQueued() bool {
+	if x != nil {
+		return x.Queued
+	}
+	return false
 }
 
 // LagProbe says that a log had got no further than an entry at a reading of the sender's clock.
@@ -1175,7 +1184,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\vcannot_seed\x18< \x01(\bR\n" +
 	"cannotSeed\x12\x1a\n" +
 	"\bfounding\x18F \x01(\x06R\bfounding\x12\x14\n" +
-	"\x05seats\x18G \x03(\tR\x05seats\"\xb7\x03\n" +
+	"\x05seats\x18G \x03(\tR\x05seats\"\xd0\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1192,7 +1201,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x12outbox_incarnation\x18\v \x01(\x06R\x11outboxIncarnation\x12\x15\n" +
 	"\x06led_at\x18\f \x01(\x03R\x05ledAt\x12\x18\n" +
 	"\astarved\x18\x0f \x01(\bR\astarved\x12\x1b\n" +
-	"\tinbox_key\x18x \x01(\x06R\binboxKey\"N\n" +
+	"\tinbox_key\x18x \x01(\x06R\binboxKey\x12\x17\n" +
+	"\x06queued\x18\x8c\x01 \x01(\bR\x06queued\"N\n" +
 	"\bLagProbe\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x0e\n" +

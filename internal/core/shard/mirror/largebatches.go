@@ -1,0 +1,75 @@
+package mirror
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A stream's window is no bound on memory, since a batch has at least one entry, and an entry may be several windows long. In a rejoin all of
+// a node's shards send theirs at the same moment, and the other region holds each until it has been applied. So large batches
+// share one window for the whole node, Config.LargeBatchBytes, and the streams that wait for it take turns. Other batches never wait for it,
+// nor do those of the tail, which is in memory anyway.
+
+const largeBatchBytes = 4 * fetchBytes
+
+// takeRoom counts a fetched batch against that window, if it is large. It counts only for as long as it should
+// need, or a peer shard that is stuck would hold up all the others.
+func (f *flight) takeRoom(now machine.Instant) {
+	if f.size > largeBatchBytes {
+		f.takesRoomUntil = now.Add(limits.TimeForSize(f.size))
+	}
+}
+
+// largeInFlight returns the bytes of the large batches that are sent, and not yet acknowledged.
+func (mr *Mirror) largeInFlight() (bytes int) {
+	now := mr.m.Now()
+	for _, s := range mr.streams {
+		for _, f := range s.flights {
+			if now < f.takesRoomUntil && s.flowing() {
+				bytes += f.size
+			}
+		}
+	}
+	return bytes
+}
+
+// hasTurnFor reports whether the stream may send a batch of so many bytes now. If not, it joins the line.
+func (s *stream) hasTurnFor(bytes int) bool {
+	mr := s.mirror
+	if bytes <= largeBatchBytes || mr.config.LargeBatchBytes == 0 {
+		return true
+	}
+	if s.granted == 0 {
+		s.wanted = bytes
+		mr.awaitingLarge = append(mr.awaitingLarge, s)
+		mr.grantLarge()
+	}
+	return s.granted > 0
+}
+
+// grantLarge reserves room for the streams at the head of the line, and has them fetch their batches again.
+// There is always room for one, however large.
+func (mr *Mirror) grantLarge() {
+	if len(mr.awaitingLarge) == 0 {
+		return
+	}
+	taken := mr.largeInFlight()
+	for _, s := range mr.streams {
+		taken += s.granted
+	}
+	for len(mr.awaitingLarge) > 0 {
+		s := mr.awaitingLarge[0]
+		if s.flowing() && taken > 0 && taken+s.wanted > mr.config.LargeBatchBytes {
+			return
+		}
+		mr.awaitingLarge = slices.Delete(mr.awaitingLarge, 0, 1)
+		wanted := s.wanted
+		if s.wanted = 0; wanted > 0 && s.flowing() {
+			if s.fetch(); s.fetching {
+				s.granted, taken = wanted, taken+wanted
+			}
+		}
+	}
+}
