@@ -234,6 +234,7 @@ what that cost and which test shows it.
 - [78. A gateway cut a digest off after 10 s](bugs/78-a-gateway-cut-a-digest-off.md)
 - [76. A discard's actor was read from a reused buffer, and the regions never agreed again](bugs/76-a-discards-actor-was-read-from-a-reused-buffer.md)
 - [75. A replaced leader told the other region that it had every revocation](bugs/75-a-replaced-leader-ended-a-catch-up.md)
+- [81. Reads that were stuck took every slot of a busy node](bugs/81-stuck-reads-took-every-slot.md)
 
 ## Old words and new
 

@@ -43,6 +43,8 @@ const (
 	// its slot after stuckTurn if threads are idle, and after longestTurn in any case. Its quota account is charged for all of the time.
 	stuckTurn   = 20 * time.Millisecond
 	longestTurn = 500 * time.Millisecond
+	// A read keeps its slot, which bounds its memory. But after stuckRead it is taken to be waiting for the disk, and to need no processor.
+	stuckRead = 100 * time.Millisecond
 )
 
 // Gate is safe from any goroutine.
@@ -289,7 +291,7 @@ func (g *Gate) watchSoon() {
 }
 
 // watch keeps one processor free. It adds a slot while more are idle, as when turns wait for the disk, and takes slots
-// away while none is.
+// away while none is. Reads that are stuck always leave one, or a disk that hangs would keep the operator out of a busy node.
 func (g *Gate) watch() {
 	busy, longest := busyGoroutines(), longestTurn
 	if busy < max(1, runtime.GOMAXPROCS(0)-1) {
@@ -297,11 +299,14 @@ func (g *Gate) watch() {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now := g.now()
+	now, stuck := g.now(), 0
 	for _, t := range slices.Clone(g.holders) {
-		if t.kind != Reading && now.Sub(t.began) > longest {
+		switch took := now.Sub(t.began); {
+		case t.kind != Reading && took > longest:
 			g.charge(t)
 			g.unseat(t)
+		case t.kind == Reading && took > stuckRead:
+			stuck++
 		}
 	}
 	switch {
@@ -310,6 +315,7 @@ func (g *Gate) watch() {
 	case busy < max(1, g.processors-1) && len(g.holders) >= g.slots:
 		g.slots = min(g.most, g.slots+1)
 	}
+	g.slots = max(g.slots, stuck+1)
 	g.dispatch()
 	g.backlog.Observe(g.queues[Reading].waiting, now)
 	if g.watching = g.queues[Serving].waiting+g.queues[Reading].waiting+g.queues[Stranger].waiting > 0; g.watching {

@@ -1,6 +1,7 @@
 package gate
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"slices"
@@ -114,5 +115,33 @@ func TestATurnThatKeepsAThreadBusyKeepsItsSlot(t *testing.T) {
 	}
 	if g.Waiting(Stranger) == 0 && time.Since(began) < longestTurn {
 		t.Error("a second stranger got a slot")
+	}
+}
+
+// Slots were added for reads that waited for the disk. The disk then hangs, and the node's other work keeps its processors busy.
+func TestReadsThatAreStuckLeaveASlotThoughNoProcessorIsIdle(t *testing.T) {
+	const reads = 8
+	g := New(&quota.Usage{}, 2, reads)
+	for range reads {
+		begin(g, Reading, "shop")
+	}
+	ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
+	var busy sync.WaitGroup
+	defer busy.Wait()
+	defer stop()
+	for range 4 {
+		busy.Go(func() {
+			for ctx.Err() == nil {
+			}
+		})
+	}
+	g.NewTurn(nil).tryBegin(Reading, quota.AccountOf("shop", "")) // The gate watches for as long as somebody waits.
+	for range 5 {
+		time.Sleep(50 * time.Millisecond)
+		turn := g.NewTurn(ctx.Done())
+		if !turn.Begin(Serving, quota.AccountOf("operator", "")) || ctx.Err() != nil {
+			t.Fatal("the operator got no turn")
+		}
+		turn.End()
 	}
 }
