@@ -56,7 +56,7 @@ func (c *Client) CreateCredential(ctx context.Context, name, role, tenant string
 
 // PutCredential makes the secret a bearer token of the role "admin", "application" or "tenant", in
 // place of any earlier one of that name. Only the last role takes a tenant. The secret's hash is
-// sent, never the secret.
+// sent, never the secret. It must have at least 20 characters, and should be random.
 func (c *Client) PutCredential(ctx context.Context, name, role, tenant, secret string) error {
 	_, err := c.putCredential(ctx, name, role, tenant, secret)
 	return err
@@ -69,11 +69,14 @@ func (c *Client) RotateCredential(ctx context.Context, name, role, tenant string
 	return secret, provisional, err
 }
 
+// shortestSecret is what the HTTP interface demands. A node that is sent only the hash cannot check it.
+const shortestSecret = 20
+
 func newSecret() string { return "hp_" + rand.Text() }
 
 func (c *Client) putCredential(ctx context.Context, name, role, tenant, secret string) (provisional bool, err error) {
-	if secret == "" {
-		return false, pb.Errorf(pb.Code_CODE_INVALID, "the secret is empty; to get a random one, use CreateCredential")
+	if len(secret) < shortestSecret {
+		return false, pb.Errorf(pb.Code_CODE_INVALID, "a secret must have at least %d characters; to get a random one, use CreateCredential", shortestSecret)
 	}
 	hash := sha256.Sum256([]byte(secret))
 	credential := &pb.Credential{Name: name, Role: role, Tenant: tenant, SecretHash: hash[:]}

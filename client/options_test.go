@@ -25,6 +25,7 @@ func TestAnEmptyOptionIsNeverTakenForNone(t *testing.T) {
 		"IdempotencyKey":      {put(client.IdempotencyKey("")), client.ErrInvalid},
 		"Epoch":               {put(client.Epoch(0)), client.ErrStaleEpoch},
 		"After":               {reading, client.ErrInvalid},
+		"a short secret":      {homeport.PutCredential(ctx, "careless", "admin", "", "password"), client.ErrInvalid},
 		"a secret":            {homeport.PutCredential(ctx, "careless", "admin", "", ""), client.ErrInvalid},
 	} {
 		if !errors.Is(outcome.got, outcome.want) {
