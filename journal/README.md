@@ -150,6 +150,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [An outside audit](findings/an-outside-audit.md): a second checker, written from the documents alone, and what it found
 - [The checker's allowances, looked at again](findings/loose-ends-sweep.md): one that is gone, four that stay and why, and when the simulator's operator may vouch
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
+- [What stays undefended, and why](findings/loose-ends-door.md)
 
 ## Bugs
 
@@ -235,6 +236,8 @@ what that cost and which test shows it.
 - [76. A discard's actor was read from a reused buffer, and the regions never agreed again](bugs/76-a-discards-actor-was-read-from-a-reused-buffer.md)
 - [75. A replaced leader told the other region that it had every revocation](bugs/75-a-replaced-leader-ended-a-catch-up.md)
 - [81. Reads that were stuck took every slot of a busy node](bugs/81-stuck-reads-took-every-slot.md)
+- [82. A flood from one address overflowed the kernel's queue, and kept out all others](bugs/82-a-flood-overflowed-the-kernels-queue.md)
+- [83. Strangers in the lobby filled the kernel's receive buffers](bugs/83-strangers-filled-the-receive-buffers.md)
 
 ## Old words and new
 

@@ -29,6 +29,7 @@ type lobby struct {
 	mu       sync.Mutex
 	waiting  []*newcomer // in the order of their arrival
 	checking bool        // a goroutine checks every checkPeriod, until nobody waits
+	checks   int
 }
 
 type newcomer struct {
@@ -48,9 +49,14 @@ const (
 	shortStall = longStall / 8
 	// A newcomer may be silent for as long as a server would wait for its headers.
 	longestSilence = int(limits.HeaderTime / checkPeriod)
+	// What the kernel holds for newcomers is added up once in weighEvery.
+	weighEvery = 8
 )
 
-// newLobby lets newcomers have a quarter of the process's file descriptors. Any more of them wait in the kernel.
+// smallRequestBytes is more than the start of a handshake, or a usual request.
+const smallRequestBytes = 8 << 10
+
+// newLobby lets newcomers have a quarter of the process's file descriptors. Any more of them wait in the kernel, while that has room.
 func newLobby(table *connections) *lobby {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
@@ -111,8 +117,63 @@ func (l *lobby) arrive(n *newcomer) {
 		return
 	}
 	for !l.join(n) {
-		time.Sleep(checkPeriod)
+		if overflowing(socketOf(n.listener.Listener)) {
+			l.shed()
+		} else {
+			time.Sleep(checkPeriod)
+		}
 	}
+}
+
+// shed closes an eighth of the newcomers: the latest of the addresses that have most. The kernel's queue knows nothing of addresses, so if
+// that were left to overflow, a flood from one would keep out an operator or a peer at any other.
+func (l *lobby) shed() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	line := inTurns(l.waiting)
+	l.close(line[len(line)-(len(line)+7)/8:])
+}
+
+// weigh closes newcomers that have sent much, if the kernel holds more for them all than the strangers' pool may. Nobody reads from
+// the lobby, so each could otherwise leave a whole receive buffer there: gigabytes in all, without a token.
+func (l *lobby) weigh() {
+	var large []*newcomer
+	sent, excess := map[*newcomer]int{}, -int(l.table.strangers.limit)
+	for _, n := range l.waiting {
+		if !n.spoke {
+			continue
+		}
+		if bytes := unread(socketOf(n.Conn)); bytes > smallRequestBytes {
+			large, sent[n], excess = append(large, n), bytes, excess+bytes
+		}
+	}
+	// Those of the address that has most go first, so a flood does not close the large request of a caller elsewhere.
+	large = inTurns(large)
+	kept := len(large)
+	for ; excess > 0; excess -= sent[large[kept]] {
+		kept--
+	}
+	l.close(large[kept:])
+}
+
+func (l *lobby) close(doomed []*newcomer) {
+	closed := map[*newcomer]bool{}
+	for _, n := range doomed {
+		_ = n.Close()
+		closed[n] = true
+	}
+	l.table.evicted.Add(uint64(len(doomed)))
+	l.waiting = slices.DeleteFunc(l.waiting, func(n *newcomer) bool { return closed[n] })
+}
+
+// inTurns returns newcomers in the order in which their addresses take turns.
+func inTurns(arrivals []*newcomer) []*newcomer {
+	places, ahead := map[*newcomer]int{}, map[string]int{}
+	for _, n := range arrivals {
+		places[n] = ahead[n.address]
+		ahead[n.address]++
+	}
+	return slices.SortedStableFunc(slices.Values(arrivals), func(a, b *newcomer) int { return cmp.Compare(places[a], places[b]) })
 }
 
 func (l *lobby) join(n *newcomer) bool {
@@ -157,6 +218,9 @@ func (l *lobby) check() bool {
 		left[n] = true
 	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(n *newcomer) bool { return left[n] })
+	if l.checks++; l.checks%weighEvery == 0 {
+		l.weigh()
+	}
 	l.checking = len(l.waiting) > 0
 	return l.checking
 }
@@ -168,7 +232,6 @@ func (l *lobby) listenTo(waiting []*newcomer) (ready []*newcomer, closed map[*ne
 		timeout = longStall
 	}
 	closed = map[*newcomer]bool{}
-	places, ahead := map[*newcomer]int{}, map[string]int{}
 	for _, n := range waiting {
 		if !n.spoke {
 			n.spoke = !wouldWait(socketOf(n.Conn), unix.POLLIN)
@@ -179,12 +242,10 @@ func (l *lobby) listenTo(waiting []*newcomer) (ready []*newcomer, closed map[*ne
 			_ = n.Close()
 			closed[n] = true
 		case n.spoke:
-			ready, places[n] = append(ready, n), ahead[n.address]
-			ahead[n.address]++
+			ready = append(ready, n)
 		}
 	}
-	slices.SortStableFunc(ready, func(a, b *newcomer) int { return cmp.Compare(places[a], places[b]) })
-	return ready, closed
+	return inTurns(ready), closed
 }
 
 // evictStalled counts a stall against each stranger that keeps the node waiting, and then closes the worst of them: up to needed

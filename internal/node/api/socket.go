@@ -1,6 +1,7 @@
 package api
 
 import (
+	"io"
 	"net"
 	"syscall"
 
@@ -11,11 +12,12 @@ import (
 // that takes no answers would keep megabytes there, outside the budget. As it is they stay in the node, where they are charged.
 const unsentBytes = 128 << 10
 
-// socketOf returns nil for a connection that is not the kernel's.
-func socketOf(conn net.Conn) syscall.RawConn {
+// socketOf returns nil for a connection or a listener that is not the kernel's.
+func socketOf(conn io.Closer) syscall.RawConn {
 	if socket, is := conn.(syscall.Conn); is {
-		raw, _ := socket.SyscallConn() // It fails only for nil.
-		return raw
+		if raw, err := socket.SyscallConn(); err == nil {
+			return raw
+		}
 	}
 	return nil
 }
@@ -31,6 +33,23 @@ func boundUnsent(socket syscall.RawConn) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 		})
 	}
+}
+
+// unread returns the bytes that the kernel has received from a caller, and holds outside the budget.
+func unread(socket syscall.RawConn) (bytes int) {
+	if socket != nil {
+		_ = socket.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), askUnread) }) // One that is closed holds none.
+	}
+	return bytes
+}
+
+// overflowing reports whether a listener's queue is nearly full. Once it is, the kernel ignores new connections, whoever makes them.
+func overflowing(socket syscall.RawConn) bool {
+	var waiting, most int
+	if socket != nil {
+		_ = socket.Control(func(fd uintptr) { waiting, most = backlogOf(fd) })
+	}
+	return waiting > most-most/8
 }
 
 // wouldWait reports whether a read (POLLIN) or a write (POLLOUT) would have to wait for the caller.

@@ -1,6 +1,10 @@
 package quiet
 
-import "net"
+import (
+	"errors"
+	"net"
+	"syscall"
+)
 
 // Listener accepts TCP connections that are read and written quietly.
 type Listener struct {
@@ -17,6 +21,14 @@ func (l Listener) Accept() (net.Conn, error) {
 		return conn{tcp, NewStream(tcp), l.Yield}, nil
 	}
 	return accepted, err
+}
+
+// SyscallConn implements syscall.Conn.
+func (l Listener) SyscallConn() (syscall.RawConn, error) {
+	if socket, is := l.Listener.(syscall.Conn); is {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 // Conn returns a TCP connection that is read and written quietly, and any other as it is.
