@@ -219,13 +219,28 @@ func TestALossStaysListedHoweverManyPowerLossesFollow(t *testing.T) {
 	c.heal()
 	c.reportsLoss(lostAt)
 	first := c.losses(east)
+	// A shard restarts twice for one power loss if a replica tells of it only after the first restart. Each restart is listed once.
 	const harmless = 20
+	restarts := map[uint64]bool{}
+	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		for _, n := range c.nodes[east] {
+			if n.peer != from.Peer || topic != machine.TopicMirrorBeat {
+				continue
+			}
+			for s := range n.core.Replicas {
+				if a := s.ShardState(); a.Waiting {
+					restarts[a.Incarnation] = true
+				}
+			}
+		}
+	}
 	for range harmless {
 		c.restartWith(east, c.disks(east))
 		c.converge()
 	}
+	equal(c, "that each shard restarted each time", len(restarts) >= 2*harmless, true)
 	for _, region := range []pb.Region{east, west} {
-		equal(c, "the losses of two shards that are open", c.status(region).LossesOpen, 2*(1+harmless))
+		equal(c, "the losses of two shards that are open", int(c.status(region).LossesOpen), 2+len(restarts))
 		for _, loss := range first {
 			equal(c, "that it is listed", slices.ContainsFunc(c.losses(region), func(l *pb.Loss) bool { return l.Id == loss.Id }), true)
 		}
