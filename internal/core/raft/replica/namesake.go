@@ -145,6 +145,11 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 		if d.Node != h.name {
 			h.recordDisk(d.Node, diskIDOf(d))
 		} else if recorded = diskIDOf(d); h.ownDisk().before(recorded) {
+			if p.hasAdmittedUs && !heartbeat.Refusal {
+				// This was meant for the later disk's process, if there is one. Only the peer's refusal of this process says whether it must end.
+				p.heartbeat()
+				return false
+			}
 			h.outdate(recorded, heartbeat.Refusal && d.Heard && p.hasAdmittedUs && heartbeat.Hears == h.m.Self().BootID, from.Name)
 		}
 	}
