@@ -26,11 +26,12 @@ const (
 type syncer struct {
 	host *Host
 
-	open    uint64 // the sync that will cover what is written now
-	wanted  uint64
-	durable uint64
-	bytes   int // written and not yet durable
-	held    []heldMessage
+	open     uint64 // the sync that will cover what is written now
+	wanted   uint64
+	durable  uint64
+	followUp uint64 // one that is wanted only to follow another (torn.go)
+	bytes    int    // written and not yet durable
+	held     []heldMessage
 
 	busySince    ticks           // zero if no sync is under way
 	began        machine.Instant // the one that is under way
@@ -49,7 +50,9 @@ type heldMessage struct {
 
 // request returns the sync that covers all that has been written, and sees that it happens.
 func (s *syncer) request() uint64 {
-	s.wanted = s.open
+	if s.wanted = s.open; s.followUp == s.open {
+		s.followUp = 0
+	}
 	return s.open
 }
 
@@ -89,6 +92,7 @@ func (s *syncer) start() {
 	}
 	h := s.host
 	number, bytes, began := s.open, s.bytes, h.m.Now()
+	mustBeFollowed := h.config.VouchAfter > 0 && s.followUp != number
 	s.open++
 	s.busySince, s.began = h.now, began
 
@@ -102,6 +106,10 @@ func (s *syncer) start() {
 		synced()
 		h.watermark.raise(h.logs.written)
 		s.durable, s.bytes, s.busySince = number, s.bytes-bytes, 0
+		if mustBeFollowed {
+			s.durable--
+			s.follow()
+		}
 		s.judge(ended.Sub(began))
 		turnaround := h.m.Now().Sub(began)
 		h.turnaround.add(ended.Sub(began), turnaround)

@@ -12,11 +12,23 @@ import (
 // last write of the log. Damage to that write after its sync looks the same, so a torn gap is filled like any other if it can be, and
 // never lets the disk pass for proved. It differs only in that the standing word covers it.
 //
+// That must not cover a write which was acknowledged. So a node that has the standing word counts a write as durable only once another has
+// followed it, and ended a sector further on. Under load that is the next write in any case.
+//
 // The next segment's first record repeats the verdict. Later damage to a write that a start has once seen whole is no tear.
 
 // endWrite appends the record that ends a write.
 func (s *logStore) endWrite(w *write) {
 	s.appendRecord(w, recordPadding, 0, func(b []byte) []byte { return appendNumbers(b, uint64(w.offset)+1) })
+}
+
+// follow sees that another write follows the one that has just been synced.
+func (s *syncer) follow() {
+	s.host.logs.writePadding()
+	s.host.logs.writeMark(recordPadding, 0) // Small segments take no padding.
+	if s.wanted < s.open {
+		s.wanted, s.followUp = s.open, s.open
+	}
 }
 
 // tearWatch judges the gaps of one segment, as it is replayed.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 )
@@ -21,12 +22,28 @@ func spoilAWriteOfB(t *testing.T, more bool) (c *cluster, a, b, third *node) {
 	}
 	c.kill(c.nodes...)
 	c.heal()
+	if !more {
+		dropLaterWrites(b.file(t, store.path(at.segment))[at.offset:])
+	}
 	b.file(t, store.path(at.segment))[at.offset+at.size-1] ^= 1
 	c.start(b, third)
 	if b.host.logs.lastGap == 0 {
 		t.Fatal("b was to find a gap")
 	}
 	return c, a, b, third
+}
+
+// dropLaterWrites leaves a segment, from one of its records on, as it was when that record's write had ended.
+func dropLaterWrites(data []byte) {
+	for {
+		end := recordHeader + binary.LittleEndian.Uint32(data[8:])
+		d := decoder{rest: data[recordHeader:end]}
+		kind, _, began := d.number(), d.number(), d.number()
+		if data = data[end:]; kind == recordPadding && began != 0 {
+			clear(data)
+			return
+		}
+	}
 }
 
 func TestAStandingWordCoversATornWriteThroughFurtherRestarts(t *testing.T) {
@@ -74,9 +91,30 @@ func TestAStandingWordDoesNotCoverALastWriteThatTheWatermarkShowsSynced(t *testi
 	c.kill(a, third)
 	c.killProcess(b)
 	c.heal()
+	dropLaterWrites(b.file(t, store.path(at.segment))[at.offset:])
 	b.file(t, store.path(at.segment))[at.offset+at.size-1] ^= 1
 	if c.start(b, third); len(b.host.logs.tears) == 0 {
 		t.Fatal("the damage was to look like a tear")
 	}
 	c.wantWaiting(b, third)
+}
+
+// The value is acknowledged, and the power goes before b has anything else to write. The damage must not pass for a tear.
+func TestAStandingWordDoesNotCoverTheLastWriteThatWasAcknowledged(t *testing.T) {
+	c, a, b, third := armed(t, 2*time.Second)
+	c.Run(time.Second)
+	c.isolate(third)
+	store, log := b.host.logs, b.lists[0].group.log
+	last := log.last().index
+	c.burst(0, 1)
+	c.await("the value to be committed", time.Second, func() bool { return a.lists[0].group.log.head.Commit > last })
+	at := log.slot(last + 1).at
+	c.kill(c.nodes...)
+	c.heal()
+	b.file(t, store.path(at.segment))[at.offset+at.size-1] ^= 1
+	c.start(b, third)
+	c.wantWaiting(b, third)
+	c.start(a)
+	c.write(1)
+	c.settle()
 }
