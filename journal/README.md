@@ -147,6 +147,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Bugs found on real processes](findings/bugs-found-by-fault-tests.md): and what the tests themselves got wrong
 - [Planted bugs](findings/planted-bugs.md): whether the tests can fail, and the nine that they first missed
 - [Loose ends of the gateway, of guards and of reads in a cut](findings/loose-ends-checks.md): what was known only by reading, and is no bug or cannot be mended
+- [Loose ends of erasing a replica](findings/loose-ends-erasing.md): a rival whose disk is lost, calendars, and every place that deletes durable data
 - [An outside audit](findings/an-outside-audit.md): a second checker, written from the documents alone, and what it found
 - [The checker's allowances, looked at again](findings/loose-ends-sweep.md): one that is gone, four that stay and why, and when the simulator's operator may vouch
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
@@ -238,6 +239,8 @@ what that cost and which test shows it.
 - [81. Reads that were stuck took every slot of a busy node](bugs/81-stuck-reads-took-every-slot.md)
 - [82. A flood from one address overflowed the kernel's queue, and kept out all others](bugs/82-a-flood-overflowed-the-kernels-queue.md)
 - [83. Strangers in the lobby filled the kernel's receive buffers](bugs/83-strangers-filled-the-receive-buffers.md)
+- [84. Damage to an acknowledged write passed for a tear](bugs/84-damage-to-an-acknowledged-write-passed-for-a-tear.md)
+- [85. A shard that had lost its state took the wrong bank, and deleted the right one](bugs/85-a-shard-that-lost-its-state-took-the-wrong-bank.md)
 
 ## Old words and new
 

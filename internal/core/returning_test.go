@@ -154,9 +154,28 @@ func TestAReturningDiskThatHasLostItsIndexKeepsItsFiles(t *testing.T) {
 	}
 }
 
+// The pages with the keys of the write's entry and of its record are both destroyed. Their values are intact, and nothing says where they lie.
+func TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger(t *testing.T) {
+	knownissue.Expect(t, 13, "neither in force .* nor in the ledger")
+	c := stocked(t)
+	c.must(east, put("acme", "small", `"the only page"`, ""))
+	c.checkpoint()
+	disks := c.loseInACut(func() {
+		c.must(east, put("acme", "x", scrambled("x"), ""))
+		c.pushOutOfTheRaftLog()
+	})
+	n := c.nodes[east][0]
+	n.kill()
+	n.disk = disks[0]
+	c.spoilText(n, "the only page")
+	c.spoilPagesOfEastsLog(n)
+	c.putBack(n, disks[0])
+	c.Run(time.Minute)
+	c.wantInForceOrFiled(west, "acme", "x")
+}
+
 // Only the absence of its record tells of the delete.
 func TestADeleteThatBothRegionsHaveLostReachesTheLedger(t *testing.T) {
-	knownissue.Expect(t, 13, "that the delete is in force or filed is false")
 	c := stocked(t)
 	oldEast, oldWest := c.disks(east), c.disks(west)
 	c.must(east, put("acme", "a", "", ""))
@@ -175,7 +194,6 @@ func TestADeleteThatBothRegionsHaveLostReachesTheLedger(t *testing.T) {
 
 // A takeover sets a stranded quota again.
 func TestAQuotaOnAReturningDiskIsSetAgain(t *testing.T) {
-	knownissue.Expect(t, 13, "the quota is 0")
 	c := stocked(t)
 	c.cut()
 	c.must(east, setQuota("acme", new(uint64(1<<30))))
@@ -191,7 +209,6 @@ func TestAQuotaOnAReturningDiskIsSetAgain(t *testing.T) {
 
 // The others elect a leader and write, which shows that the old leader's last entry was never committed. Only then do they list a possible loss.
 func TestAWriteThatAnElectionOverruledIsNotFiled(t *testing.T) {
-	knownissue.Expect(t, 21, "the ledger of east is never:open")
 	c := oneShard(t)
 	leader, others := c.leaderOf(east, "acme")
 	c.Blocked = func(from, to machine.Peer) bool { return (from == leader.peer) != (to == leader.peer) }
@@ -209,6 +226,44 @@ func TestAWriteThatAnElectionOverruledIsNotFiled(t *testing.T) {
 	c.must(east, vouch("disks"))
 	c.Run(20 * time.Second)
 	c.putBack(leader, leader.disk)
+	c.Run(30 * time.Second)
+	c.wantLedger("")
+}
+
+// The old leader's write was acknowledged, and the follower that had it is on an older disk. The others' new term then proves nothing.
+func TestAWriteThatOnlyALossyRestartOverruledIsFiled(t *testing.T) {
+	c := oneShard(t)
+	c.cut()
+	leader, _ := c.leaderOf(east, "acme")
+	old := c.disks(east)
+	c.must(east, put("acme", "x", scrambled("x"), ""))
+	c.kill(east)
+	c.heal()
+	for i, n := range c.nodes[east] {
+		if n != leader {
+			c.putBack(n, old[i])
+		}
+	}
+	c.Run(5 * time.Second)
+	c.must(east, vouch("disks"))
+	c.Run(20 * time.Second)
+	c.must(east, put("acme", "b", "1", ""))
+	c.putBack(leader, leader.disk)
+	c.Run(30 * time.Second)
+	c.wantLedger("x:open")
+}
+
+// All the writes had crossed the link, so none is filed, though each is dated a day before the last.
+func TestWritesAfterALostEntryAreFoundInTheOutboxWhateverTheCalendars(t *testing.T) {
+	c := oneShard(t)
+	for _, key := range []string{"lost", "b", "c", "d"} {
+		for _, n := range c.nodes[east] {
+			n.machine.WallError -= 24 * time.Hour
+		}
+		c.must(east, put("acme", key, scrambled(key), ""))
+	}
+	c.converge()
+	c.loseEntry(east, "lost")
 	c.Run(30 * time.Second)
 	c.wantLedger("")
 }

@@ -25,12 +25,20 @@ It cannot tell whether the hidden keys owed anything, so the alarm may be needle
 **Another.** A rival history listed no further loss if its node had been replaced by the time it returned, since only a voter could ask for a restart. A replica that has moved away now asks in its reports,
 and stays until the leader's lineage has grown (`replica/rival.go`). That costs what it does for a voter: an election, and a confirmation by the other region. The test is `TestTheLossOfARivalThatHasMovedAwayIsListed`.
 
-**What is left.** Each of these is still open, and has a marked test in `internal/core/returning_test.go`.
+**Quotas, homes and discards** are made again by the tenant's owner, as after a takeover ([bug 23](23-a-takeover-undid-decisions.md)). To do so blindly could overwrite a later quota, and the logs that would show that may be trimmed.
+So each tenant's quota and home now name the entry that set them, and a replica's decision replaces only one that its own logs had (`shard/lost_decisions.go`). To compare values would not do: after an operator has removed a restored quota, the next disk would set it again.
+A move is made again only as a change of home, so no tenant changes hands on an old disk's word. A creation that is filed carries its tenant's quota.
 
-- A returning replica that has lost both its manifests gives the ledger only the writes of its Raft log. A page of its index that is destroyed in both copies likewise hides the keys that it locates.
-  Its files are kept, but no command reads them. To file their writes would take a reader that rebuilds an index from bare segments, which we have not written.
-- If both regions lose a delete whose entry was trimmed, and it has left the Raft log too, no item tells of it.
-- Moves, quotas and discards are neither filed nor made again. We read the code for this and wrote none. The ledger has no kind of item for them, and to make one again blindly
-  could overwrite a later quota or hand a tenant back: the other region's log may have been trimmed of the change that would show it to be stale.
+**A delete that has left every log** shows only as a missing record. A replica whose logs lack entries that it owes sets aside a list of its records. The leader files a delete for each record of its own that is not in the list,
+if the replica's logs had the write that put it (`shard/lost_deletes.go`). That takes eight bytes for each record, and the leader reads the shard once, and once more for each thousand deletes.
 
-A loss window covers all three.
+**A lost index.** The store now finds its index again if both manifests are lost ([bug 60](60-damage-to-one-thing-stopped-a-shard.md)). The search for writes used to stop at the first destroyed page. It now goes on beyond it, so a write is found if either its entry or its record is.
+
+The tests of these three are in `internal/core/lost_decisions_test.go` and `returning_test.go`. An entry of a quota or a move is some 50 bytes longer for each tenant, and the store has a new table.
+A decision from before that table has no name, and is not made again.
+
+**What is left.** Still open: a write is not filed if the page that locates its entry and the one that locates its record are each destroyed in both copies, and it has left the Raft log.
+The files are kept, with an alarm, and a loss window covers the write, but no command reads them. The marked test is `TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger`.
+
+Keys, lengths and checksums are only in the pages. We considered searching the bare segments for bytes that parse as an entry. Nothing would say which offset it had, and so whether it is in force, and a tenant could put such bytes in a document,
+and have a write filed in another's name. It would take segments that frame and seal each value, as the Raft log does with proposals, and we have not built that.

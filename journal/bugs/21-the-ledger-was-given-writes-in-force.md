@@ -13,7 +13,7 @@ It did so as soon as it could write, even if it had not heard from the other reg
 - Damage may leave a command with no place. The leader then searches the whole outbox, with no regard to the calendar. If the outbox may have trimmed the write, the item has `may_be_in_force`, and the runbook says not to force it.
 - Every head of a Raft log has the last restart ID.
 
-We did not let the leader judge by Raft terms whether an entry was committed. A rival history may have used the same terms, and a mistake would drop an acknowledged write.
+We did not let the leader judge by Raft terms alone whether an entry was committed. A rival history may have used the same terms, and a mistake would drop an acknowledged write.
 
 **The tests** are `TestAnOldDiskFilesNoWriteThatIsInForce`, `TestARegionThatWasVouchedForFilesNoWriteThatTheOtherHas`, `TestAnItemSaysThatItMayBeInForceIfNothingTells` and `TestARuinedDiskFilesNothingIfItsGroupHasLostNothing` in `internal/core`.
 
@@ -25,10 +25,12 @@ The checker had caught that by luck: it demanded that every item of unknown outc
 
 **The cost.** Rescued writes wait on their nodes' disks while the link is cut or the other region is down. A head is six bytes longer. Many items that follow a lost entry have `may_be_in_force` though they are not in force.
 
-**What is left.** After a restart that lists a possible loss, a replica cannot tell whether the last writes of its log were acknowledged, and they are filed as `outcome_unknown`.
-That cannot be avoided in general. It could be where an ordinary election overruled them before that restart, which is still open: see the marked test `TestAWriteThatAnElectionOverruledIsNotFiled`.
+**Writes that an election overruled.** A leader stopped with a write that no follower had. The others elected another and went on, and later lost power. The old leader's write was filed when it returned, though its group could know that it was never committed.
+A replica's record of what it has applied now keeps the ends of the terms that a proposal followed before any restart that lists a loss, each with its restart ID (`replica/overruled.go`). A new term alone proves nothing, since a leader's first entry precedes its restart.
+Each write that is set aside names the entry that accepted it, and the leader leaves out those past such an end. The name's restart ID comes from the replica's checkpoint and an unbroken run of entries, so neither a rival's terms nor damage can make it drop an acknowledged write.
+The tests are `TestAWriteThatAnElectionOverruledIsNotFiled` and `TestAWriteThatOnlyALossyRestartOverruledIsFiled`.
 
-We worked out a rule for it, and did not build it. An entry was overruled if its log has the lineage that the group had in its term, the group's history ends that term before it,
-and the group then applied a client's command before any restart that lists a loss. A new term alone proves nothing, since a leader's first entry precedes its restart.
-The record of what a replica has applied keeps the ends of 32 terms, but neither their lineage nor what followed them. And the writes that a replica sets aside have no Raft position,
-so it would need the leader's record before it applies its old log. Damage can take a lineage, and a mistake would drop an acknowledged write, whereas today's costs an item that only force replays.
+The checker had excused any unanswered call by any later possible loss. It now does so only if the call's shard took no later write before that loss.
+
+**What stands.** If a restart that lists a possible loss follows a write at once, nobody can tell whether it was acknowledged: [every node sees the same either way](../decisions/entries-that-leave-a-log.md#what-we-saw). It is filed as `outcome_unknown`.
+So is an overruled write if the returning disk is too damaged to say which history it is of, or if the group has been through more than 32 terms since. In doubt we file, since a mistake the other way would drop an acknowledged write.

@@ -383,6 +383,26 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestARecordOfAnUnknownIncarnationIsNotFiledAsOutOfForce"},
 	},
 	{
+		"repair: settle the end of a term that a lossy restart followed",
+		[]edit{{"raft/replica/apply.go", "j.applied.UnsettledEnds = nil", "settleEnds(j.applied)"}},
+		catcher{"internal/core", "TestAWriteThatOnlyALossyRestartOverruledIsFiled"},
+	},
+	{
+		"repair: let a lost quota replace one that its replica never saw",
+		[]edit{{"shard/lost_decisions.go", "known.Log(now.Origin).Has(now.Incarnation, now.Offset) && ", ""}},
+		catcher{"internal/core", "TestALostQuotaDoesNotReplaceALaterOne"},
+	},
+	{
+		"repair: take a record that a returning replica never had for deleted",
+		[]edit{{"shard/lost_deletes.go", "!log.Has(put.Incarnation, put.Offset) || ", ""}},
+		catcher{"internal/core", "TestLostDeletesAreFiledOnceAndNoOthers"},
+	},
+	{
+		"repair: acknowledge the last write of a log under the standing word",
+		[]edit{{"raft/replica/sync.go", "h.config.VouchAfter > 0 && s.followUp != number", "false"}},
+		catcher{"internal/core/raft/replica", "TestAStandingWordDoesNotCoverTheLastWriteThatWasAcknowledged"},
+	},
+	{
 		"repair: destroy keys whose writes could not be set aside",
 		[]edit{{"raft/replica/unfiled.go", "er.failure = err; err != nil {", "er.failure = err; false {"}},
 		catcher{"internal/core", "TestAReplicaThatCannotSetItsWritesAsideKeepsItsKeys"},
@@ -394,12 +414,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: file rescued writes before the other region has said what it has",
-		[]edit{{"shard/rescue.go", "(agreed || len(rescue.Items) == 0)", "(agreed || len(rescue.Items) >= 0)"}},
+		[]edit{{"shard/rescue.go", "(agreed || len(rescue.Items)+len(others) == 0)", "(agreed || len(rescue.Items) >= 0)"}},
 		catcher{"internal/core", "TestARegionThatWasVouchedForFilesNoWriteThatTheOtherHas"},
 	},
 	{
 		"repair: rescue writes that the group has applied",
-		[]edit{{"raft/replica/rescue.go", "if w.Entry == nil || !inHistory(lm.applied, w.Entry) {", "if true {"}},
+		[]edit{{"raft/replica/rescue.go", "(w.Entry == nil || !inHistory(lm.applied, w.Entry)) &&", "true &&"}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem"},
 	},
 	{

@@ -103,6 +103,9 @@ func (rs *resolver) replayCreation(c *change, name []byte, item *shardpb.Item, a
 	used := item.Write.Epoch + c.epochsOfTakeovers()
 	epoch := ownership.NextEpoch(used, c.here)
 	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch}, done)
+	if maxBytes := item.Write.MaxBytes; maxBytes != nil { // A returning replica knew its quota.
+		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: tenant, MaxBytes: maxBytes})
+	}
 }
 
 // appendCreation creates a tenant, and closes the stranded creations that this repeats.

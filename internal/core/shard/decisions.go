@@ -75,11 +75,11 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 	if stranded.Kind == shardpb.Kind_KIND_QUOTA {
 		if c.mayRestore(stranded.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetQuotas) {
 			was := c.current(stranded.Tenant).quota.maxBytes()
-			rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: stranded.Tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true})
+			rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: stranded.Tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true, Settings: stranded.Settings})
 		}
 		return
 	}
-	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true}
+	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true, Settings: stranded.Settings}
 	for _, h := range stranded.Handovers {
 		if t := c.current(h.Tenant); h.Owner == h.WasOwner && t.home != h.Home && c.mayRestore(h.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetMoves) {
 			e.Handovers = append(e.Handovers, t.handOver(h.Tenant, h.Home, t.owner, t.epoch))

@@ -95,6 +95,9 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 	for _, r := range e.Resolutions {
 		ef.ledger.enactResolution(c, r, e.UnixMs)
 	}
+	for _, s := range e.Settings {
+		c.setDecision(s, s.Decision)
+	}
 	ef.ledger.countSettings(c, e, 1)
 }
 
@@ -116,6 +119,9 @@ func (ef *effects) retract(c *change, e *shardpb.Entry) {
 	}
 	for _, r := range e.Resolutions {
 		ef.ledger.retractResolution(c, r)
+	}
+	for _, s := range e.Settings {
+		c.setDecision(s, s.Was)
 	}
 	ef.ledger.countSettings(c, e, -1)
 }

@@ -38,6 +38,7 @@ const (
 	tableEastLog            table = 'l' // offset: a run of Entry
 	tableWestLog            table = 'm' // likewise
 	tableRecords            table = 'r' // tenant, 0, key: record
+	tableSettings           table = 's' // tenant, 0, Kind: the Decision that is in force
 	tableTenants            table = 't' // tenant: row
 	tableUndo               table = 'u' // offset in the outbox: a run of Undo
 	tableNamesakes          table = 'w' // hash of tenant and idempotency key: Namesakes

@@ -168,6 +168,7 @@ type filing struct {
 	decided  []*shardpb.Resolution
 	rivals   []*shardpb.Handover
 	settings []*shardpb.Entry // oldest first
+	lost     []*shardpb.Item  // decisions that a returning replica had, oldest first
 }
 
 // fileReceived files an entry that came from the other region and that a takeover stranded.
@@ -249,6 +250,9 @@ func (rs *resolver) actOn(c *change, f *filing) {
 	}
 	for _, setting := range f.settings {
 		rs.restoreSettings(c, setting)
+	}
+	for _, decision := range f.lost {
+		rs.decideAgain(c, decision)
 	}
 	var raises []*shardpb.Handover
 	raised := map[string]bool{}

@@ -29,6 +29,7 @@ func (o *outboxWriter) append(c *change, e *shardpb.Entry) (offset uint64) {
 	if o.spanEnded(c) {
 		e.Incarnation, e.Term, e.TokenKey = c.shardState.Incarnation, c.shardState.Term, c.state.TokenKey
 	}
+	c.nameSettings(e)
 	raw := codec.Encode(e)
 	offset = o.logs.extend(c, c.here, e, raw)
 	o.effects.enact(c, c.here, offset, e)

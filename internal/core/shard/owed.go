@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -34,8 +35,9 @@ func (s *Shard) decodeState(encoded []byte) *ownership.ShardState {
 	return ownership.NewShardState(s.region)
 }
 
-func (s *Shard) HasGaps(holdings []byte) bool {
-	a := s.decodeState(holdings)
+func (s *Shard) HasGaps(holdings []byte) bool { return anyGaps(s.decodeState(holdings)) }
+
+func anyGaps(a *ownership.ShardState) bool {
 	return slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), hasGaps)
 }
 
@@ -49,20 +51,32 @@ func accountsFor(l *ownership.Log, incarnation, offset uint64) bool {
 	return l.Has(incarnation, offset)
 }
 
+// covers reports whether a group has all that the two logs of a replica had, in force or in its ledger.
+func covers(group, replica *ownership.ShardState) bool {
+	return group.Outbox.Extends(replica.Outbox) && group.Inbox.Extends(replica.Inbox) && !anyGaps(group)
+}
+
 // audit goes through old keys for the writes that a group lacks.
 type audit struct {
 	source
 	own, group *ownership.ShardState
 	decompress func(*shardpb.Item)
-	yield      func(write []byte)
+	yield      func(order uint64, write []byte)
+	// orders has the place in the Raft log of each request, or zero if it is there twice.
+	orders map[uint64]uint64
 	// unreadable has the places that the group lacks, and whose entries are damaged here.
 	unreadable map[ownership.Position]bool
+	// deleted has the records whose deletes are known from a log.
+	deleted []string
+	// stateless says that the logs are described by a summary, which may be of a later state than the keys.
+	// endUnknown says that a destroyed page may hide their last entries.
+	stateless, endUnknown bool
 	// partial says that some write may have been missed, and failure that trying again may find it.
 	partial bool
 	failure error
 }
 
-func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(write []byte)) (whole bool, _ error) {
+func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error) {
 	a := &audit{group: s.decodeState(holdings), yield: yield, unreadable: map[ownership.Position]bool{}}
 	a.source = source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
 	// A command has no place until it has been applied.
@@ -74,18 +88,24 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(write []by
 		a.openCheckpoint(s, old.Summary)
 	}
 	a.decompress = a.decompressor(a.storedDictionary)
+	a.findOrders(old.Proposals)
 	trimmed := false
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		a.auditLog(origin)
 		trimmed = trimmed || a.firstOwed(origin) <= a.own.Log(origin).Trimmed
 	}
-	if trimmed || len(a.unreadable) > 0 {
+	lacksEntries := trimmed || len(a.unreadable) > 0 || a.endUnknown
+	if lacksEntries {
 		a.auditRecords()
 	}
 	if trimmed {
 		a.auditCommands(old.Proposals)
 	}
 	a.auditLedger()
+	if lacksEntries {
+		a.auditSettings()
+		a.auditKeys()
+	}
 	return !a.partial, a.failure
 }
 
@@ -111,18 +131,20 @@ func (a *audit) openCheckpoint(s *Shard, summary []byte) {
 	if hasState = a.checked() && hasState; hasState {
 		a.keys, a.own = s.bank(state), state.ShardState
 	} else {
-		a.own = s.decodeState(summary)
-		start, end := a.table(tableTenants)
-		inFirst := false
-		if a.scan(start, end, func(_, _ []byte) bool { inFirst = true; return false }); a.checked() && !inFirst {
-			a.keys = a.otherBank()
-		}
+		a.own, a.stateless = s.decodeState(summary), true
+		a.keys = s.bank(&shardpb.State{SecondBank: secondBankInUse(s.prefix, a.own.SecondBank, func(start, end []byte) (found bool) {
+			a.scanPastPages(start, end, func(_, _ []byte, _ *engine.Damage) bool { found = true; return false }, func([]byte) {})
+			return found
+		})})
 	}
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		log := a.own.Log(origin)
 		known := log.End
-		log.End = a.end(a.log(origin), known)
-		if a.checked(); !hasState {
+		a.scanPastPages(a.log(origin).key(known), a.log(origin).key(math.MaxUint64), func(key, _ []byte, _ *engine.Damage) bool {
+			log.End = offsetOf(key)
+			return true
+		}, func([]byte) { a.endUnknown = true })
+		if !hasState {
 			a.nameEntriesAfter(known, origin)
 		}
 	}
@@ -176,8 +198,11 @@ func (a *audit) auditLog(origin pb.Region) {
 			a.partial, a.unreadable[p] = true, true
 			continue
 		}
-		if e.Kind == shardpb.Kind_KIND_CREATION {
+		if a.setAsideSettings(e); e.Kind == shardpb.Kind_KIND_CREATION {
 			e.Tenant, e.Epoch = e.Handovers[0].Tenant, e.Handovers[0].Epoch
+			if t := a.oldRow(e.Tenant); t.firstEpoch == e.Epoch {
+				e.MaxBytes = t.quota.maxBytes()
+			}
 		} else if e.Kind != shardpb.Kind_KIND_WRITE {
 			continue
 		}
@@ -196,8 +221,11 @@ func (a *audit) auditRecords() {
 		if !r.origin.Valid() {
 			return // It is a stand-in.
 		}
-		p := a.own.Position(r.origin, r.offset)
-		if r.offset > a.own.Log(r.origin).Trimmed && !a.unreadable[p] || !a.owes(p) {
+		p, log := a.own.Position(r.origin, r.offset), a.own.Log(r.origin)
+		if r.offset > log.End && a.stateless {
+			p.Incarnation = 0 // Another may have begun since the summary.
+		}
+		if log.Trimmed < r.offset && r.offset <= log.End && !a.unreadable[p] || !a.owes(p) {
 			return
 		}
 		tenant, name, _ := strings.Cut(string(a.rest(key)), "\x00")
@@ -230,11 +258,14 @@ func (a *audit) auditCommands(proposals []replica.Proposal) {
 	}
 }
 
-// auditLedger leaves out the items that were discarded, or that a client has made again.
+// auditLedger leaves out the items that a client has made again. Of one that was discarded, it sets aside the discard.
 func (a *audit) auditLedger() {
 	a.scanPastDamage(tableLedger, func(_, value []byte) {
 		item := &shardpb.Item{}
-		if a.check(item.UnmarshalVT(value)); a.err != nil || item.State != open && item.State != replayed || len(item.ReplayOf) > 0 {
+		if a.check(item.UnmarshalVT(value)); a.err == nil && item.State == discarded {
+			a.setAsideDiscard(item)
+		}
+		if a.err != nil || item.State != open && item.State != replayed || len(item.ReplayOf) > 0 {
 			return
 		}
 		switch p := itemPosition(item); {
@@ -252,7 +283,7 @@ func (a *audit) auditLedger() {
 
 func (a *audit) scanPastDamage(t table, visit func(key, value []byte)) {
 	start, end := a.table(t)
-	a.survives(storage.ScanPastDamage(a.from, start, end, func(key, value []byte, damage *engine.Damage) bool {
+	a.scanPastPages(start, end, func(key, value []byte, damage *engine.Damage) bool {
 		if damage != nil {
 			a.survives(damage)
 		} else {
@@ -260,7 +291,24 @@ func (a *audit) scanPastDamage(t table, visit func(key, value []byte)) {
 			a.checked()
 		}
 		return a.failure == nil
-	}))
+	}, func([]byte) {})
+}
+
+// scanPastPages goes on past pages of the index that are destroyed. It tells hole of each, with the key from which it goes on, or nil.
+func (a *audit) scanPastPages(start, end []byte, visit func(key, value []byte, damage *engine.Damage) bool, hole func(next []byte)) {
+	for start != nil {
+		err := storage.ScanPastDamage(a.from, start, end, visit)
+		if a.survives(err) {
+			return
+		}
+		d, _ := errors.AsType[*engine.Damage](err)
+		if d != nil && a.failure == nil && bytes.Compare(start, d.PageEnd) < 0 && bytes.Compare(d.PageEnd, end) < 0 {
+			start = d.PageEnd
+		} else {
+			start = nil
+		}
+		hole(start)
+	}
 }
 
 // setAside leaves a document whose dictionary cannot be read to the leader.
@@ -268,7 +316,57 @@ func (a *audit) setAside(item *shardpb.Item) {
 	if a.checked() {
 		a.decompress(item)
 		a.checked()
-		a.yield(codec.Encode(item))
+		a.noteDeletes(item.Write)
+		a.yield(a.orderOf(item), codec.Encode(item))
+	}
+}
+
+func (a *audit) findOrders(proposals []replica.Proposal) {
+	a.orders = map[uint64]uint64{}
+	for _, p := range proposals {
+		var command shardpb.Command
+		if command.UnmarshalVTUnsafe(p.Data) != nil {
+			continue
+		}
+		tenant := cmp.Or(command.GetCommit().GetTenant(), command.GetCreate().GetTenant(), command.GetSetQuota().GetRequest().GetTenant())
+		q := requestOf(&shardpb.Entry{Tenant: tenant, IdempotencyKey: command.GetCommit().GetIdempotencyKey(), Fingerprint: command.Fingerprint, UnixMs: command.UnixMs})
+		if _, twice := a.orders[q]; twice {
+			a.orders[q] = 0
+		} else if tenant != "" {
+			a.orders[q] = p.Order
+		}
+	}
+}
+
+// orderOf returns zero for a write of the other region, which may have acknowledged it whatever became of the batch that brought it.
+func (a *audit) orderOf(item *shardpb.Item) uint64 {
+	w, origin := item.Write, item.Origin
+	if len(w.Settings) > 0 {
+		origin = w.Settings[0].Decision.Origin
+	}
+	if origin != a.own.Region || w.UnixMs == 0 {
+		return 0
+	}
+	return a.orders[requestOf(w)]
+}
+
+// withLogs makes an item of what is no write. It has the place of the inbox's last entry, so that the leader waits for what may yet arrive.
+func (a *audit) withLogs(e *shardpb.Entry) *shardpb.Item {
+	bare := func(l *ownership.Log) *ownership.Log {
+		b := &ownership.Log{End: l.End}
+		for _, s := range l.Spans {
+			b.Spans = append(b.Spans, &ownership.Span{First: s.First, Incarnation: s.Incarnation, Term: s.Term})
+		}
+		for _, s := range l.Strandings {
+			b.Strandings = append(b.Strandings, &ownership.Stranding{Incarnation: s.Incarnation, First: s.First, Last: s.Last})
+		}
+		return b
+	}
+	p := a.own.Position(a.own.Region.Other(), a.own.Inbox.End)
+	e.Term = uint64(p.Term)
+	return &shardpb.Item{
+		Write: e, Origin: p.Origin, LogIncarnation: p.Incarnation, LogOffset: p.Offset,
+		Known: &ownership.ShardState{Region: a.own.Region, Outbox: bare(a.own.Outbox), Inbox: bare(a.own.Inbox)},
 	}
 }
 
@@ -277,6 +375,6 @@ func (a *audit) setAside(item *shardpb.Item) {
 func placedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	return &shardpb.Item{Origin: p.Origin, Offset: p.Incarnation, LogIncarnation: p.Incarnation, LogOffset: p.Offset, MayBeInForce: p.Incarnation == 0, Write: &shardpb.Entry{
 		Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: p.Offset, Term: uint64(p.Term), Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Handovers: e.Handovers,
-		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete,
+		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete, MaxBytes: e.MaxBytes,
 	}}
 }

@@ -28,7 +28,9 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 	}
 	a := c.shardState
 	if stateLost {
-		c.state.SecondBank = rc.banks.hasTenants(c, keys{prefix: c.prefix, bank: secondBank}) && !rc.banks.hasTenants(c, keys{prefix: c.prefix})
+		entrusted := &ownership.Entrusted{}
+		c.check(entrusted.UnmarshalVT(c.holes.Entrusted))
+		c.state.SecondBank = secondBankInUse(c.prefix, entrusted.SecondBank, c.hasKeys)
 		rc.banks.openBank(c)
 		start, end := c.table(tableRecords)
 		c.scan(start, end, func(_, value []byte) bool { // The logs reach at least as far as the entries that wrote them.
@@ -44,9 +46,18 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 	}
 }
 
-func (bs *banks) hasTenants(c *change, bank keys) (found bool) {
-	start, end := bank.table(tableTenants)
-	c.scan(start, end, func(_, _ []byte) bool { found = true; return false })
+// secondBankInUse is for a shard that has lost its state. A re-seed leaves no tenants in the old bank, and brings them nearly last. But the
+// damage may have taken them too, and then the summary decides. One from before summaries said so has only a bank that is empty to go by.
+func secondBankInUse(prefix []byte, bySummary bool, hasKeys func(start, end []byte) bool) bool {
+	first, second := keys{prefix: prefix}, keys{prefix: prefix, bank: secondBank}
+	if inFirst, inSecond := hasKeys(first.table(tableTenants)), hasKeys(second.table(tableTenants)); inFirst != inSecond {
+		return inSecond
+	}
+	return hasKeys(second.span()) && (bySummary || !hasKeys(first.span()))
+}
+
+func (s *source) hasKeys(start, end []byte) (found bool) {
+	s.scan(start, end, func(_, _ []byte) bool { found = true; return false })
 	return found
 }
 

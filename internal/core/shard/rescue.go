@@ -153,30 +153,48 @@ func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
 // Rescue implements replica.Rescuer. It files nothing until the shard has all that the other region has of either log.
 func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	rescue := &shardpb.Rescue{}
-	var settled, hadFirst bool
+	var settled, hadFirst, more bool
 	// Once the other region has taken an entry of this incarnation, it has no entry of this log that is not here. A vouch proves no such thing.
 	a := s.ShardState()
 	agreed := a.Outbox.Head().Incarnation == a.Incarnation && a.UndoFloor >= a.Outbox.Head().First && !a.ForkOpen()
+	lastDecisionsArrived := a.UndoFloor >= min(s.decisionsSentAt, a.Outbox.End)
 	s.m.Go(func() {
 		read := s.look(func(r *reading) {
+			var others []*shardpb.Item // decisions and lists of keys
 			for _, write := range writes {
 				item := &shardpb.Item{}
-				r.check(item.UnmarshalVT(write))
-				rescue.Items = append(rescue.Items, item)
+				if r.check(item.UnmarshalVT(write)); item.Known == nil {
+					rescue.Items = append(rescue.Items, item)
+				} else if !covers(r.view.ShardState, item.Known) {
+					others = append(others, item)
+				}
 			}
-			if r.err == nil && r.view.Writable() && !slices.ContainsFunc(rescue.Items, r.view.mayYetArrive) {
-				had := r.reachedOutbox(rescue.Items)
-				rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.has), had > 0
-				settled = (agreed || len(rescue.Items) == 0) && r.decompressRescued(rescue)
+			if r.err != nil || !r.view.Writable() || slices.ContainsFunc(slices.Concat(rescue.Items, others), r.view.mayYetArrive) {
+				return
+			}
+			had := r.reachedOutbox(rescue.Items)
+			rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.has), had > 0
+			if settled = (agreed || len(rescue.Items)+len(others) == 0) && r.decompressRescued(rescue); settled {
+				deletes, moreDeletes := r.lostDeletes(others)
+				rescue.Items, rescue.Decisions = append(rescue.Items, deletes...), r.lostDecisions(others)
+				more = moreDeletes || len(rescue.Decisions) > 0
 			}
 		})
 		settled = settled && read
 	}, func() {
-		if !settled || len(rescue.Items) == 0 {
-			done(settled, hadFirst)
+		if !lastDecisionsArrived {
+			rescue.Decisions = nil
+		}
+		if !settled || len(rescue.Items)+len(rescue.Decisions) == 0 {
+			done(settled && !more, hadFirst)
 			return
 		}
-		s.Propose(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: rescue}}, func(r Result) { done(r.Response == nil, hadFirst) })
+		s.Propose(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: rescue}}, func(r Result) {
+			if len(rescue.Decisions) > 0 {
+				s.decisionsSentAt = s.ShardState().Outbox.End
+			}
+			done(r.Response == nil && !more, hadFirst)
+		})
 	})
 }
 
@@ -293,7 +311,7 @@ func (rs *resolver) rescue(c *change, r *shardpb.Rescue) Result {
 		return refused(e)
 	}
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE, Rescued: slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })}
-	if len(e.Rescued) == 0 {
+	if e.Decisions = r.Decisions; len(e.Rescued)+len(e.Decisions) == 0 {
 		return Result{}
 	}
 	for _, item := range e.Rescued {
@@ -337,8 +355,9 @@ func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 	}
 }
 
-// noteRescued has the tenants' owner close the items that their clients have already made again.
+// noteRescued has the tenants' owner close the items that their clients have already made again, and make the lost decisions.
 func (l *ledger) noteRescued(c *change, f *filing, e *shardpb.Entry) {
+	f.lost = append(f.lost, e.Decisions...)
 	for _, rescued := range e.Rescued {
 		if item := (&shardpb.Item{}); c.load(c.item(nameOf(rescued)), item) && item.State == open {
 			l.noteIfDecided(c, f, item)

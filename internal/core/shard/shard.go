@@ -51,6 +51,8 @@ type Shard struct {
 	dictionaries *dictionaries // of the bank in use
 
 	undelivered undeliveredWrites
+	// decisionsSentAt is where the outbox ended once this leader had last passed on lost decisions.
+	decisionsSentAt uint64
 
 	pending      map[uint64]func(Result)
 	proposer     uint64 // random, and the high bits of the ID of each of this replica's proposals

@@ -20,6 +20,7 @@ func (s *Shard) Summary() []byte {
 		return nil
 	}
 	summary := s.ShardState().Summary()
+	summary.SecondBank = s.state.SecondBank
 	if !slices.Contains(s.state.SentDictionaries, s.state.Dictionary) {
 		summary.UnsentDictionary = s.state.Dictionary
 	}

@@ -135,6 +135,7 @@ func (j *applyJob) run() {
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Membership: j.applied.Membership, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds, Summary: j.applied.Summary,
+		SettledEnds: j.applied.SettledEnds, UnsettledEnds: j.applied.UnsettledEnds,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {
@@ -161,6 +162,7 @@ func (j *applyJob) mustFollow(e *raftpb.Entry) {
 func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 	if e.GetTerm() != j.applied.Term {
 		endTerm(j.applied)
+		noteUnsettledEnd(j.applied)
 	}
 	j.applied.Index, j.applied.Term, j.bytes = e.GetIndex(), e.GetTerm(), j.bytes+len(e.GetData())
 	if nonce := nonceIn(e, kindMarker); j.meetsMarker(position{e.GetTerm(), e.GetIndex()}, nonce != 0) {
@@ -171,12 +173,16 @@ func (j *applyJob) take(e *raftpb.Entry, yield func(Entry) bool) bool {
 		j.applied.Membership = membership
 	} else if restart := restartIn(e); restart != nil {
 		j.applied.RestartTerm, j.applied.Lineage = e.GetTerm(), extendLineage(j.applied.Lineage, restart)
+		if restart.Lossy {
+			j.applied.UnsettledEnds = nil
+		}
 		return yield(Entry{Restart: restart})
 	} else if nonce := nonceIn(e, kindBranch); nonce != 0 {
 		return yield(Entry{Branch: nonce})
 	} else if v := voidIn(e); v != nil {
 		return j.pass(v)
 	} else if data := e.GetData(); holdsProposals(data) {
+		settleEnds(j.applied)
 		for d, p := (decoder{rest: data[1:]}), (proposalID{index: e.GetIndex()}); len(d.rest) > 0; p.place++ {
 			if proposal := d.bytes(); !j.skips(p) && !yield(Entry{Data: proposal}) {
 				j.failedOn = p

@@ -456,6 +456,7 @@ func (j *applyJob) meetsMarker(at position, isMarker bool) bool {
 		j.diverged = isMarker
 	case at == position{m.Term, m.Index} && isMarker:
 		j.applied.Marker, j.applied.TermEnds = nil, nil // the state may lack entries of any earlier term
+		j.applied.SettledEnds, j.applied.UnsettledEnds = nil, nil
 		j.batch.Delete(j.group.id.holesKey())
 		return true
 	default:

@@ -191,7 +191,7 @@ func (lm *logMender) handOver(leader string, writes []*replicapb.GivenUp, answer
 func (lm *logMender) answerRescue(given []*replicapb.GivenUp, answer func(*replicapb.GapReply)) {
 	var lost [][]byte
 	for _, w := range given {
-		if w.Entry == nil || !inHistory(lm.applied, w.Entry) {
+		if (w.Entry == nil || !inHistory(lm.applied, w.Entry)) && !overruled(lm.applied, w.Source) {
 			lost = append(lost, w.Write)
 		}
 	}

@@ -48,8 +48,9 @@ type Auditor interface {
 	HasGaps(holdings []byte) bool
 	// Owed yields the writes of some old keys that the holdings lack, in the form that Rescue takes. It blocks, and leaves the state machine
 	// unfit for anything but Load. It reports whether it has accounted for all that the keys and the entries ever wrote. It goes on past
-	// damage that will last, and returns any other error.
-	Owed(old OldKeys, holdings []byte, yield func(write []byte)) (whole bool, _ error)
+	// damage that will last, and returns any other error. With each write it gives the Order of the proposal by which this region
+	// accepted it, or zero if that is not certain.
+	Owed(old OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error)
 }
 
 // OldKeys is a replica that is about to be destroyed. The store has its last checkpoint.
@@ -108,7 +109,9 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			} else if kept != nil {
 				fragments, _ = reader.readKept(er.id, kept) // what it misses stays kept
 			}
-			old.Entries, old.Batch = er.entriesAfterCheckpoint(fragments, last), er.keys.Batch()
+			var sources map[uint64]*replicapb.Source
+			old.Entries, sources = er.entriesAfterCheckpoint(fragments, last)
+			old.Batch = er.keys.Batch()
 			for _, e := range entriesOf(fragments) {
 				order := e.GetIndex() << placeBits
 				yieldProposals(e, func(data []byte) bool {
@@ -116,7 +119,9 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 					return true
 				})
 			}
-			whole, err = er.state.(Auditor).Owed(old, holdings, file.addChecked)
+			whole, err = er.state.(Auditor).Owed(old, holdings, func(order uint64, write []byte) {
+				file.addChecked(withSource(write, sources[order>>placeBits]))
+			})
 			if err == nil && !whole {
 				unindexed, err = er.copyIfUnindexed()
 			}
@@ -144,29 +149,29 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 }
 
 // entriesAfterCheckpoint returns those that lead from the keys' checkpoint to the last entry of their log. It returns nil
-// if one is missing, or if damage had a say in how they were applied. It blocks.
+// if one is missing, or if damage had a say in how they were applied. It also names each by its index. It blocks.
 //
 // Some may never have been committed. Any history that parts from them has a Branch or a Restart there, so the state machine
 // does not take what it makes of them for what it made of others.
-func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) iter.Seq[Entry] {
+func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) (iter.Seq[Entry], map[uint64]*replicapb.Source) {
 	applied := &replicapb.Applied{}
 	if value, err := er.keys.Get(er.id.appliedKey()); err != nil || applied.UnmarshalVT(value) != nil || applied.Marker != nil {
-		return nil
+		return nil, nil
 	}
 	var entries []*raftpb.Entry
 	for last.index > applied.Index {
 		i := slices.IndexFunc(fragments, func(f *fragment) bool { return f.termAt(last.index) == last.term })
 		if i < 0 || last.term == 0 {
-			return nil
+			return nil, nil
 		}
 		e := fragments[i].entries[last.index-fragments[i].first]
 		if voidIn(e) != nil || nonceIn(e, kindMarker) != 0 {
-			return nil
+			return nil, nil
 		}
 		entries, last = append(entries, e), position{fragments[i].termFollowedBy(last.index), last.index - 1}
 	}
 	if last != (position{applied.Term, applied.Index}) {
-		return nil
+		return nil, nil
 	}
 	return func(yield func(Entry) bool) {
 		job := &applyJob{group: er.Group, applied: applied.CloneVT()}
@@ -175,7 +180,7 @@ func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) i
 				return
 			}
 		}
-	}
+	}, sourcesOf(applied, entries)
 }
 
 // SetAsideOnce makes the writes that fill yields durable, to be handed to the group's leader. It does nothing if this node has done so
@@ -330,7 +335,11 @@ func readUnfiled(from vfs.FS, path string, offset int64) (writes []*replicapb.Gi
 		if _, err := io.ReadFull(r, field); err != nil || binary.LittleEndian.Uint32(field) != crc32.ChecksumIEEE(field[crc32.Size:]) {
 			return writes, next, errors.Join(errUnfiledDamaged, err)
 		}
-		writes = append(writes, &replicapb.GivenUp{Write: field[crc32.Size:]})
+		write, err := parseSetAside(field[crc32.Size:])
+		if err != nil {
+			return writes, next, err
+		}
+		writes = append(writes, write)
 		next += int64(len(binary.AppendUvarint(nil, size))) + int64(size)
 	}
 	return writes, next, nil

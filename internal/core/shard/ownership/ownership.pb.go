@@ -440,8 +440,10 @@ type ShardState struct {
 	ForgottenTerm uint64 `protobuf:"varint,53,opt,name=forgotten_term,json=forgottenTerm,proto3" json:"forgotten_term,omitempty"`
 	// It may have forgotten writes, and takes no more until its epochs have passed theirs.
 	NeedsEpochBump bool `protobuf:"varint,140,opt,name=needs_epoch_bump,json=needsEpochBump,proto3" json:"needs_epoch_bump,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set only in a summary: the second bank of keys is in use.
+	SecondBank    bool `protobuf:"varint,210,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -649,14 +651,23 @@ func (x *ShardState) GetNeedsEpochBump() bool {
 	return false
 }
 
+func (x *ShardState) GetSecondBank() bool {
+	if x != nil {
+		return x.SecondBank
+	}
+	return false
+}
+
 type Entrusted struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	OutboxOffset      uint64                 `protobuf:"varint,1,opt,name=outbox_offset,json=outboxOffset,proto3" json:"outbox_offset,omitempty"`
 	OutboxIncarnation uint64                 `protobuf:"fixed64,2,opt,name=outbox_incarnation,json=outboxIncarnation,proto3" json:"outbox_incarnation,omitempty"`
 	InboxOffset       uint64                 `protobuf:"varint,3,opt,name=inbox_offset,json=inboxOffset,proto3" json:"inbox_offset,omitempty"`
 	InboxIncarnation  uint64                 `protobuf:"fixed64,4,opt,name=inbox_incarnation,json=inboxIncarnation,proto3" json:"inbox_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// As in the summary whose logs were longest.
+	SecondBank    bool `protobuf:"varint,210,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entrusted) Reset() {
@@ -717,6 +728,13 @@ func (x *Entrusted) GetInboxIncarnation() uint64 {
 	return 0
 }
 
+func (x *Entrusted) GetSecondBank() bool {
+	if x != nil {
+		return x.SecondBank
+	}
+	return false
+}
+
 var File_internal_core_shard_ownership_ownership_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
@@ -754,7 +772,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\x9f\a\n" +
+	"incomplete\"\xc1\a\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -786,12 +804,16 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\tinbox_key\x18y \x01(\x06R\binboxKey\x12%\n" +
 	"\x0eforgot_nothing\x18z \x01(\bR\rforgotNothing\x12%\n" +
 	"\x0eforgotten_term\x185 \x01(\x04R\rforgottenTerm\x12)\n" +
-	"\x10needs_epoch_bump\x18\x8c\x01 \x01(\bR\x0eneedsEpochBump\"\xaf\x01\n" +
+	"\x10needs_epoch_bump\x18\x8c\x01 \x01(\bR\x0eneedsEpochBump\x12 \n" +
+	"\vsecond_bank\x18\xd2\x01 \x01(\bR\n" +
+	"secondBank\"\xd1\x01\n" +
 	"\tEntrusted\x12#\n" +
 	"\routbox_offset\x18\x01 \x01(\x04R\foutboxOffset\x12-\n" +
 	"\x12outbox_incarnation\x18\x02 \x01(\x06R\x11outboxIncarnation\x12!\n" +
 	"\finbox_offset\x18\x03 \x01(\x04R\vinboxOffset\x12+\n" +
-	"\x11inbox_incarnation\x18\x04 \x01(\x06R\x10inboxIncarnation*j\n" +
+	"\x11inbox_incarnation\x18\x04 \x01(\x06R\x10inboxIncarnation\x12 \n" +
+	"\vsecond_bank\x18\xd2\x01 \x01(\bR\n" +
+	"secondBank*j\n" +
 	"\x05Phase\x12\x0f\n" +
 	"\vPHASE_SOUND\x10\x00\x12\x11\n" +
 	"\rPHASE_UNDOING\x10\x01\x12\x15\n" +

@@ -71,8 +71,11 @@ func (a *ShardState) CanReseed(peerShard *ShardState) bool {
 
 // Entrust returns what a shard's replicas, which have these summaries, share with the other region.
 func Entrust(peer *ShardState, summaries []*ShardState) *Entrusted {
-	e := &Entrusted{}
+	e, longest := &Entrusted{}, uint64(0)
 	for _, a := range summaries {
+		if length := a.Outbox.End + a.Inbox.End; length > longest {
+			longest, e.SecondBank = length, a.SecondBank
+		}
 		e.OutboxOffset, e.InboxOffset = max(e.OutboxOffset, a.Outbox.Common(peer.Inbox)), max(e.InboxOffset, a.Inbox.Common(peer.Outbox))
 	}
 	e.OutboxIncarnation, e.InboxIncarnation = peer.Inbox.SpanAt(e.OutboxOffset).Incarnation, peer.Outbox.SpanAt(e.InboxOffset).Incarnation

@@ -1821,8 +1821,10 @@ func (x *LostEntries) GetThroughIndex() uint64 {
 
 // Rescue is clients' requests that the Raft log has given up, oldest first. See rescue.go.
 type Rescue struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Items         []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// Quotas, homes and discards that a returning replica had. See lost_decisions.go.
+	Decisions     []*Item `protobuf:"bytes,210,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1860,6 +1862,13 @@ func (*Rescue) Descriptor() ([]byte, []int) {
 func (x *Rescue) GetItems() []*Item {
 	if x != nil {
 		return x.Items
+	}
+	return nil
+}
+
+func (x *Rescue) GetDecisions() []*Item {
+	if x != nil {
+		return x.Decisions
 	}
 	return nil
 }
@@ -2211,7 +2220,11 @@ type Entry struct {
 	// Of a write that was made up from its records, since its entry was lost.
 	Incomplete bool `protobuf:"varint,96,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Of an expiry: the keys of the writes up to here.
-	KeysThrough   *LogEnds `protobuf:"bytes,140,opt,name=keys_through,json=keysThrough,proto3" json:"keys_through,omitempty"`
+	KeysThrough *LogEnds `protobuf:"bytes,140,opt,name=keys_through,json=keysThrough,proto3" json:"keys_through,omitempty"`
+	// The quota or the homes that it changes.
+	Settings []*Setting `protobuf:"bytes,210,rep,name=settings,proto3" json:"settings,omitempty"`
+	// Of a rescue: what the tenants' owner is to decide again.
+	Decisions     []*Item `protobuf:"bytes,211,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2456,6 +2469,223 @@ func (x *Entry) GetKeysThrough() *LogEnds {
 	return nil
 }
 
+func (x *Entry) GetSettings() []*Setting {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Entry) GetDecisions() []*Item {
+	if x != nil {
+		return x.Decisions
+	}
+	return nil
+}
+
+// Setting is a change of a tenant's quota or of its home. See lost_decisions.go.
+type Setting struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// KIND_QUOTA or KIND_MOVE.
+	Kind     Kind      `protobuf:"varint,2,opt,name=kind,proto3,enum=homeport.shard.Kind" json:"kind,omitempty"`
+	Decision *Decision `protobuf:"bytes,3,opt,name=decision,proto3" json:"decision,omitempty"`
+	// The one that it replaces, if any.
+	Was           *Decision `protobuf:"bytes,4,opt,name=was,proto3" json:"was,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Setting) Reset() {
+	*x = Setting{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Setting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Setting) ProtoMessage() {}
+
+func (x *Setting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Setting.ProtoReflect.Descriptor instead.
+func (*Setting) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Setting) GetTenant() string {
+	if x != nil {
+		return x.Tenant
+	}
+	return ""
+}
+
+func (x *Setting) GetKind() Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Kind_KIND_WRITE
+}
+
+func (x *Setting) GetDecision() *Decision {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
+}
+
+func (x *Setting) GetWas() *Decision {
+	if x != nil {
+		return x.Was
+	}
+	return nil
+}
+
+// Decision names the entry in which an operator changed a setting. It keeps that name when it is made again.
+type Decision struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Origin      homeportv1.Region      `protobuf:"varint,1,opt,name=origin,proto3,enum=homeport.v1.Region" json:"origin,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Offset      uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	// One more than that of the decision which it replaced.
+	Serial        uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Decision) Reset() {
+	*x = Decision{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Decision) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Decision) ProtoMessage() {}
+
+func (x *Decision) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Decision.ProtoReflect.Descriptor instead.
+func (*Decision) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Decision) GetOrigin() homeportv1.Region {
+	if x != nil {
+		return x.Origin
+	}
+	return homeportv1.Region(0)
+}
+
+func (x *Decision) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Decision) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Decision) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+// KeyList has all the records that a replica had in a range of keys. See lost_deletes.go.
+type KeyList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is a tenant, a zero and a record's key. An empty end is that of all records.
+	Start         []byte   `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte   `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Hashes        []uint64 `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyList) Reset() {
+	*x = KeyList{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyList) ProtoMessage() {}
+
+func (x *KeyList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
+func (*KeyList) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *KeyList) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeyList) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *KeyList) GetHashes() []uint64 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 // Undo is what a write overwrote.
 type Undo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2474,7 +2704,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2716,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2729,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -2546,7 +2776,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2788,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2801,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Handover) GetTenant() string {
@@ -2639,7 +2869,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2881,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2894,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -2725,14 +2955,20 @@ type Item struct {
 	LogIncarnation uint64 `protobuf:"fixed64,70,opt,name=log_incarnation,json=logIncarnation,proto3" json:"log_incarnation,omitempty"`
 	LogOffset      uint64 `protobuf:"varint,71,opt,name=log_offset,json=logOffset,proto3" json:"log_offset,omitempty"`
 	// Of a rescued item: the log may have it after all.
-	MayBeInForce  bool `protobuf:"varint,72,opt,name=may_be_in_force,json=mayBeInForce,proto3" json:"may_be_in_force,omitempty"`
+	MayBeInForce bool `protobuf:"varint,72,opt,name=may_be_in_force,json=mayBeInForce,proto3" json:"may_be_in_force,omitempty"`
+	// Set if it is no write, but a decision or a list of keys that a replica has set aside: the two logs of that replica. It is never in the ledger.
+	Known *ownership.ShardState `protobuf:"bytes,210,opt,name=known,proto3" json:"known,omitempty"`
+	Keys  *KeyList              `protobuf:"bytes,211,opt,name=keys,proto3" json:"keys,omitempty"`
+	// Of a setting: what its tenant was created with.
+	FirstEpoch    uint64            `protobuf:"varint,212,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
+	FirstHome     homeportv1.Region `protobuf:"varint,213,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2744,7 +2980,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2757,7 +2993,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -2858,6 +3094,34 @@ func (x *Item) GetMayBeInForce() bool {
 	return false
 }
 
+func (x *Item) GetKnown() *ownership.ShardState {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+func (x *Item) GetKeys() *KeyList {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *Item) GetFirstEpoch() uint64 {
+	if x != nil {
+		return x.FirstEpoch
+	}
+	return 0
+}
+
+func (x *Item) GetFirstHome() homeportv1.Region {
+	if x != nil {
+		return x.FirstHome
+	}
+	return homeportv1.Region(0)
+}
+
 // Watch is kept for a tenant from a takeover until none of its stranded writes is open.
 type Watch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2874,7 +3138,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +3150,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +3163,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -2947,7 +3211,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3223,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3236,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -3023,7 +3287,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3299,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3312,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -3082,7 +3346,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3358,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3371,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -3199,7 +3463,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3475,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3488,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -3536,7 +3800,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3812,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3825,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -3596,7 +3860,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3872,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3885,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -3649,7 +3913,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3925,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3938,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -3703,7 +3967,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +3979,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +3992,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -3767,7 +4031,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +4043,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +4056,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -3854,7 +4118,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3866,7 +4130,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3879,7 +4143,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -3947,7 +4211,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3959,7 +4223,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3972,7 +4236,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -4028,7 +4292,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4040,7 +4304,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4053,7 +4317,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -4079,7 +4343,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4091,7 +4355,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4104,7 +4368,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -4124,7 +4388,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4136,7 +4400,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4149,7 +4413,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -4312,9 +4576,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05among\x18\x04 \x03(\x06R\x05among\x12\x14\n" +
 	"\x05after\x18\x05 \x03(\x06R\x05after\x12!\n" +
 	"\flast_request\x18\x06 \x01(\x06R\vlastRequest\x12#\n" +
-	"\rthrough_index\x18\a \x01(\x04R\fthroughIndex\"4\n" +
+	"\rthrough_index\x18\a \x01(\x04R\fthroughIndex\"i\n" +
 	"\x06Rescue\x12*\n" +
-	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\"\xf4\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\x123\n" +
+	"\tdecisions\x18\xd2\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\"\xf4\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
@@ -4339,7 +4604,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xd5\b\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xc0\t\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -4376,10 +4641,26 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18` \x01(\bR\n" +
 	"incomplete\x12;\n" +
-	"\fkeys_through\x18\x8c\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysThroughB\f\n" +
+	"\fkeys_through\x18\x8c\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysThrough\x124\n" +
+	"\bsettings\x18\xd2\x01 \x03(\v2\x17.homeport.shard.SettingR\bsettings\x123\n" +
+	"\tdecisions\x18\xd3\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisionsB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
-	"\x0e_was_max_bytes\"\x9e\x01\n" +
+	"\x0e_was_max_bytes\"\xad\x01\n" +
+	"\aSetting\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
+	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
+	"\bdecision\x18\x03 \x01(\v2\x18.homeport.shard.DecisionR\bdecision\x12*\n" +
+	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\x89\x01\n" +
+	"\bDecision\x12+\n" +
+	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\"I\n" +
+	"\aKeyList\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\x9e\x01\n" +
 	"\x04Undo\x12\x16\n" +
 	"\x06before\x18\x01 \x03(\fR\x06before\x124\n" +
 	"\vlast_origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\n" +
@@ -4401,7 +4682,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1b\n" +
 	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\x12\x1a\n" +
-	"\breplaced\x18\x05 \x01(\x04R\breplaced\"\xa8\x04\n" +
+	"\breplaced\x18\x05 \x01(\x04R\breplaced\"\xe4\x05\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -4419,7 +4700,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0flog_incarnation\x18F \x01(\x06R\x0elogIncarnation\x12\x1d\n" +
 	"\n" +
 	"log_offset\x18G \x01(\x04R\tlogOffset\x12%\n" +
-	"\x0fmay_be_in_force\x18H \x01(\bR\fmayBeInForceB\x16\n" +
+	"\x0fmay_be_in_force\x18H \x01(\bR\fmayBeInForce\x125\n" +
+	"\x05known\x18\xd2\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\x05known\x12,\n" +
+	"\x04keys\x18\xd3\x01 \x01(\v2\x17.homeport.shard.KeyListR\x04keys\x12 \n" +
+	"\vfirst_epoch\x18\xd4\x01 \x01(\x04R\n" +
+	"firstEpoch\x123\n" +
+	"\n" +
+	"first_home\x18\xd5\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHomeB\x16\n" +
 	"\x14_stranded_discard_by\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +
@@ -4574,7 +4861,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -4599,38 +4886,41 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Lacking)(nil),                    // 20: homeport.shard.Lacking
 	(*LostValue)(nil),                  // 21: homeport.shard.LostValue
 	(*Entry)(nil),                      // 22: homeport.shard.Entry
-	(*Undo)(nil),                       // 23: homeport.shard.Undo
-	(*Handover)(nil),                   // 24: homeport.shard.Handover
-	(*Resolution)(nil),                 // 25: homeport.shard.Resolution
-	(*Item)(nil),                       // 26: homeport.shard.Item
-	(*Watch)(nil),                      // 27: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 28: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 29: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 30: homeport.shard.Namesakes
-	(*State)(nil),                      // 31: homeport.shard.State
-	(*Replay)(nil),                     // 32: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 33: homeport.shard.LogEnds
-	(*GenerationEnd)(nil),              // 34: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 35: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 36: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 37: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 38: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 39: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 40: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 41: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 42: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 43: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 44: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 45: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 46: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 47: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 48: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 49: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 50: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 51: homeport.v1.Loss
+	(*Setting)(nil),                    // 23: homeport.shard.Setting
+	(*Decision)(nil),                   // 24: homeport.shard.Decision
+	(*KeyList)(nil),                    // 25: homeport.shard.KeyList
+	(*Undo)(nil),                       // 26: homeport.shard.Undo
+	(*Handover)(nil),                   // 27: homeport.shard.Handover
+	(*Resolution)(nil),                 // 28: homeport.shard.Resolution
+	(*Item)(nil),                       // 29: homeport.shard.Item
+	(*Watch)(nil),                      // 30: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 31: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 32: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 33: homeport.shard.Namesakes
+	(*State)(nil),                      // 34: homeport.shard.State
+	(*Replay)(nil),                     // 35: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 36: homeport.shard.LogEnds
+	(*GenerationEnd)(nil),              // 37: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 38: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 39: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 40: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 41: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 42: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 43: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 44: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 45: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 46: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 47: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 48: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 49: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 50: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 51: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 52: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 53: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 54: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	42, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	45, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -4642,8 +4932,8 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	18, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	40, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	41, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	43, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	44, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	17, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
@@ -4653,60 +4943,70 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	9,  // 20: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
 	3,  // 21: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	2,  // 22: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	43, // 23: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	44, // 24: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	45, // 25: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	44, // 26: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	46, // 27: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	44, // 28: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	47, // 29: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	46, // 23: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	47, // 24: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	48, // 25: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	47, // 26: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	49, // 27: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	47, // 28: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	50, // 29: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	22, // 30: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	44, // 31: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	26, // 32: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	31, // 33: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	21, // 34: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	25, // 35: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,  // 36: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	48, // 37: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	23, // 38: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	24, // 39: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	25, // 40: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	49, // 41: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	26, // 42: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	33, // 43: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	44, // 44: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	44, // 45: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	44, // 46: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	44, // 47: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	44, // 48: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	50, // 49: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	22, // 50: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	44, // 51: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	50, // 52: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	28, // 53: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	29, // 54: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	47, // 55: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	36, // 56: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	37, // 57: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	39, // 58: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	38, // 59: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	35, // 60: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	34, // 61: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	33, // 62: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	33, // 63: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	33, // 64: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	49, // 65: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	32, // 66: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 67: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	33, // 68: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	49, // 69: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	51, // 70: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	39, // 71: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	47, // 31: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	29, // 32: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	29, // 33: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	34, // 34: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	21, // 35: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	28, // 36: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,  // 37: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	51, // 38: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	26, // 39: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	27, // 40: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	28, // 41: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	52, // 42: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	29, // 43: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	36, // 44: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	23, // 45: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	29, // 46: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	0,  // 47: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	24, // 48: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	24, // 49: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	47, // 50: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	47, // 51: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	47, // 52: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	47, // 53: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	47, // 54: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	47, // 55: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	53, // 56: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	22, // 57: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	47, // 58: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	53, // 59: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	50, // 60: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	25, // 61: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	47, // 62: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	31, // 63: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	32, // 64: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	50, // 65: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	39, // 66: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	40, // 67: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	42, // 68: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	41, // 69: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	38, // 70: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	37, // 71: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	36, // 72: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	36, // 73: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	36, // 74: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	52, // 75: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	35, // 76: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 77: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	36, // 78: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	52, // 79: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	54, // 80: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	42, // 81: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	82, // [82:82] is the sub-list for method output_type
+	82, // [82:82] is the sub-list for method input_type
+	82, // [82:82] is the sub-list for extension type_name
+	82, // [82:82] is the sub-list for extension extendee
+	0,  // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -4743,15 +5043,15 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_BumpedIncarnation)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -75,7 +75,7 @@ func (x Kept_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Kept_Reason.Descriptor instead.
 func (Kept_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{4, 0}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Reply_Verdict int32
@@ -125,7 +125,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17, 0}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Membership is a group's members, by node name.
@@ -215,7 +215,11 @@ type Applied struct {
 	// The last entries of the latest terms before this one, oldest first. See rescue.go.
 	TermEnds []*Position `protobuf:"bytes,11,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	// What the state machine must be able to tell even if its keys cannot be read. See Summarizer.
-	Summary       []byte `protobuf:"bytes,61,opt,name=summary,proto3" json:"summary,omitempty"`
+	Summary []byte `protobuf:"bytes,61,opt,name=summary,proto3" json:"summary,omitempty"`
+	// Of the latest terms before this one, oldest first: the last entries of those that are known to have lost nothing,
+	// and of the later ones, of which that is not known yet. See overruled.go.
+	SettledEnds   []*Source `protobuf:"bytes,210,rep,name=settled_ends,json=settledEnds,proto3" json:"settled_ends,omitempty"`
+	UnsettledEnds []*Source `protobuf:"bytes,211,rep,name=unsettled_ends,json=unsettledEnds,proto3" json:"unsettled_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +317,82 @@ func (x *Applied) GetSummary() []byte {
 	return nil
 }
 
+func (x *Applied) GetSettledEnds() []*Source {
+	if x != nil {
+		return x.SettledEnds
+	}
+	return nil
+}
+
+func (x *Applied) GetUnsettledEnds() []*Source {
+	if x != nil {
+		return x.UnsettledEnds
+	}
+	return nil
+}
+
+// Source names an entry among all the histories of a group.
+type Source struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last of its history.
+	RestartId     uint32 `protobuf:"fixed32,1,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Source) Reset() {
+	*x = Source{}
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Source) ProtoMessage() {}
+
+func (x *Source) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Source.ProtoReflect.Descriptor instead.
+func (*Source) Descriptor() ([]byte, []int) {
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Source) GetRestartId() uint32 {
+	if x != nil {
+		return x.RestartId
+	}
+	return 0
+}
+
+func (x *Source) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Source) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // Position names an entry.
 type Position struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -324,7 +404,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +416,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[2]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +429,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Position) GetTerm() uint64 {
@@ -393,7 +473,7 @@ type Head struct {
 
 func (x *Head) Reset() {
 	*x = Head{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +485,7 @@ func (x *Head) String() string {
 func (*Head) ProtoMessage() {}
 
 func (x *Head) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[3]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +498,7 @@ func (x *Head) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Head.ProtoReflect.Descriptor instead.
 func (*Head) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Head) GetTerm() uint64 {
@@ -522,7 +602,7 @@ type Kept struct {
 
 func (x *Kept) Reset() {
 	*x = Kept{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +614,7 @@ func (x *Kept) String() string {
 func (*Kept) ProtoMessage() {}
 
 func (x *Kept) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[4]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +627,7 @@ func (x *Kept) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Kept.ProtoReflect.Descriptor instead.
 func (*Kept) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Kept) GetReason() Kept_Reason {
@@ -598,7 +678,7 @@ type RecoveryGeneration struct {
 
 func (x *RecoveryGeneration) Reset() {
 	*x = RecoveryGeneration{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +690,7 @@ func (x *RecoveryGeneration) String() string {
 func (*RecoveryGeneration) ProtoMessage() {}
 
 func (x *RecoveryGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[5]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +703,7 @@ func (x *RecoveryGeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryGeneration.ProtoReflect.Descriptor instead.
 func (*RecoveryGeneration) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryGeneration) GetNumber() uint64 {
@@ -692,7 +772,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +784,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[6]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +797,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetNonce() uint64 {
@@ -914,7 +994,7 @@ type NodeHeartbeat struct {
 
 func (x *NodeHeartbeat) Reset() {
 	*x = NodeHeartbeat{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1006,7 @@ func (x *NodeHeartbeat) String() string {
 func (*NodeHeartbeat) ProtoMessage() {}
 
 func (x *NodeHeartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1019,7 @@ func (x *NodeHeartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHeartbeat.ProtoReflect.Descriptor instead.
 func (*NodeHeartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeHeartbeat) GetHears() uint64 {
@@ -1047,7 +1127,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1139,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[8]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1152,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Disk) GetNode() string {
@@ -1114,7 +1194,7 @@ type Disks struct {
 
 func (x *Disks) Reset() {
 	*x = Disks{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1206,7 @@ func (x *Disks) String() string {
 func (*Disks) ProtoMessage() {}
 
 func (x *Disks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1219,7 @@ func (x *Disks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disks.ProtoReflect.Descriptor instead.
 func (*Disks) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Disks) GetRevision() uint64 {
@@ -1175,7 +1255,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1267,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1280,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Standing) GetGroup() uint32 {
@@ -1270,7 +1350,7 @@ type Handicap struct {
 
 func (x *Handicap) Reset() {
 	*x = Handicap{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1362,7 @@ func (x *Handicap) String() string {
 func (*Handicap) ProtoMessage() {}
 
 func (x *Handicap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1375,7 @@ func (x *Handicap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
 func (*Handicap) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Handicap) GetGroup() uint32 {
@@ -1363,7 +1443,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1455,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1468,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 // RollAnswer lists those groups, and the term of each.
@@ -1402,7 +1482,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1494,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1507,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -1462,7 +1542,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1554,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1567,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -1586,7 +1666,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1678,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1691,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Offer) GetRecoveryGeneration() *RecoveryGeneration {
@@ -1673,7 +1753,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1765,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1778,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -1748,7 +1828,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1840,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1853,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -1809,7 +1889,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1901,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1914,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RepairRequest) GetGroup() uint32 {
@@ -1898,7 +1978,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +1990,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2003,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PieceRequest) GetStart() []byte {
@@ -1962,7 +2042,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2054,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2067,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Piece) GetPairs() []byte {
@@ -2022,7 +2102,7 @@ type ProposalID struct {
 
 func (x *ProposalID) Reset() {
 	*x = ProposalID{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2034,7 +2114,7 @@ func (x *ProposalID) String() string {
 func (*ProposalID) ProtoMessage() {}
 
 func (x *ProposalID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2047,7 +2127,7 @@ func (x *ProposalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
 func (*ProposalID) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProposalID) GetIndex() uint64 {
@@ -2078,7 +2158,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2170,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2183,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -2163,7 +2243,7 @@ type RepairReply struct {
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2255,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2268,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -2313,7 +2393,7 @@ type GapRequest struct {
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2405,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2418,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -2415,15 +2495,17 @@ func (x *GapRequest) GetGivenUp() []*GivenUp {
 type GivenUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the write was set aside. See unfiled.go.
-	Entry         *Position `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
-	Write         []byte    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	Entry *Position `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	Write []byte    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
+	// Of a write that was set aside: the entry that accepted it, if that is known.
+	Source        *Source `protobuf:"bytes,210,opt,name=source,proto3" json:"source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2517,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2530,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GivenUp) GetEntry() *Position {
@@ -2461,6 +2543,13 @@ func (x *GivenUp) GetEntry() *Position {
 func (x *GivenUp) GetWrite() []byte {
 	if x != nil {
 		return x.Write
+	}
+	return nil
+}
+
+func (x *GivenUp) GetSource() *Source {
+	if x != nil {
+		return x.Source
 	}
 	return nil
 }
@@ -2484,7 +2573,7 @@ type GapReply struct {
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2585,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2598,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -2564,7 +2653,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xcd\x02\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xcd\x03\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
@@ -2577,7 +2666,14 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	" \x03(\x04R\x06heeded\x122\n" +
 	"\x06marker\x18< \x01(\v2\x1a.homeport.replica.PositionR\x06marker\x127\n" +
 	"\tterm_ends\x18\v \x03(\v2\x1a.homeport.replica.PositionR\btermEnds\x12\x18\n" +
-	"\asummary\x18= \x01(\fR\asummary\"4\n" +
+	"\asummary\x18= \x01(\fR\asummary\x12<\n" +
+	"\fsettled_ends\x18\xd2\x01 \x03(\v2\x18.homeport.replica.SourceR\vsettledEnds\x12@\n" +
+	"\x0eunsettled_ends\x18\xd3\x01 \x03(\v2\x18.homeport.replica.SourceR\runsettledEnds\"Q\n" +
+	"\x06Source\x12\x1d\n" +
+	"\n" +
+	"restart_id\x18\x01 \x01(\aR\trestartId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa8\x03\n" +
@@ -2786,10 +2882,11 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"termBefore\x12(\n" +
 	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\x124\n" +
 	"\bgiven_up\x18\n" +
-	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUp\"Q\n" +
+	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUp\"\x84\x01\n" +
 	"\aGivenUp\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.homeport.replica.PositionR\x05entry\x12\x14\n" +
-	"\x05write\x18\x02 \x01(\fR\x05write\"\xae\x01\n" +
+	"\x05write\x18\x02 \x01(\fR\x05write\x121\n" +
+	"\x06source\x18\xd2\x01 \x01(\v2\x18.homeport.replica.SourceR\x06source\"\xae\x01\n" +
 	"\bGapReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -2812,75 +2909,79 @@ func file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP() []byt
 }
 
 var file_internal_core_raft_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(Kept_Reason)(0),           // 0: homeport.replica.Kept.Reason
 	(Reply_Verdict)(0),         // 1: homeport.replica.Reply.Verdict
 	(*Membership)(nil),         // 2: homeport.replica.Membership
 	(*Applied)(nil),            // 3: homeport.replica.Applied
-	(*Position)(nil),           // 4: homeport.replica.Position
-	(*Head)(nil),               // 5: homeport.replica.Head
-	(*Kept)(nil),               // 6: homeport.replica.Kept
-	(*RecoveryGeneration)(nil), // 7: homeport.replica.RecoveryGeneration
-	(*Report)(nil),             // 8: homeport.replica.Report
-	(*NodeHeartbeat)(nil),      // 9: homeport.replica.NodeHeartbeat
-	(*Disk)(nil),               // 10: homeport.replica.Disk
-	(*Disks)(nil),              // 11: homeport.replica.Disks
-	(*Standing)(nil),           // 12: homeport.replica.Standing
-	(*Handicap)(nil),           // 13: homeport.replica.Handicap
-	(*RollCall)(nil),           // 14: homeport.replica.RollCall
-	(*RollAnswer)(nil),         // 15: homeport.replica.RollAnswer
-	(*Transfer)(nil),           // 16: homeport.replica.Transfer
-	(*Offer)(nil),              // 17: homeport.replica.Offer
-	(*Chunk)(nil),              // 18: homeport.replica.Chunk
-	(*Reply)(nil),              // 19: homeport.replica.Reply
-	(*RepairRequest)(nil),      // 20: homeport.replica.RepairRequest
-	(*PieceRequest)(nil),       // 21: homeport.replica.PieceRequest
-	(*Piece)(nil),              // 22: homeport.replica.Piece
-	(*ProposalID)(nil),         // 23: homeport.replica.ProposalID
-	(*Wanted)(nil),             // 24: homeport.replica.Wanted
-	(*RepairReply)(nil),        // 25: homeport.replica.RepairReply
-	(*GapRequest)(nil),         // 26: homeport.replica.GapRequest
-	(*GivenUp)(nil),            // 27: homeport.replica.GivenUp
-	(*GapReply)(nil),           // 28: homeport.replica.GapReply
+	(*Source)(nil),             // 4: homeport.replica.Source
+	(*Position)(nil),           // 5: homeport.replica.Position
+	(*Head)(nil),               // 6: homeport.replica.Head
+	(*Kept)(nil),               // 7: homeport.replica.Kept
+	(*RecoveryGeneration)(nil), // 8: homeport.replica.RecoveryGeneration
+	(*Report)(nil),             // 9: homeport.replica.Report
+	(*NodeHeartbeat)(nil),      // 10: homeport.replica.NodeHeartbeat
+	(*Disk)(nil),               // 11: homeport.replica.Disk
+	(*Disks)(nil),              // 12: homeport.replica.Disks
+	(*Standing)(nil),           // 13: homeport.replica.Standing
+	(*Handicap)(nil),           // 14: homeport.replica.Handicap
+	(*RollCall)(nil),           // 15: homeport.replica.RollCall
+	(*RollAnswer)(nil),         // 16: homeport.replica.RollAnswer
+	(*Transfer)(nil),           // 17: homeport.replica.Transfer
+	(*Offer)(nil),              // 18: homeport.replica.Offer
+	(*Chunk)(nil),              // 19: homeport.replica.Chunk
+	(*Reply)(nil),              // 20: homeport.replica.Reply
+	(*RepairRequest)(nil),      // 21: homeport.replica.RepairRequest
+	(*PieceRequest)(nil),       // 22: homeport.replica.PieceRequest
+	(*Piece)(nil),              // 23: homeport.replica.Piece
+	(*ProposalID)(nil),         // 24: homeport.replica.ProposalID
+	(*Wanted)(nil),             // 25: homeport.replica.Wanted
+	(*RepairReply)(nil),        // 26: homeport.replica.RepairReply
+	(*GapRequest)(nil),         // 27: homeport.replica.GapRequest
+	(*GivenUp)(nil),            // 28: homeport.replica.GivenUp
+	(*GapReply)(nil),           // 29: homeport.replica.GapReply
 }
 var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: homeport.replica.Applied.membership:type_name -> homeport.replica.Membership
-	4,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Position
-	4,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Position
-	7,  // 3: homeport.replica.Head.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 4: homeport.replica.Head.state:type_name -> homeport.replica.Applied
-	6,  // 5: homeport.replica.Head.kept:type_name -> homeport.replica.Kept
-	0,  // 6: homeport.replica.Kept.reason:type_name -> homeport.replica.Kept.Reason
-	4,  // 7: homeport.replica.Kept.last:type_name -> homeport.replica.Position
-	7,  // 8: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	2,  // 9: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
-	2,  // 10: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
-	13, // 11: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
-	12, // 12: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
-	10, // 13: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
-	10, // 14: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
-	10, // 15: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
-	17, // 16: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	18, // 17: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	19, // 18: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	7,  // 19: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 20: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	24, // 21: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 22: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	24, // 23: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	23, // 24: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	21, // 25: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	23, // 26: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 27: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	22, // 28: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	27, // 29: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	4,  // 30: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Position
+	5,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Position
+	4,  // 3: homeport.replica.Applied.settled_ends:type_name -> homeport.replica.Source
+	4,  // 4: homeport.replica.Applied.unsettled_ends:type_name -> homeport.replica.Source
+	8,  // 5: homeport.replica.Head.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 6: homeport.replica.Head.state:type_name -> homeport.replica.Applied
+	7,  // 7: homeport.replica.Head.kept:type_name -> homeport.replica.Kept
+	0,  // 8: homeport.replica.Kept.reason:type_name -> homeport.replica.Kept.Reason
+	5,  // 9: homeport.replica.Kept.last:type_name -> homeport.replica.Position
+	8,  // 10: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	2,  // 11: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
+	2,  // 12: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
+	14, // 13: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
+	13, // 14: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
+	11, // 15: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
+	11, // 16: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
+	11, // 17: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
+	18, // 18: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	19, // 19: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	20, // 20: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	8,  // 21: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 22: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	25, // 23: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 24: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	25, // 25: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	24, // 26: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	22, // 27: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	24, // 28: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 29: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	23, // 30: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	28, // 31: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	5,  // 32: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	4,  // 33: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }
@@ -2888,8 +2989,8 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 	if File_internal_core_raft_replica_replicapb_replica_proto != nil {
 		return
 	}
-	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -2900,7 +3001,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
