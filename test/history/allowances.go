@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -34,18 +35,19 @@ func (c *checker) disksLostIn(region pb.Region, at time.Duration) bool {
 }
 
 // lossListed reports whether a possible loss is listed for a region's log of the tenant's shard, and names the tenant if that exists.
-func (t *tenant) lossListed(region pb.Region) bool { return t.lossListedSince(region, 0) }
+func (t *tenant) lossListed(region pb.Region) bool { return len(t.lossesListed(region)) > 0 }
 
-// lossListedSince is lossListed without the losses that an answer had already listed before that time. The order of the calls
-// stands in for the times of a loss window, which come from the nodes' calendars and may be wrong by any amount.
-func (t *tenant) lossListedSince(region pb.Region, at time.Duration) bool {
-	final := t.final[0]
-	log := pb.LogName(region, pb.ShardOf(t.name, max(final.shards, 1)))
-	return slices.ContainsFunc(final.losses, func(loss *pb.Loss) bool {
-		return loss.Window.GetLog() == log && (t.info == nil || slices.Contains(loss.Tenants, t.name)) && !t.listedBefore(loss, at)
+func (t *tenant) lossesListed(region pb.Region) []*pb.Loss {
+	log := pb.LogName(region, t.shard())
+	return slices.DeleteFunc(slices.Clone(t.final[0].losses), func(loss *pb.Loss) bool {
+		return loss.Window.GetLog() != log || t.info != nil && !slices.Contains(loss.Tenants, t.name)
 	})
 }
 
+func (t *tenant) shard() uint32 { return pb.ShardOf(t.name, max(t.final[0].shards, 1)) }
+
+// listedBefore reports whether an answer had listed a loss by that time. The order of the calls stands in for the times of a
+// loss window, which come from the nodes' calendars and may be wrong by any amount.
 func (c *checker) listedBefore(loss *pb.Loss, at time.Duration) bool {
 	same := func(other *pb.Loss) bool { return other.Id == loss.Id }
 	return slices.ContainsFunc(c.calls, func(call *Call) bool {
@@ -61,9 +63,25 @@ func (c *checker) listedBefore(loss *pb.Loss, at time.Duration) bool {
 //  3. a returns with the write in its log.
 //
 // All three see exactly the same if b had the write, it was acknowledged, and b's disk is an old one. So they must file it.
+// That is not so if the shard took a later write before it lost power: b and c then know that a's was never committed.
 func (t *tenant) mayBeFiledAsRequest(call *Call) bool {
-	at := call.Start
-	return t.disksLostSince(at) || !call.NotApplied() && (t.lossListedSince(pb.East, at) || t.lossListedSince(pb.West, at))
+	return t.disksLostSince(call.Start) || !call.NotApplied() && slices.ContainsFunc(regions[:], func(region pb.Region) bool {
+		return slices.ContainsFunc(t.lossesListed(region), func(loss *pb.Loss) bool {
+			return !t.listedBefore(loss, call.Start) && !t.wroteBetween(call, region, loss)
+		})
+	})
+}
+
+// wroteBetween reports whether a region's log has a write from before a loss that was first sent when a call could no longer start.
+func (t *tenant) wroteBetween(call *Call, region pb.Region, loss *pb.Loss) bool {
+	return slices.ContainsFunc(t.mergedLog(logName{region, t.shard()}), func(e *pb.LogEntry) bool {
+		if e.Kind != "write" || e.Stranded || e.Offset > loss.Window.GetAfterOffset() || t.tenants[e.Tenant] == nil {
+			return false
+		}
+		return slices.ContainsFunc(t.tenants[e.Tenant].writes, func(w *write) bool {
+			return w.epoch == e.Epoch && w.seq == e.Seq && w.fate == survived && w.sent > call.End+limits.WriteWait
+		})
+	})
 }
 
 // oldDisksOwnUp reports whether disks were rolled back after that time, and the tenant's shard admits a possible loss.

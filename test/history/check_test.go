@@ -63,6 +63,10 @@ func TestAllowed(t *testing.T) {
 			s.hasListedLoss("another")
 			s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
 		},
+		"an unanswered request, and a later write after the loss": func(s *story) {
+			s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0", AfterOffset: 2})
+			s.writesMuchLater()
+		},
 		"an unanswered request without a key, after a refused one with the same content": func(s *story) {
 			s.filesKeylessDelete(refused(pb.Code_CODE_QUOTA_EXCEEDED), unknown())
 		},
@@ -236,6 +240,10 @@ var violations = []struct {
 	{ruleLedger, "an unanswered request is filed, and the loss was listed before it was sent", func(s *story) {
 		s.hasListedLoss("")
 		s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
+	}},
+	{ruleLedger, "an unanswered request is filed, and its shard took a later write before the loss", func(s *story) {
+		s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0", AfterOffset: 5})
+		s.writesMuchLater()
 	}},
 	{ruleLedger, "a request without a key is filed, and each with its content was refused", func(s *story) {
 		s.filesKeylessDelete(refused(pb.Code_CODE_QUOTA_EXCEEDED), refused(pb.Code_CODE_QUOTA_EXCEEDED))

@@ -93,6 +93,7 @@ func (t *tenant) gatherIntents() (byContent map[string][]*intent, byCall map[*Ca
 // matchRequests judges the items whose outcome is unknown. None counts as an acknowledged write's survival. Its write may
 // have survived too, so a replay, which must be forced, may account for one write more.
 func (t *tenant) matchRequests(byContent map[string][]*intent) {
+	t.requestedBy = map[*pb.StrandedWrite][]*Call{}
 	for _, item := range t.requests {
 		content := contentOf(opsOf(item))
 		var attempts []*Call // without a key, any call with this content may be the one that was filed
@@ -111,9 +112,7 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 			t.violate(ruleAsked, "the ledger has a request that no client sent", item)
 			continue
 		}
-		if !slices.ContainsFunc(attempts, t.mayBeFiledAsRequest) {
-			t.violate(ruleLedger, "an item's outcome is unknown, though no disks were lost and no listed loss can have taken it", item)
-		}
+		t.requestedBy[item] = attempts
 		if item.State == pb.StrandedState_STRANDED_STATE_DISCARDED && !t.mayShareDiscard(item) {
 			t.violate(ruleResolution, "an item whose outcome is unknown was discarded though nobody asked for that", item)
 		}

@@ -11,6 +11,11 @@ import (
 
 // checkLedger judges the documents and the state of each of the tenant's stranded writes.
 func (t *tenant) checkLedger() {
+	for _, item := range t.requests {
+		if calls := t.requestedBy[item]; len(calls) > 0 && !slices.ContainsFunc(calls, t.mayBeFiledAsRequest) {
+			t.violate(ruleLedger, "an item's outcome is unknown, though no disks were lost and no listed loss can have taken it", item)
+		}
+	}
 	for _, w := range t.writes {
 		if w.item == nil {
 			continue

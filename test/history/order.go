@@ -18,6 +18,8 @@ type tenant struct {
 	requests  []*pb.StrandedWrite // those whose outcome is unknown, and which have no place in any order
 	creations []*pb.StrandedWrite // the rest of its items
 	resolves  map[string][]*Call  // by ledger id
+	// requestedBy has the calls that each of its requests may be of.
+	requestedBy map[*pb.StrandedWrite][]*Call
 
 	writes  []*write
 	bySeq   map[uint64]*write // those that survived

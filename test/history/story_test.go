@@ -168,6 +168,13 @@ func (s *story) filesUnansweredRequest(window *pb.LossWindow) {
 	s.listsLoss(window)
 }
 
+// writesMuchLater has West acknowledge a write, at offset 5, when no earlier request can still start.
+func (s *story) writesMuchLater() {
+	s.now += time.Minute
+	s.commit(pb.West, "k6", put("d", "6"), acknowledged(2, 5))
+	s.survives(put("d", "6"))
+}
+
 // filesKeylessDelete sends the same delete without a key once for each answer. The ledger has it once, with an unknown outcome.
 func (s *story) filesKeylessDelete(answers ...*pb.Response) {
 	for _, answer := range answers {
