@@ -42,10 +42,7 @@ type process struct {
 	// unreadable has parts of the names of the files that its disks fail to read just now.
 	unreadable []string
 	// oldDisk is a copy from some earlier time.
-	oldDisk   *memfs.FS
-	oldDiskAt time.Duration
-	// newerDisk says that its region is on old disks and has yet to catch up, and that another node's is older than this one's.
-	newerDisk bool
+	oldDisk *memfs.FS
 	// watermark is memory that outlives the process, but not a power loss.
 	watermark [replica.WatermarkBytes]byte
 	// unproved says that it has restarted without the watermark's proof, or on another disk.

@@ -62,7 +62,7 @@ func (r *run) planFaults() {
 		at, spread := between(r.plan, 0, r.duration/2), pick(r.plan, 0, 3*time.Second)
 		for _, p := range r.nodes[region] {
 			p.oldDisk = p.disk.synced()
-			r.later(at+between(r.plan, 0, spread), func() { r.copyDisk(region, p) })
+			r.later(at+between(r.plan, 0, spread), func() { p.oldDisk = p.disk.synced() })
 		}
 	}
 }

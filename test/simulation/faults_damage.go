@@ -232,11 +232,10 @@ func (f *fault) mangle(p *process, path string) {
 	})
 }
 
-// ruinStore damages any of one node's files, mirrors and all. It relies on a quorum's having all that the node has.
-// Old disks of different moments break that rule, so until the region has caught up it hits only a node with the oldest.
+// ruinStore damages any of one node's files, mirrors and all. On old disks of different moments, that may be the node with the newest.
 func (f *fault) ruinStore() {
 	h := f.mayHarm()
-	if h == nil || len(h.records)+len(h.entries) > 0 || cmp.Or(h.ruined, f.victim).newerDisk {
+	if h == nil || len(h.records)+len(h.entries) > 0 {
 		return
 	}
 	if h.ruined == nil {
@@ -250,38 +249,6 @@ func (f *fault) ruinStore() {
 	}
 	f.victim = h.ruined
 	f.restartSome()
-}
-
-// copyDisk makes a node's old disk. A ruined store must not be newer than the other old disks, or it would have the only copy of
-// some writes, so those are then copied too.
-func (r *run) copyDisk(region pb.Region, p *process) {
-	nodes := []*process{p}
-	if h := r.harm[region]; h != nil && h.ruined == p {
-		nodes = r.nodes[region]
-	}
-	for _, p := range nodes {
-		p.oldDisk, p.oldDiskAt = p.disk.synced(), r.world.Now()
-	}
-}
-
-// noteNewerDisks marks the nodes that may have the only copy of a write, now that the region has its old disks or empty ones.
-func (f *fault) noteNewerDisks(empty bool) {
-	nodes := f.nodes[f.region]
-	for _, p := range nodes {
-		p.newerDisk = !empty && slices.ContainsFunc(nodes, func(other *process) bool { return other.oldDiskAt < p.oldDiskAt })
-	}
-	f.awaitEvenDisks(nodes)
-}
-
-// awaitEvenDisks takes those marks away once all the nodes are ready, and so have all that the newest disk had.
-func (r *run) awaitEvenDisks(nodes []*process) {
-	if slices.ContainsFunc(nodes, func(p *process) bool { return p.core == nil || !p.core.Ready() }) {
-		r.world.After(watchEvery, func() { r.awaitEvenDisks(nodes) })
-		return
-	}
-	for _, p := range nodes {
-		p.newerDisk = false
-	}
 }
 
 // damageLog flips a bit in a record of every node's Raft log. Each is one that two other nodes have too, and keep.

@@ -72,7 +72,4 @@ func (f *fault) swapRegionDisks(empty bool) {
 	f.truth.disksLost[f.region] = f.world.Now()
 	f.forgetTakeovers(f.region)
 	f.swapDisksSparingRecords(empty)
-	if f.damaging {
-		f.noteNewerDisks(empty)
-	}
 }
