@@ -258,7 +258,6 @@ func TestAReseedGoesOnWithoutALostPartOfAnItem(t *testing.T) {
 
 // East's three replicas lose their manifests. Every segment is intact, and West is whole but for one write that was not sent.
 func TestAShardThatHasLostItsManifestsHandsOverAnUnsentWrite(t *testing.T) {
-	knownissue.Expect(t, 60, "never: both regions at rest")
 	c := stocked(t)
 	c.cut()
 	c.must(east, put("acme", "x", scrambled("x"), ""))

@@ -189,7 +189,7 @@ func TestAShardWhoseStateIsLostOnEveryReplicaHandsOverItsOutbox(t *testing.T) {
 }
 
 func TestAShardOfWhichNothingCanBeReadIsReseeded(t *testing.T) {
-	for name, prefix := range map[string]string{"both manifests": "MANIFEST", "every file": ""} {
+	for name, prefix := range map[string]string{"both manifests and the footers": "MANIFEST", "every file": ""} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, func(c *core.Config) { c.Shards = 1 })
 			c.create("acme", east)
@@ -204,6 +204,7 @@ func TestAShardOfWhichNothingCanBeReadIsReseeded(t *testing.T) {
 						clear(data)
 					}
 				})
+				c.spoilFooters(n, 0)
 			}
 			c.start(east)
 			c.healsItself()
@@ -222,6 +223,7 @@ func TestADirectoryOfWhichNothingCanBeReadFormsAfresh(t *testing.T) {
 	unsent := c.putEach("x")
 	c.kill(east)
 	for _, n := range c.nodes[east] {
+		c.spoilFooters(n, 65534)
 		for _, name := range []string{"MANIFEST-65534", "MANIFEST-65534.mirror"} {
 			if err := n.disk.Spoil(storeFolder+name, func(data []byte) { clear(data) }); err != nil {
 				t.Fatal(err)
@@ -298,6 +300,27 @@ func (c *cluster) spoilManifests() {
 	}
 }
 
+// spoilFooters damages the end of each of a group's mirrored segments, in both files, so that they cannot stand in for its manifests.
+func (c *cluster) spoilFooters(n *node, group int) {
+	c.Helper()
+	names, _ := n.disk.List(storeFolder)
+	for _, name := range names {
+		if strings.HasPrefix(name, fmt.Sprint(group, "-")) && slices.Contains(names, strings.TrimSuffix(name, ".mirror")+".mirror") {
+			if err := n.disk.Spoil(storeFolder+name, func(data []byte) { data[len(data)-1] ^= 1 }); err != nil {
+				c.Fatal(err)
+			}
+		}
+	}
+}
+
+// spoilManifestsAndFooters leaves nothing in East that says what the segments of shard 0 hold.
+func (c *cluster) spoilManifestsAndFooters() {
+	c.spoilManifests()
+	for _, n := range c.nodes[east] {
+		c.spoilFooters(n, 0)
+	}
+}
+
 // unloadable has ways to kill East's nodes and keep all of them from loading shard 0.
 var unloadable = map[string]func(*cluster){
 	"without its state": func(c *cluster) { c.spoilState(c.nodes[east]) },
@@ -361,7 +384,7 @@ func survivorOfALongAbsence(t *testing.T) *cluster {
 // West has forgotten a delete that it had confirmed, and whose entry East has trimmed. No record names that entry.
 func TestAShardThatCannotBeLoadedDoesNotGiveWayToARegionOnOldDisks(t *testing.T) {
 	ways := maps.Clone(unloadable)
-	ways["without its manifests"] = (*cluster).spoilManifests
+	ways["without its manifests"] = (*cluster).spoilManifestsAndFooters
 	for name, spoil := range ways {
 		t.Run(name, func(t *testing.T) {
 			c := stockedWithBadIndexes(t)
@@ -526,7 +549,7 @@ func TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach(t *te
 	c.cut()
 	c.putCompressed(east, dictionary, "acme", "a", document)
 	sound := c.disks(east)
-	c.spoilManifests()
+	c.spoilManifestsAndFooters()
 	c.start(east)
 	c.heal()
 	c.keepsAll(sound)
@@ -864,6 +887,7 @@ func TestAReplicaWithoutAnIndexSuppliesAValue(t *testing.T) {
 	c.spoilLogs("a", east)
 	c.spoil(c.nodes[east][0], "a")
 	c.spoil(c.nodes[east][1], "a")
+	c.spoilFooters(c.nodes[east][2], 0)
 	c.spoilShardZero(c.nodes[east][2], func(name string, data []byte) {
 		if strings.HasPrefix(name, "MANIFEST") {
 			clear(data)
@@ -896,7 +920,7 @@ func TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach(t *testing.T) {
 	c.putEach("x")
 	c.pushOutOfTheRaftLog()
 	sound := c.disks(east)
-	c.spoilManifests()
+	c.spoilManifestsAndFooters()
 	c.start(east)
 	c.heal()
 	c.keepsAll(sound)

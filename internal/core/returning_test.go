@@ -96,7 +96,6 @@ func TestAnOldDiskThatHasMovedAwayKeepsItsKeysWhileTheShardHasAStandIn(t *testin
 }
 
 func TestTheOutboxOfAReturningDiskThatHasLostItsManifestsReachesTheLedger(t *testing.T) {
-	knownissue.Expect(t, 13, "neither in force .* nor in the ledger")
 	c, disks := reseededWithoutItsDisks(t)
 	n := c.nodes[east][0]
 	n.kill()
@@ -113,7 +112,8 @@ func TestTheOutboxOfAReturningDiskThatHasLostItsManifestsReachesTheLedger(t *tes
 
 func TestAReturningDiskThatHasLostItsIndexKeepsItsFiles(t *testing.T) {
 	for name, damage := range map[string]func(*cluster, *node){
-		"both manifests": func(c *cluster, n *node) {
+		"both manifests and the footers": func(c *cluster, n *node) {
+			c.spoilFooters(n, 0)
 			c.spoilShardZero(n, func(name string, data []byte) {
 				if strings.HasPrefix(name, "MANIFEST") {
 					clear(data)

@@ -263,7 +263,7 @@ func TestARecordThatIsDamagedEverywhereIsRefusedUntilItIsReplaced(t *testing.T) 
 	s.holds(everyNode, shelved...)
 }
 
-// This follows docs/runbooks/damaged-data.md. Every node of East loses both copies of the shard's manifest.
+// This follows docs/runbooks/damaged-data.md. Every node of East loses both copies of the shard's manifest, and the footers that would do in their place.
 func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testing.T) {
 	s := startShelf(t)
 	s.stock(eastNodes...)
@@ -272,6 +272,13 @@ func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testin
 	for _, node := range eastNodes {
 		for _, path := range slices.Concat(files(s.Node(node).Data, "MANIFEST-0"), files(s.Node(node).Data, "MANIFEST-0.mirror")) {
 			s.Must(os.WriteFile(path, []byte("rubbish"), 0o600))
+		}
+		for _, mirror := range files(s.Node(node).Data, "0-*.seg.mirror") {
+			for _, path := range []string{mirror, strings.TrimSuffix(mirror, ".mirror")} {
+				info, err := os.Stat(path)
+				s.Must(err)
+				s.Must(os.Truncate(path, info.Size()-1))
+			}
 		}
 	}
 	s.Must(s.Start("east"))

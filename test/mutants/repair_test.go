@@ -15,7 +15,7 @@ var repairMutants = []mutant{
 	{
 		"repair: delete the segments of a manifest that cannot be read",
 		[]edit{{"storage/segments/store.go", "s.keepStrays(names)", ""}},
-		catcher{"internal/core/storage/segments", "TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast"},
+		catcher{"internal/core/storage/segments", "TestUnreadableFilesCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast"},
 	},
 	{
 		"repair: let a snapshot's damage replace a sound value",

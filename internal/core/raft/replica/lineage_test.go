@@ -69,6 +69,7 @@ func TestAReplicaThatHasOnlyItsLineageLeftErasesNobody(t *testing.T) {
 	first, path := g.log.slot(foundingIndex).at, a.host.logs.path
 	c.powerCycle(func() {
 		a.file(t, path(first.segment))[first.offset+first.size-1] ^= 1
+		a.spoilFooters(t)
 		for _, manifest := range a.files(t, storeFolder, "MANIFEST-") {
 			clear(a.file(t, manifest))
 		}

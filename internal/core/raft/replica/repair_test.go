@@ -537,6 +537,7 @@ func TestAReplicaWhoseManifestsAreGoneKeepsItsLog(t *testing.T) {
 	place := len(c.history[0]) - 1
 	c.write(1)
 	c.powerCycle(func() {
+		a.spoilFooters(t)
 		for _, path := range a.files(t, storeFolder, "MANIFEST") {
 			if err := a.disk.Remove(path); err != nil {
 				t.Fatal(err)
@@ -751,4 +752,14 @@ func TestKeysFromAnotherReplicasCheckpointRaiseTheCommitIndex(t *testing.T) {
 	c.Run(time.Second)
 	c.write(1)
 	c.settle()
+}
+
+// spoilFooters keeps the node's segments from standing in for its manifests.
+func (n *node) spoilFooters(t *testing.T) {
+	for _, mirror := range n.files(t, storeFolder, ".seg.mirror") {
+		for _, path := range []string{mirror, strings.TrimSuffix(mirror, ".mirror")} {
+			data := n.file(t, path)
+			data[len(data)-1] ^= 1
+		}
+	}
 }

@@ -14,7 +14,8 @@
 // Blocks lie in segments too, and the most read are kept in memory (cache.go).
 //
 // Each change makes a draft of the next version in new segments (draft.go), and commits it by replacing the
-// space's manifest (manifest.go), which lists the pages and the segments. Opening reads only the manifests.
+// space's manifest (manifest.go), which lists the pages and the segments. Opening reads only the manifests,
+// unless both are lost: the segments then say what they held (footer.go).
 // A segment is deleted when nothing in it is live, and compaction moves what is left in the emptiest (compact.go).
 // After a start, all are checked in the background (scrub.go). The index is kept twice, and a damaged value is kept
 // until another replica has supplied it (damage.go).

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
@@ -22,10 +23,12 @@ type draft struct {
 	// Values live until they are overwritten, bases for some tens of checkpoints, and most deltas until the
 	// next. Kept apart, the short-lived leave segments that empty by themselves.
 	values, bases, deltas *stream
-	created               []uint64 // segments
+	created, emptied      []uint64 // segments
 	written               int      // bytes
 	// replaced are the blocks that the next version will not have.
 	replaced []*handle
+	// damaged are the segments with a value that was given as damaged.
+	damaged map[uint64]bool
 
 	// pending has the keys from low on that are not yet in a page. hot says that readers were using their last page.
 	pending blockWriter
@@ -65,16 +68,37 @@ func (d *draft) write(to *stream, data []byte) location {
 	return at
 }
 
-// endSegment adds a stream's segment to the version. All of it is live, since a draft writes each key only once.
+// endSegment adds a stream's segment to the version.
 func (d *draft) endSegment(s *stream) {
-	if s.files == nil || d.err != nil {
+	if s.files != nil && d.err == nil {
+		d.list(s)
+		d.seal(s, false)
+	}
+}
+
+// list counts all of a segment as live, since a draft writes each key only once.
+func (d *draft) list(s *stream) {
+	listed := segment{size: int64(s.size), live: int64(s.size), made: d.space.store.wall().Unix(), sum: s.checksum(), mirrored: s.mirrored}
+	if d.damaged[s.segment] {
+		listed.sum++ // so that the scrub of every later start finds the damage
+	}
+	d.next.segments[s.segment] = listed
+}
+
+// seal ends a segment that has been listed, and opens it for readers.
+func (d *draft) seal(s *stream, withRoot bool) {
+	var footer []byte
+	if s.mirrored {
+		footer = d.footer(s.segment, withRoot)
+	}
+	if d.err = s.end(footer); d.err != nil {
 		return
 	}
-	if d.err = s.end(); d.err == nil {
-		opened := segment{size: int64(s.size), live: int64(s.size), made: d.space.store.wall().Unix(), sum: s.sum, mirrored: s.mirrored}
-		if opened.file, d.err = d.space.openSegment(s.segment); d.err == nil {
-			d.next.segments[s.segment] = opened
-		}
+	listed := d.next.segments[s.segment]
+	opened, err := d.space.openSegment(s.segment)
+	if d.err = err; err == nil {
+		listed.file = opened
+		d.next.segments[s.segment] = listed
 	}
 }
 
@@ -180,16 +204,42 @@ func (d *draft) addPage(base block) {
 // finish makes the contents of the new segments durable, and the version ready to commit.
 func (d *draft) finish() error {
 	d.endPage()
+	last := d.lastStream()
 	for _, s := range []*stream{d.values, d.bases, d.deltas} {
-		d.endSegment(s)
+		if s != last {
+			d.endSegment(s)
+		}
+	}
+	for number, s := range d.next.segments {
+		if s.live == 0 {
+			d.emptied = append(d.emptied, number)
+			delete(d.next.segments, number)
+		}
+	}
+	slices.Sort(d.emptied)
+	if last != nil && d.err == nil {
+		d.list(last)
+		d.seal(last, true)
 	}
 	if len(d.next.pages) == 0 {
 		d.keep(page{})
 	}
 	d.next.pages[0].low = nil
-	maps.DeleteFunc(d.next.segments, func(_ uint64, s segment) bool { return s.live == 0 })
 	d.next.complete()
 	return d.err
+}
+
+// lastStream returns the stream whose segment is to have the root (footer.go), or nil if the space will be empty.
+// A change that has written no block gets a segment for the root alone, which the next change deletes.
+func (d *draft) lastStream() *stream {
+	switch {
+	case len(d.next.pages) == 0 || d.next.pages[0].base == nil:
+		return nil
+	case d.deltas.files == nil && d.bases.files != nil:
+		return d.bases
+	}
+	d.write(d.deltas, nil)
+	return d.deltas
 }
 
 // discard removes the segments of a draft that no manifest names.
@@ -212,8 +262,6 @@ func (d *draft) discard() (err error) {
 // Builder writes a space's next contents, on one goroutine at a time. It keeps the first error.
 type Builder struct {
 	*draft
-	// damaged are the segments with a value that was given as damaged.
-	damaged map[uint64]bool
 	// unindexed is where Replace keeps the segments of a lost manifest, if anywhere.
 	unindexed string
 }
@@ -237,19 +285,8 @@ func (b *Builder) SetDamaged(key []byte, sum engine.Checksum, remains []byte) {
 	b.add(key, at.appendTo(nil))
 }
 
-// Finish comes before Replace. It spoils the checksums of the files with damaged values, so
-// that the scrub of every later start finds them.
-func (b *Builder) Finish() error {
-	if err := b.finish(); err != nil {
-		return err
-	}
-	for number := range b.damaged {
-		s := b.next.segments[number]
-		s.sum++
-		b.next.segments[number] = s
-	}
-	return nil
-}
+// Finish comes before Replace.
+func (b *Builder) Finish() error { return b.finish() }
 
 // Pause ends a run of calls to Set, and returns the first error so far.
 func (b *Builder) Pause() error { return b.err }

@@ -81,11 +81,7 @@ func (s *Space) switchManifest(v *version) error {
 }
 
 func (v *version) encode() []byte {
-	b := appendNumbers(make([]byte, 0, 16*len(v.segments)+48*len(v.pages)), uint64(len(v.segments)))
-	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
-		s := v.segments[number]
-		b = appendNumbers(b, number, uint64(s.size), uint64(s.live), uint64(s.made), uint64(s.sum), numberOf(s.mirrored))
-	}
+	b := v.appendSegments(make([]byte, 0, 16*len(v.segments)+48*len(v.pages)))
 	pages := blockWriter{entries: b[len(b):]}
 	var described []byte
 	for _, p := range v.pages {
@@ -94,6 +90,24 @@ func (v *version) encode() []byte {
 	}
 	b = append(b, pages.finish()...)
 	return binary.LittleEndian.AppendUint32(b, v.space.manifestChecksum(b))
+}
+
+func (v *version) appendSegments(b []byte) []byte {
+	b = appendNumbers(b, uint64(len(v.segments)))
+	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
+		s := v.segments[number]
+		b = appendNumbers(b, number, uint64(s.size), uint64(s.live), uint64(s.made), uint64(s.sum), numberOf(s.mirrored))
+	}
+	return b
+}
+
+func (n *numbers) segments() map[uint64]segment {
+	segments := map[uint64]segment{}
+	for range n.next() {
+		number := n.next()
+		segments[number] = segment{size: int64(n.next()), live: int64(n.next()), made: int64(n.next()), sum: uint32(n.next()), mirrored: n.flag()}
+	}
+	return segments
 }
 
 // manifestChecksum also fails for another space's manifest.
@@ -124,11 +138,8 @@ func (s *Space) readManifest(path string) (*version, error) {
 	if err != nil {
 		return nil, &engine.Damage{File: path, Cause: err}
 	}
-	v, n := &version{space: s, segments: map[uint64]segment{}}, numbers(b[:end])
-	for range n.next() {
-		number := n.next()
-		v.segments[number] = segment{size: int64(n.next()), live: int64(n.next()), made: int64(n.next()), sum: uint32(n.next()), mirrored: n.flag()}
-	}
+	n := numbers(b[:end])
+	v := &version{space: s, segments: n.segments()}
 	var pages cursor
 	for pages.seek(block(n), nil); pages.valid; pages.next() {
 		v.pages = append(v.pages, decodePage(pages.key, numbers(pages.payload)))
@@ -137,8 +148,8 @@ func (s *Space) readManifest(path string) (*version, error) {
 	return v, nil
 }
 
-// load makes the version that is on disk the current one. It returns the manifest that does not hold it, if one does not.
-func (s *Space) load() (wrong string) {
+// load makes the version that is on disk the current one. It is given the names in the store's folder, and returns the manifests that do not hold that version.
+func (s *Space) load(names []string) (wrong []string) {
 	paths := s.manifestPaths()
 	first, firstErr := s.readManifest(paths[0])
 	second, secondErr := s.readManifest(paths[1])
@@ -152,9 +163,12 @@ func (s *Space) load() (wrong string) {
 		v, first = second, nil
 	}
 	if v == nil {
+		v = s.readFooters(names)
+	}
+	if v == nil {
 		s.damage.index = &engine.Damage{File: paths[0], Cause: fmt.Errorf("neither it nor its mirror can be read: %w", errors.Join(causeOf(firstErr), causeOf(secondErr)))}
 		s.current.Load().unreadable = s.damage.index
-		return ""
+		return nil
 	}
 	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
 		s.lastSegment.Store(number)
@@ -168,12 +182,15 @@ func (s *Space) load() (wrong string) {
 	s.unchecked.Store(s.lastSegment.Load())
 	s.current.Store(v)
 	switch {
+	case first == nil && second == nil:
+		s.store.log.Error("neither manifest can be read; they are made again from the segments", "group", s.id)
+		return paths
 	case first == nil:
-		return paths[0]
+		return paths[:1]
 	case second == nil || !bytes.Equal(first.encode(), second.encode()):
-		return paths[1]
+		return paths[1:]
 	}
-	return ""
+	return nil
 }
 
 func causeOf(err error) error {
@@ -197,13 +214,21 @@ func (v *version) lastOnDisk() uint64 {
 }
 
 // rewrite makes a manifest hold the current version. If there is no room for that it removes the file, until the next
-// change, since it may name segments that are about to be removed.
+// change, since it may name segments that are about to be removed. But if neither can be read they stay, to show that the space exists.
 func (s *Space) rewrite(manifest string) error {
 	files := s.store.fs
 	if durable.Stage(files, manifest, s.current.Load().encode()) == nil {
 		return durable.Switch(files, manifest)
 	}
+	if !slices.ContainsFunc(s.manifestPaths(), s.readable) {
+		return nil
+	}
 	return errors.Join(s.store.remove([]string{manifest}), durable.SyncFolder(files, s.store.dir))
+}
+
+func (s *Space) readable(manifest string) bool {
+	_, err := s.readManifest(manifest)
+	return err == nil
 }
 
 func (v *version) closeFiles() (err error) {

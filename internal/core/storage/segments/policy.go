@@ -84,7 +84,8 @@ func (v *version) victims(c conditions) map[uint64]bool {
 	for _, number := range numbers {
 		s := v.segments[number]
 		wasteful := garbage > v.toleratedGarbage(c)/2 && float64(s.size-s.live) > float64(s.live)*c.tolerance/2
-		crowded := len(numbers)-len(victims) > v.toleratedSegments()/2 && s.live < v.smallSegmentBytes()
+		// To sweep one that has only the root would just make another.
+		crowded := len(numbers)-len(victims) > v.toleratedSegments()/2 && s.live < v.smallSegmentBytes() && s.live > 0
 		if (wasteful || crowded || c.age(s) >= oldSeconds) && s.live <= budget {
 			victims[number] = true
 			garbage, budget = garbage-(s.size-s.live), budget-s.live

@@ -333,14 +333,14 @@ func TestAViewKeepsTheMirrorsOfSegmentsThatAreDeleted(t *testing.T) {
 	s.holds(view, s.model)
 }
 
-func TestUnreadableManifestsCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing.T) {
+func TestUnreadableFilesCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast(t *testing.T) {
 	disk := memfs.New()
 	s := newSubject(t, 1, disk)
 	s.churn(100, 100)
 	key := []byte("\x00\x07a")
 	s.must(s.store.Space(7).Save(Edit{Pairs: map[string][]byte{string(key): {1}}}.Changes()))
 	failing := s.reopened(disk.Faulty(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileRead && strings.Contains(op.Path, "MANIFEST-7") {
+		if op.Kind == errorfs.OpFileRead && (strings.Contains(op.Path, "MANIFEST-7") || strings.Contains(op.Path, "/7-")) {
 			return syscall.EIO
 		}
 		return nil

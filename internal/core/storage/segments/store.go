@@ -58,7 +58,7 @@ func tuningFor(c engine.Config) tuning {
 }
 
 // Open opens a store's folder, which may be empty. Damage does not make it fail, and makes it delete nothing.
-// It reads the manifests, and nothing of the segments.
+// It reads the manifests, and the segments only of a space that has lost both.
 func Open(c engine.Config) (*Store, error) {
 	st := &Store{fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*Space{}}
 	if st.cache.room = c.MemoryBytes; st.newJob == nil {
@@ -76,7 +76,7 @@ func Open(c engine.Config) (*Store, error) {
 	for _, id := range c.Saved {
 		isSegment := func(name string) bool { return strings.HasPrefix(name, fmt.Sprintf("%d-", id)) }
 		if st.spaces[id] == nil && slices.ContainsFunc(names, isSegment) {
-			st.Space(id).load() // which finds that neither manifest can be read
+			wrong[id] = st.Space(id).load(names) // which finds that neither manifest can be read
 		}
 	}
 	// The last process may have died just after it renamed a manifest. If that were not made durable before the
@@ -85,8 +85,10 @@ func Open(c engine.Config) (*Store, error) {
 		return nil, errors.Join(err, st.Close())
 	}
 	for _, id := range slices.Sorted(maps.Keys(wrong)) {
-		if err := st.Space(id).rewrite(wrong[id]); err != nil {
-			return nil, errors.Join(err, st.Close())
+		for _, manifest := range wrong[id] {
+			if err := st.Space(id).rewrite(manifest); err != nil {
+				return nil, errors.Join(err, st.Close())
+			}
 		}
 	}
 	if err := st.removeUnnamed(names); err != nil {
@@ -96,17 +98,15 @@ func Open(c engine.Config) (*Store, error) {
 }
 
 // load opens every space that has a manifest, and returns the manifests that must be written again.
-func (st *Store) load(names []string) map[engine.SpaceID]string {
-	wrong := map[engine.SpaceID]string{}
+func (st *Store) load(names []string) map[engine.SpaceID][]string {
+	wrong := map[engine.SpaceID][]string{}
 	for _, name := range names {
 		var id engine.SpaceID
 		name = strings.TrimSuffix(name, mirrorSuffix)
 		if _, err := fmt.Sscanf(name, manifestName, &id); err != nil || name != fmt.Sprintf(manifestName, id) || st.spaces[id] != nil {
 			continue
 		}
-		if path := st.Space(id).load(); path != "" {
-			wrong[id] = path
-		}
+		wrong[id] = st.Space(id).load(names)
 	}
 	return wrong
 }
@@ -138,14 +138,23 @@ func (st *Store) removeUnnamed(names []string) error {
 }
 
 func (s *Space) keepStrays(names []string) {
+	s.strays = s.segmentsAmong(names)
+	for _, number := range s.strays {
+		s.lastSegment.Store(number)
+	}
+}
+
+// segmentsAmong returns, in order, the space's segments that have a file or a mirror among some names.
+func (s *Space) segmentsAmong(names []string) (found []uint64) {
 	for _, name := range names {
 		var id engine.SpaceID
 		var number uint64
 		if _, err := fmt.Sscanf(name, segmentName, &id, &number); err == nil && id == s.id {
-			s.strays = append(s.strays, number)
-			s.lastSegment.Store(max(s.lastSegment.Load(), number))
+			found = append(found, number)
 		}
 	}
+	slices.Sort(found)
+	return slices.Compact(found)
 }
 
 // Space returns a space, which is empty if nothing was ever saved in it. It does not block.

@@ -82,9 +82,15 @@ func (s *stream) flush() error {
 	return nil
 }
 
-// end makes the segment's contents durable, but not yet its name.
-func (s *stream) end() error {
-	err := s.flush()
+// checksum is of all that has been appended to the segment.
+func (s *stream) checksum() uint32 { return crc32.Update(s.sum, castagnoli, s.buffer) }
+
+// end adds a footer, if there is one, and makes the segment's contents durable, but not yet its name.
+func (s *stream) end(footer []byte) error {
+	err := s.write(footer)
+	if err == nil {
+		err = s.flush()
+	}
 	for _, file := range s.files {
 		if err == nil {
 			err = file.SyncData()
