@@ -32,7 +32,7 @@ func (a *ShardState) Readable() bool { return a.Phase == Phase_PHASE_SOUND && !a
 func (a *ShardState) Regaining() bool { return a.Inbox.End < a.MayHaveShown }
 
 // Behind reports whether the inbox may lack entries that it had acknowledged before it restarted, and is to be sent them again.
-func (a *ShardState) Behind() bool { return a.Regaining() && !a.ForgotNothing && !a.Halted }
+func (a *ShardState) Behind() bool { return a.Regaining() && !a.ForgotNothing }
 
 // MayBeOld reports whether the records would do for a takeover, but that they may lack what the shard once had.
 func (a *ShardState) MayBeOld() bool {
