@@ -518,3 +518,37 @@ func TestAnOldBankThatHasNothingMakesWayForTheNextReseed(t *testing.T) {
 	c.eventually("no damage is left", c.undamaged)
 	c.converge()
 }
+
+// East's disks return wrong bytes for "a" while it is re-seeded, so it takes a stand-in and keeps its old bank. They then recover,
+// but all three replicas lose the shard's state, and with it the fact that the bank is kept.
+func TestAReassemblyThatHasLostItsStateSearchesTheKeptBank(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	c.isolate(east)
+	sound := c.disks(east)
+	c.spoilEverywhere("a", east)
+	c.writeOffInWest()
+	c.reseedBeforeWestRepairs()
+	c.checkpoint()
+	c.spoilState(c.nodes[east])
+	for i, n := range c.nodes[east] {
+		c.spoilShardZero(n, func(name string, data []byte) {
+			if was, _ := sound[i].UnsafeGetFileDataBuffer(storeFolder + name); strings.Contains(string(was), scrambled("a")[:60]) {
+				copy(data, was)
+			}
+		})
+	}
+	unasked := func() {
+		c.dropFrom(west, func(topic machine.Topic, body []byte) bool { return len(askedForRepair(topic, body)) > 0 })
+	}
+	unasked()
+	c.start(east)
+	c.awaitSurrender()
+	c.cut()
+	c.checkpoint()
+	unasked()
+	c.eventually("East is re-seeded again", func() bool { return c.atRest(east) && c.atRest(west) })
+	c.checkpoint()
+	c.heal()
+	c.Run(2 * time.Minute)
+	c.awaitRecordInBothRegions("a")
+}

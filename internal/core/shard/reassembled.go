@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -107,10 +108,22 @@ func (rc *recovery) endReplay(c *change, nonce uint64) {
 	a.Damaged, a.Incarnation, a.Phase, a.SurrenderedTo = true, nonce, ownership.Phase_PHASE_SURRENDERED, 0
 	a.Entrusted = &ownership.Entrusted{}
 	c.check(a.Entrusted.UnmarshalVT(c.holes.Entrusted))
-	if c.state.Replay.StateLost { // The spare bank must be empty.
-		c.deleteRange(c.otherBank().span())
+	if c.state.Replay.StateLost {
+		rc.banks.keepSpare(c)
 	}
 	c.holes, c.restated = nil, true
+}
+
+// keepSpare is for a shard that has forgotten what its spare bank is. That may be an old one, with the last copy of what a
+// stand-in stands for. So it is kept as such, and the re-seed deletes it only after a search (staging.go).
+func (bs *banks) keepSpare(c *change) {
+	spare := c.otherBank()
+	c.deleteRange(spare.table(tableTenants))
+	start, end := spare.span()
+	c.check(storage.ScanPastDamage(c.from, start, end, func(_, _ []byte, _ *engine.Damage) bool {
+		c.state.OldBankKept, c.state.MayHaveStandIns = true, true
+		return false
+	}))
 }
 
 // renameUnsure gives a new incarnation to the entries that the state cannot vouch for and the survivor lacks, so that no token is
