@@ -12,7 +12,6 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // Each of these stories once ended in a stop that nothing could end.
@@ -205,7 +204,6 @@ func rejoinedWithALostItem(t *testing.T) *cluster {
 }
 
 func TestAnItemThatBothRegionsHaveLostDoesNotHoldUpAReinstatement(t *testing.T) {
-	knownissue.Expect(t, 60, "never: East is reinstated")
 	c := rejoinedWithALostItem(t)
 	c.eventually("East is reinstated", func() bool { return !c.status(west).Deposed.Valid() })
 }
@@ -220,7 +218,6 @@ func TestAnItemThatBothRegionsHaveLostDoesNotStopTheSurvivorOfATakeover(t *testi
 
 // The discard is made in a cut, and the item is then lost on all six replicas.
 func TestTheDiscardOfAnItemThatBothRegionsHaveLostDoesNotStopTheLink(t *testing.T) {
-	knownissue.Expect(t, 60, "West's backlog")
 	c, id := withAnItem(t)
 	c.cut()
 	c.do(west, resolve(id, true))
@@ -284,4 +281,75 @@ func TestAStalledShardTriesEveryPairOfLeaders(t *testing.T) {
 			equal(c, "East's backlog", c.status(east).Link.BacklogEvents, 0)
 		})
 	}
+}
+
+// One node of East has the last sound copy of the item, and is down while the others take the discard without it.
+func TestAnItemThatWasSetAsideComesBackWithItsLastCopy(t *testing.T) {
+	c, id := withAnItem(t)
+	c.cut()
+	c.do(west, resolve(id, true))
+	c.putFiller(west, 100)
+	c.checkpoint()
+	holder := c.nodes[east][0]
+	holder.kill()
+	c.spoilEverywhere("x", west)
+	c.spoilLogs("x", east)
+	for _, n := range c.nodes[east][1:] {
+		c.spoil(n, "x")
+	}
+	c.heal()
+	c.Run(3 * time.Minute)
+	c.startNode(east, holder, holder.disk)
+	c.Run(2 * time.Minute)
+	c.eventually("no damage is left", c.undamaged)
+	c.converge()
+	equal(c, "the open items in East", c.status(east).StrandedOpen, 0)
+}
+
+// haltedWhileBehind has West return on disks that lack a write which both regions had, and halt as it is sent that again.
+// East dies before it hears of that. It returns the write's document.
+func haltedWhileBehind(t *testing.T) (*cluster, string) {
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	c.converge()
+	old, document := c.disks(west), skus(10929)
+	c.putCompressed(east, c.adoptDictionary(east, "sku-10929"), "acme", "a", document)
+	both := put("acme", "b", "1", "")
+	both.GetCommit().Both = true
+	c.must(east, both)
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.restartWith(west, old)
+	c.Run(3 * time.Second)
+	c.adoptDictionary(west, "sku-66427") // which has the same ID
+	c.heal()
+	halted := func() bool {
+		for _, n := range c.nodes[west] {
+			for s := range n.core.Replicas {
+				if s.ShardState().Halted {
+					return true
+				}
+			}
+		}
+		return false
+	}
+	equal(c, "that West has halted", c.RunUntil(time.Minute, halted), true)
+	c.kill(east)
+	c.Run(30 * time.Second)
+	return c, document
+}
+
+func TestAHaltedShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad(t *testing.T) {
+	c, document := haltedWhileBehind(t)
+	equal(c, "that West has taken the tenant", c.do(west, put("acme", "c", "1", "")).GetError() == nil, false)
+	c.bringBack(east)
+	c.readsEverywhere(west, "a", document)
+	c.readsEverywhere(west, "b", "1")
+	equal(c, "the items in the ledger", len(c.ledger(west)), 0)
+}
+
+func TestAHaltedShardThatIsBehindTakesOverOnceItsDisksAreAllThatIsLeft(t *testing.T) {
+	c, _ := haltedWhileBehind(t)
+	equal(c, "that the status names the way out", c.hasAlarm(west, "`homeport vouch disks --region west`"), true)
+	c.must(west, vouch("disks"))
+	c.epochOfAWrite(west, "acme")
 }

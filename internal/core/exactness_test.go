@@ -9,7 +9,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestAnAnsweredVouchIsAuditedThoughTheLeaderDiesAtOnce(t *testing.T) {
@@ -78,7 +77,6 @@ func withALengthLost(t *testing.T) *cluster {
 }
 
 func TestTheDeletionOfARecordWhoseLengthWasLostFreesItsBytes(t *testing.T) {
-	knownissue.Expect(t, 48, "the bytes that were freed")
 	c := withALengthLost(t)
 	before := c.tenant(east, "acme").Bytes
 	c.insist(east, put("acme", "a", "", ""), "")

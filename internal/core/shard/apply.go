@@ -28,6 +28,7 @@ type change struct {
 	// Of the command being applied.
 	defaultMaxBytes uint64
 	unixMs          int64
+	mayRecount      bool
 	awaited         bool // this replica proposed it, so its response is worth building
 
 	restated    bool   // the state changed, beyond the ends of the logs
@@ -48,7 +49,7 @@ type result struct {
 func (s *Shard) change(b storage.Batch) *change {
 	w := &s.work
 	return &change{
-		source: source{keys: s.bank(w.state), from: b, dictionaries: w.bankDictionaries}, workspace: w,
+		source: source{keys: s.bank(w.state), from: b, dictionaries: w.bankDictionaries, applying: w.state}, workspace: w,
 		shard: s, batch: b, shardState: w.state.ShardState, here: s.region, leading: s.behind.Load().leading,
 	}
 }
@@ -164,6 +165,7 @@ func (ap *applier) command(c *change, data []byte) {
 		return
 	}
 	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
+	c.mayRecount = command.MayRecount
 	c.awaited = command.Id>>proposalBits == c.shard.proposer
 	if len(c.state.TokenKey) == 0 {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true
@@ -215,6 +217,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		return ap.recovery.seed(c, body.Seed)
 	case *shardpb.Command_Restore:
 		ap.banks.restore(c, body.Restore)
+	case *shardpb.Command_SetAside:
+		ap.ledger.setAside(c, body.SetAside.Items)
 	case *shardpb.Command_AbandonedSnapshot:
 		ap.banks.abandonSnapshot(c, body.AbandonedSnapshot)
 	case *shardpb.Command_ClearLosses:

@@ -61,5 +61,5 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 		done(refused(refusal))
 		return
 	}
-	s.propose(&shardpb.Command{Lost: lost, Scope: p.Scope}, p.encoded, done)
+	s.propose(&shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}, p.encoded, done)
 }

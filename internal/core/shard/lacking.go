@@ -73,7 +73,7 @@ func (bs *banks) restoreLacking(c *change, portable, value []byte) {
 	}
 }
 
-// deferResolution keeps what has been decided about an item that the shard lacks, for when it comes. Nil takes that back.
+// deferResolution keeps what has been decided about an item that the shard lacks, for when it comes.
 func (l *ledger) deferResolution(c *change, name []byte, r *shardpb.Resolution, unixMs int64) {
 	key, note := c.local(lackingKey(c.portable(c.item(name)))), &shardpb.Lacking{}
 	if c.state.MayHaveStandIns && c.load(key, note) {

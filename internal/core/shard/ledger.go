@@ -275,9 +275,11 @@ func (l *ledger) enactResolution(c *change, r *shardpb.Resolution, unixMs int64)
 }
 
 func (l *ledger) retractResolution(c *change, r *shardpb.Resolution) {
-	l.deferResolution(c, r.Item, nil, 0)
-	if item := l.restate(c, &shardpb.Resolution{Item: r.Item, State: open}, 0); item != nil && r.RemadeBy != 0 {
-		c.delete(c.remake(item.Write.Tenant, r.RemadeBy, r.Item))
+	reopening := &shardpb.Resolution{Item: r.Item, State: open}
+	l.deferResolution(c, r.Item, reopening, 0) // The item may have been closed before it was lost.
+	if l.restate(c, reopening, 0); r.RemadeBy != 0 {
+		tenant, _, _ := bytes.Cut(r.Item, []byte{0})
+		c.delete(c.remake(string(tenant), r.RemadeBy, r.Item))
 	}
 }
 

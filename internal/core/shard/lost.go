@@ -219,11 +219,6 @@ func (s *Shard) UndoLost() bool {
 	return false
 }
 
-// ItemLost reports whether an item of the ledger is lost. A step that goes through the ledger would then stop every replica until it was made void.
-func (s *Shard) ItemLost() bool {
-	return s.group.HasLostValues() && slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool { return bytes.HasPrefix(d.Key, s.keys.item(nil)) })
-}
-
 // abandonOutbox trims it all. The other region's shard then finds that it lacks entries which are gone, and asks to be re-seeded.
 func (l *logStore) abandonOutbox(c *change) {
 	c.preserveLog()

@@ -179,7 +179,7 @@ func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, fi
 
 // keepRetry is for a write that has just been given its idempotency record.
 func (l *ledger) keepRetry(c *change, e *shardpb.Entry) {
-	if c.state.StrandedOpen > 0 && len(l.openRepeats(c, e, e.IdempotencyKey, nil)) > 0 {
+	if c.state.StrandedOpen > 0 && len(l.openRepeats(c, e, e.IdempotencyKey, nil)) > 0 || l.mayRepeatHidden(c, e) {
 		if r := c.findIdempotencyRecord(e.Tenant, idempotencyRecordKey(e)); r != nil {
 			c.set(c.keptRetry(e.Tenant, e.IdempotencyKey, e.Fingerprint), r.appendTo(c.scratch()))
 		}

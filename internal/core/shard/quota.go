@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -74,6 +76,10 @@ func (cm *committer) withinQuota(c *change, tenant string, ops []*pb.Op, before 
 	t, added := c.current(tenant), growth(ops, before)
 	if added.records < 0 && t.size.records+added.records == 0 {
 		added.bytes = -t.size.bytes // A lost record whose length could not be read has left bytes behind.
+	} else if c.mayRecount && c.holes == nil && slices.ContainsFunc(before, isStandIn) {
+		if held, sure := c.bytesAfter(tenant, ops); sure {
+			added.bytes = held - t.size.bytes
+		}
 	}
 	if t.hasRoomFor(added, c.defaultMaxBytes) {
 		return added, nil
@@ -83,6 +89,45 @@ func (cm *committer) withinQuota(c *change, tenant string, ops []*pb.Op, before 
 	}
 	return size{}, pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "the tenant holds %d bytes of the %d that it may, and this write would add %d; "+
 		"delete some records, or ask an admin to raise its quota", t.size.bytes, t.quota.orDefault(c.defaultMaxBytes)-1, added.bytes)
+}
+
+// A record may be lost together with its length, and a write that replaces it cannot then say how many bytes it frees. So the
+// write that replaces a tenant's last lost record counts what the tenant holds. That reads all its records, but only once.
+
+// mayRecount reports whether a commit may replace a lost record, and leaves its tenant none that the leader knows of. It runs on the loop.
+func (s *Shard) mayRecount(tenant string, replaced []*shardpb.LostRecord) bool {
+	if len(replaced) == 0 && !s.state.MayHaveStandIns {
+		return false
+	}
+	for _, d := range s.group.LostValues() {
+		isIt := func(l *shardpb.LostRecord) bool { return l.Size == d.Checksum.Size && l.Crc == d.Checksum.CRC }
+		if of, _, isRecord := s.keys.recordOf(d); isRecord && of == tenant && !slices.ContainsFunc(replaced, isIt) {
+			return false
+		}
+	}
+	return true
+}
+
+// bytesAfter returns what a tenant will hold after a write, unless it will still have a stand-in.
+func (c *change) bytesAfter(tenant string, ops []*pb.Op) (held int64, sure bool) {
+	written := map[string][]byte{}
+	for _, op := range ops {
+		written[op.Key] = op.Value
+	}
+	for key, document := range written {
+		held += sizeOf(len(key), document).bytes
+	}
+	start, end := c.ofTenant(tableRecords, tenant)
+	isWritten := func(key []byte) bool { _, is := written[string(key[len(start):])]; return is }
+	others := storage.Omitting{Reader: c.from, Omits: func(d *engine.Damage) bool { return isWritten(d.Key) }}
+	sure = true
+	c.check(others.Scan(start, end, func(key, stored []byte) bool {
+		if !isWritten(key) {
+			held, sure = held+sizeOf(len(key)-len(start), parseRecord(stored).compressed).bytes, !isStandIn(stored)
+		}
+		return sure
+	}))
+	return held, sure && c.err == nil
 }
 
 // setQuota changes a tenant's quota with an entry of its owner's log. So the quota reaches the other region

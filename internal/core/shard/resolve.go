@@ -31,7 +31,7 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 			return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the ledger has no write with that id yet, but %s has not finished rejoining; try again", c.here.Other().Name()))
 		}
 		if c.lacksItems(tenant) {
-			return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the ledger has no write with that id, but one of that tenant's was lost before the other region sent the shard; try again once the alarm has ended"))
+			return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the ledger has no write with that id, but one of that tenant's was lost to damage; try again once the alarm has ended"))
 		}
 		return refused(NoSuchItem())
 	}

@@ -98,7 +98,7 @@ func (bs *banks) switchBank(c *change) {
 	bs.logs.storeRuns(c)
 	c.deleteRange(c.table(tableTenants)) // A shard that has lost its state takes the bank with tenants for the one in use.
 	state := c.state
-	state.OldBankKept = true
+	state.OldBankKept, state.ItemsSetAside = true, false
 	state.SecondBank, state.NextPiece = !state.SecondBank, 0
 	c.switched, c.drafts = true, nil
 	bs.openBank(c)

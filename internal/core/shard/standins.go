@@ -118,8 +118,9 @@ func (bs *banks) restore(c *change, r *shardpb.Restore) {
 			c.set(key, r.Values[i])
 		}
 	}
-	if r.NoneLeftOf == c.state.Snapshot && c.shardState.Readable() {
-		c.state.MayHaveStandIns, c.restated = false, true
+	// An item may have been set aside since the leader's pass. A shard that was never re-seeded has no snapshot, and no other notes.
+	if r.NoneLeftOf == c.state.Snapshot && c.shardState.Readable() && !c.lacksItems("") {
+		c.state.MayHaveStandIns, c.state.ItemsSetAside, c.restated = false, false, true
 		c.deleteRange(c.table(tableLacking))
 		bs.releaseOldBank(c, false)
 	}

@@ -1,6 +1,9 @@
 package shard
 
-import "tidewell.dev/homeport/internal/core/storage"
+import (
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+)
 
 // source reads a shard's keys from the store, a snapshot or a batch. It keeps the first error, so
 // that a caller can do its work and check once, before anything comes of it.
@@ -8,8 +11,10 @@ type source struct {
 	keys
 	from         storage.Reader
 	dictionaries *dictionaries
-	err          error
-	fetched      int // bytes, by get
+	// applying is the state, if the reads are a command's (lostitems.go).
+	applying *shardpb.State
+	err      error
+	fetched  int // bytes, by get
 }
 
 func (s *source) check(err error) {
@@ -20,6 +25,9 @@ func (s *source) check(err error) {
 
 // get returns a key's value, which must not be changed, or nil.
 func (s *source) get(key []byte) []byte {
+	if s.hides(key) {
+		return nil
+	}
 	value, err := s.from.Get(key)
 	s.check(err)
 	s.fetched += len(value)
@@ -35,5 +43,9 @@ func (s *source) load(key []byte, m interface{ UnmarshalVTUnsafe([]byte) error }
 
 // scan visits the keys from start up to end until visit returns false. It must copy what it keeps.
 func (s *source) scan(start, end []byte, visit func(key, value []byte) bool) {
+	if s.applying.GetItemsSetAside() {
+		s.scanUnhidden(start, end, visit)
+		return
+	}
 	s.check(s.from.Scan(start, end, visit))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -15,6 +16,8 @@ const (
 	standInPause = time.Minute
 	// mostNamedStandIns bounds a shard's alarms.
 	mostNamedStandIns = 10
+	// mostSetAside bounds one proposal.
+	mostSetAside = 1024
 )
 
 // standIns is how the leader of a re-seeded shard replaces its stand-ins, once some replica has their records. See shard/standins.go.
@@ -101,15 +104,55 @@ func (s *stream) endRestoreStep(restore *shardpb.Restore) {
 	}
 }
 
-// mayLackItems reports whether a re-seed may have gone without an item of the ledger that has not come since.
+// setItemsAside proposes that for the items of the ledger that have been written off, and reports whether there were any. See shard/lostitems.go.
+func (s *stream) setItemsAside() bool {
+	if s.shard.ShardState().Phase > ownership.Phase_PHASE_UNDOING {
+		return false
+	}
+	var fresh []*shardpb.LostValue
+	var still map[string]bool
+	for _, item := range s.shard.LostItems() {
+		if still == nil {
+			still = map[string]bool{}
+		}
+		if key := string(item.Key); s.itemsSetAside[key] {
+			still[key] = true
+		} else if len(fresh) < mostSetAside {
+			fresh = append(fresh, item)
+		}
+	}
+	if len(still) < len(s.itemsSetAside) {
+		s.passEndedAt = 0 // One has been repaired, so the next pass will find it.
+	}
+	if s.itemsSetAside = still; len(fresh) == 0 {
+		return false
+	}
+	s.tending = true
+	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_SetAside{SetAside: &shardpb.SetAside{Items: fresh}}}, func(r shard.Result) {
+		if s.tending = false; r.Response != nil {
+			return
+		}
+		for _, item := range fresh {
+			still[string(item.Key)] = true
+		}
+		s.hasAllItems, s.pass.mayLackItems = false, true
+	})
+	return true
+}
+
+// mayLackItems reports whether an item of the ledger may be set aside, or a re-seed may have gone without one that has not come since.
 func (s *stream) mayLackItems() bool {
 	state := s.shard.State()
 	return state.MayHaveStandIns && (!s.hasAllItems || state.Snapshot != s.pass.snapshot)
 }
 
 func (s *stream) standInAlarms() (alarms []string) {
+	since := "came with a re-seed, and "
+	if s.shard.State().ItemsSetAside {
+		since = ""
+	}
 	for _, record := range s.unrestored {
-		alarms = append(alarms, fmt.Sprintf("damage to %s came with a re-seed, and cannot be repaired from any replica within reach", record))
+		alarms = append(alarms, fmt.Sprintf("damage to %s %scannot be repaired from any replica within reach", record, since))
 	}
 	return alarms
 }

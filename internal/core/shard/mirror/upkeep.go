@@ -30,6 +30,8 @@ type upkeep struct {
 	leftOutSince machine.Instant
 	// takingOver says that the proposal which is out is a takeover.
 	takingOver bool
+	// itemsSetAside has the keys of the lost items that this leader has had set aside.
+	itemsSetAside map[string]bool
 	// peerLedAt is the latest instant at which the peer shard is known to have been in this term, with no takeover in its log.
 	peerLedAt machine.Instant
 }
@@ -71,6 +73,9 @@ func (s *stream) tend(standing lease.Standing) {
 	}
 	if s.heardWithin(aloneAfter) {
 		s.vouchedFor = 0
+	}
+	if s.setItemsAside() {
+		return
 	}
 	switch failover.Decide(s.facts(standing)) {
 	case failover.Wait:
@@ -127,7 +132,7 @@ func (s *stream) routine(standing lease.Standing) {
 		s.propose(&shardpb.Command{Body: &shardpb.Command_ForgottenTerm{ForgottenTerm: standing.Term}})
 	case a.Readable() && (s.m.Now().Sub(s.ticked) >= min(tickPeriod, s.mirror.config.Retention/2) || s.outboxLost()):
 		s.tick(standing)
-	case a.Writable() && s.shard.State().MatchFrom != nil && !s.shard.ItemLost():
+	case a.Writable() && s.shard.State().MatchFrom != nil:
 		s.step(shard.MatchStep)
 	}
 }

@@ -136,6 +136,7 @@ type Command struct {
 	//	*Command_PreserveLog
 	//	*Command_LostEntries
 	//	*Command_Restore
+	//	*Command_SetAside
 	//	*Command_PeerRestart
 	//	*Command_BumpedIncarnation
 	Body isCommand_Body `protobuf_oneof:"body"`
@@ -151,6 +152,8 @@ type Command struct {
 	Delivery *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
 	// Of a commit: the records that it replaces and that the leader cannot read. See lost.go.
 	Lost []*LostRecord `protobuf:"bytes,90,rep,name=lost,proto3" json:"lost,omitempty"`
+	// Of a commit: the leader knows of no other lost record of its tenant, so it may count the tenant's bytes afresh. See quota.go.
+	MayRecount bool `protobuf:"varint,261,opt,name=may_recount,json=mayRecount,proto3" json:"may_recount,omitempty"`
 	// Of a commit or a decision on the ledger, if a tenant's own token asked for it.
 	Scope         *homeportv1.TenantScope `protobuf:"bytes,160,opt,name=scope,proto3" json:"scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -424,6 +427,15 @@ func (x *Command) GetRestore() *Restore {
 	return nil
 }
 
+func (x *Command) GetSetAside() *SetAside {
+	if x != nil {
+		if x, ok := x.Body.(*Command_SetAside); ok {
+			return x.SetAside
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetPeerRestart() *PeerRestart {
 	if x != nil {
 		if x, ok := x.Body.(*Command_PeerRestart); ok {
@@ -482,6 +494,13 @@ func (x *Command) GetLost() []*LostRecord {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *Command) GetMayRecount() bool {
+	if x != nil {
+		return x.MayRecount
+	}
+	return false
 }
 
 func (x *Command) GetScope() *homeportv1.TenantScope {
@@ -598,6 +617,10 @@ type Command_Restore struct {
 	Restore *Restore `protobuf:"bytes,97,opt,name=restore,proto3,oneof"`
 }
 
+type Command_SetAside struct {
+	SetAside *SetAside `protobuf:"bytes,260,opt,name=set_aside,json=setAside,proto3,oneof"`
+}
+
 type Command_PeerRestart struct {
 	PeerRestart *PeerRestart `protobuf:"bytes,120,opt,name=peer_restart,json=peerRestart,proto3,oneof"`
 }
@@ -654,6 +677,8 @@ func (*Command_PreserveLog) isCommand_Body() {}
 func (*Command_LostEntries) isCommand_Body() {}
 
 func (*Command_Restore) isCommand_Body() {}
+
+func (*Command_SetAside) isCommand_Body() {}
 
 func (*Command_PeerRestart) isCommand_Body() {}
 
@@ -2042,7 +2067,52 @@ func (x *Restore) GetNoneLeftOf() uint64 {
 	return 0
 }
 
-// Lacking is kept for an item of the ledger, a part of one or a run of a log that a re-seed has gone without.
+// SetAside names items of the ledger that the leader has written off. See lostitems.go.
+type SetAside struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Items         []*LostValue           `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetAside) Reset() {
+	*x = SetAside{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetAside) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetAside) ProtoMessage() {}
+
+func (x *SetAside) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
+func (*SetAside) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SetAside) GetItems() []*LostValue {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+// Lacking is kept for an item of the ledger, a part of one or a run of a log that a re-seed has gone without, and for an item that is set aside.
 type Lacking struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -2056,7 +2126,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2068,7 +2138,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2081,7 +2151,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lacking) GetSize() uint32 {
@@ -2124,7 +2194,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2206,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2219,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -2231,7 +2301,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2313,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2326,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -2498,7 +2568,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2580,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2593,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Setting) GetTenant() string {
@@ -2568,7 +2638,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2580,7 +2650,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2593,7 +2663,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -2637,7 +2707,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2719,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2732,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -2704,7 +2774,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2716,7 +2786,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2729,7 +2799,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -2776,7 +2846,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2788,7 +2858,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2801,7 +2871,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Handover) GetTenant() string {
@@ -2869,7 +2939,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2951,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2964,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -2968,7 +3038,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3050,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3063,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -3138,7 +3208,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3150,7 +3220,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3163,7 +3233,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -3211,7 +3281,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3293,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3306,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -3287,7 +3357,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3369,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3382,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -3346,7 +3416,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3358,7 +3428,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3371,7 +3441,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -3448,6 +3518,8 @@ type State struct {
 	PreservedLog string `protobuf:"bytes,96,opt,name=preserved_log,json=preservedLog,proto3" json:"preserved_log,omitempty"`
 	// A re-seed has brought stand-ins, or notes of values that it lacked, and some may be left.
 	MayHaveStandIns bool `protobuf:"varint,97,opt,name=may_have_stand_ins,json=mayHaveStandIns,proto3" json:"may_have_stand_ins,omitempty"`
+	// Some items of the ledger may be stored and yet count as lacking. See lostitems.go.
+	ItemsSetAside bool `protobuf:"varint,260,opt,name=items_set_aside,json=itemsSetAside,proto3" json:"items_set_aside,omitempty"`
 	// The spare bank still has the keys that the last re-seed replaced. See staging.go.
 	OldBankKept bool `protobuf:"varint,117,opt,name=old_bank_kept,json=oldBankKept,proto3" json:"old_bank_kept,omitempty"`
 	// While it is re-seeded: the request that made the last write which the survivor had of its outbox, if that is known.
@@ -3463,7 +3535,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3475,7 +3547,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3488,7 +3560,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -3750,6 +3822,13 @@ func (x *State) GetMayHaveStandIns() bool {
 	return false
 }
 
+func (x *State) GetItemsSetAside() bool {
+	if x != nil {
+		return x.ItemsSetAside
+	}
+	return false
+}
+
 func (x *State) GetOldBankKept() bool {
 	if x != nil {
 		return x.OldBankKept
@@ -3800,7 +3879,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3812,7 +3891,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3825,7 +3904,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -3860,7 +3939,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3872,7 +3951,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3885,7 +3964,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -3913,7 +3992,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3925,7 +4004,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3938,7 +4017,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -3967,7 +4046,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4058,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4071,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -4031,7 +4110,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +4122,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +4135,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -4118,7 +4197,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4130,7 +4209,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4143,7 +4222,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -4211,7 +4290,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4223,7 +4302,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4236,7 +4315,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -4292,7 +4371,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4383,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4396,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -4343,7 +4422,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4355,7 +4434,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4368,7 +4447,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -4388,7 +4467,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4479,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4492,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -4434,7 +4513,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x97\r\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xf3\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -4466,7 +4545,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x129\n" +
 	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x12@\n" +
 	"\flost_entries\x18n \x01(\v2\x1b.homeport.shard.LostEntriesH\x00R\vlostEntries\x123\n" +
-	"\arestore\x18a \x01(\v2\x17.homeport.shard.RestoreH\x00R\arestore\x12@\n" +
+	"\arestore\x18a \x01(\v2\x17.homeport.shard.RestoreH\x00R\arestore\x128\n" +
+	"\tset_aside\x18\x84\x02 \x01(\v2\x18.homeport.shard.SetAsideH\x00R\bsetAside\x12@\n" +
 	"\fpeer_restart\x18x \x01(\v2\x1b.homeport.shard.PeerRestartH\x00R\vpeerRestart\x120\n" +
 	"\x12bumped_incarnation\x18\x8c\x01 \x01(\x06H\x00R\x11bumpedIncarnation\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
@@ -4474,7 +4554,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
 	"\fmay_condense\x18\x94\x01 \x01(\bR\vmayCondense\x124\n" +
 	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12.\n" +
-	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lost\x12/\n" +
+	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lost\x12 \n" +
+	"\vmay_recount\x18\x85\x02 \x01(\bR\n" +
+	"mayRecount\x12/\n" +
 	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scopeB\x06\n" +
 	"\x04body\"i\n" +
 	"\n" +
@@ -4595,7 +4677,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\fR\x06values\x12 \n" +
 	"\fnone_left_of\x18\x03 \x01(\x06R\n" +
-	"noneLeftOf\"~\n" +
+	"noneLeftOf\";\n" +
+	"\bSetAside\x12/\n" +
+	"\x05items\x18\x01 \x03(\v2\x19.homeport.shard.LostValueR\x05items\"~\n" +
 	"\aLacking\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x10\n" +
 	"\x03crc\x18\x02 \x01(\aR\x03crc\x124\n" +
@@ -4724,7 +4808,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xc5\x0e\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xee\x0e\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -4770,7 +4854,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tnoted_end\x18\x18 \x01(\x04R\bnotedEnd\x12.\n" +
 	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x12#\n" +
 	"\rpreserved_log\x18` \x01(\tR\fpreservedLog\x12+\n" +
-	"\x12may_have_stand_ins\x18a \x01(\bR\x0fmayHaveStandIns\x12\"\n" +
+	"\x12may_have_stand_ins\x18a \x01(\bR\x0fmayHaveStandIns\x12'\n" +
+	"\x0fitems_set_aside\x18\x84\x02 \x01(\bR\ritemsSetAside\x12\"\n" +
 	"\rold_bank_kept\x18u \x01(\bR\voldBankKept\x12%\n" +
 	"\x0ecommon_request\x18n \x01(\x06R\rcommonRequest\x12>\n" +
 	"\flost_entries\x18o \x03(\v2\x1b.homeport.shard.LostEntriesR\vlostEntries\x12\x1e\n" +
@@ -4861,7 +4946,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -4883,44 +4968,45 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Rescue)(nil),                     // 17: homeport.shard.Rescue
 	(*Seed)(nil),                       // 18: homeport.shard.Seed
 	(*Restore)(nil),                    // 19: homeport.shard.Restore
-	(*Lacking)(nil),                    // 20: homeport.shard.Lacking
-	(*LostValue)(nil),                  // 21: homeport.shard.LostValue
-	(*Entry)(nil),                      // 22: homeport.shard.Entry
-	(*Setting)(nil),                    // 23: homeport.shard.Setting
-	(*Decision)(nil),                   // 24: homeport.shard.Decision
-	(*KeyList)(nil),                    // 25: homeport.shard.KeyList
-	(*Undo)(nil),                       // 26: homeport.shard.Undo
-	(*Handover)(nil),                   // 27: homeport.shard.Handover
-	(*Resolution)(nil),                 // 28: homeport.shard.Resolution
-	(*Item)(nil),                       // 29: homeport.shard.Item
-	(*Watch)(nil),                      // 30: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 31: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 32: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 33: homeport.shard.Namesakes
-	(*State)(nil),                      // 34: homeport.shard.State
-	(*Replay)(nil),                     // 35: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 36: homeport.shard.LogEnds
-	(*GenerationEnd)(nil),              // 37: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 38: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 39: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 40: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 41: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 42: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 43: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 44: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 45: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 46: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 47: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 48: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 49: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 50: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 51: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 52: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 53: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 54: homeport.v1.Loss
+	(*SetAside)(nil),                   // 20: homeport.shard.SetAside
+	(*Lacking)(nil),                    // 21: homeport.shard.Lacking
+	(*LostValue)(nil),                  // 22: homeport.shard.LostValue
+	(*Entry)(nil),                      // 23: homeport.shard.Entry
+	(*Setting)(nil),                    // 24: homeport.shard.Setting
+	(*Decision)(nil),                   // 25: homeport.shard.Decision
+	(*KeyList)(nil),                    // 26: homeport.shard.KeyList
+	(*Undo)(nil),                       // 27: homeport.shard.Undo
+	(*Handover)(nil),                   // 28: homeport.shard.Handover
+	(*Resolution)(nil),                 // 29: homeport.shard.Resolution
+	(*Item)(nil),                       // 30: homeport.shard.Item
+	(*Watch)(nil),                      // 31: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 32: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 33: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 34: homeport.shard.Namesakes
+	(*State)(nil),                      // 35: homeport.shard.State
+	(*Replay)(nil),                     // 36: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 37: homeport.shard.LogEnds
+	(*GenerationEnd)(nil),              // 38: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 39: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 40: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 41: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 42: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 43: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 44: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 45: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 46: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 47: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 48: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 49: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 50: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 51: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 52: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 53: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 54: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 55: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	45, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	46, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -4932,81 +5018,83 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	18, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	43, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	44, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	44, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	45, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	17, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
 	14, // 17: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
 	16, // 18: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
 	19, // 19: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	9,  // 20: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	3,  // 21: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,  // 22: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	46, // 23: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	47, // 24: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	48, // 25: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	47, // 26: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	49, // 27: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	47, // 28: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	50, // 29: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	22, // 30: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	47, // 31: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	29, // 32: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	29, // 33: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	34, // 34: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	21, // 35: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	28, // 36: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,  // 37: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	51, // 38: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	26, // 39: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	27, // 40: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	28, // 41: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	52, // 42: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	29, // 43: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	36, // 44: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	23, // 45: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	29, // 46: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	0,  // 47: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	24, // 48: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	24, // 49: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	47, // 50: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	47, // 51: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	47, // 52: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	47, // 53: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	47, // 54: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	47, // 55: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	53, // 56: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	22, // 57: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	47, // 58: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	53, // 59: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	50, // 60: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	25, // 61: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	47, // 62: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	31, // 63: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	32, // 64: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	50, // 65: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	39, // 66: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	40, // 67: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	42, // 68: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	41, // 69: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	38, // 70: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	37, // 71: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	36, // 72: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	36, // 73: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	36, // 74: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	52, // 75: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	35, // 76: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 77: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	36, // 78: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	52, // 79: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	54, // 80: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	42, // 81: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	82, // [82:82] is the sub-list for method output_type
-	82, // [82:82] is the sub-list for method input_type
-	82, // [82:82] is the sub-list for extension type_name
-	82, // [82:82] is the sub-list for extension extendee
-	0,  // [0:82] is the sub-list for field type_name
+	20, // 20: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	9,  // 21: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	3,  // 22: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,  // 23: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	47, // 24: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	48, // 25: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	49, // 26: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	48, // 27: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	50, // 28: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	48, // 29: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	51, // 30: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	23, // 31: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	48, // 32: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	30, // 33: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	30, // 34: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	35, // 35: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	22, // 36: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	22, // 37: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	29, // 38: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,  // 39: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	52, // 40: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	27, // 41: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	28, // 42: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	29, // 43: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	53, // 44: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	30, // 45: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	37, // 46: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	24, // 47: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	30, // 48: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	0,  // 49: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	25, // 50: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	25, // 51: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	48, // 52: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	48, // 53: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	48, // 54: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	48, // 55: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	48, // 56: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	48, // 57: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	54, // 58: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	23, // 59: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	48, // 60: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	54, // 61: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	51, // 62: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	26, // 63: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	48, // 64: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	32, // 65: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	33, // 66: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	51, // 67: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	40, // 68: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	41, // 69: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	43, // 70: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	42, // 71: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	39, // 72: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	38, // 73: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	37, // 74: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	37, // 75: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	37, // 76: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	53, // 77: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	36, // 78: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 79: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	37, // 80: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	53, // 81: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	55, // 82: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	43, // 83: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -5039,19 +5127,20 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_PreserveLog)(nil),
 		(*Command_LostEntries)(nil),
 		(*Command_Restore)(nil),
+		(*Command_SetAside)(nil),
 		(*Command_PeerRestart)(nil),
 		(*Command_BumpedIncarnation)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[21].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[28].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[33].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[22].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"bytes"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// No replica can apply a command that reads a lost item of the ledger. A client's would be made void and cost only itself, but the
+// shard would never get past a batch that closes the item, or a step that goes through the ledger. So the leader has the item set aside.
+//
+// It is given a note, as if a re-seed had gone without it (lacking.go). Commands then take it for missing on every replica, whether or
+// not that can read it, and the note keeps what is decided about it. The item itself is not touched: a replica that was down
+// may have the last sound copy. Once the leader finds that, the note goes, and the decision takes effect.
+
+// LostItems names the items of the ledger that are written off. It runs on the loop.
+func (s *Shard) LostItems() (items []*shardpb.LostValue) {
+	if !s.group.HasLostValues() {
+		return nil
+	}
+	for _, l := range s.Named(s.WrittenOff()) {
+		if d, _ := s.group.LostValue(s.keys.local(l.Key)); d != nil && IsItem(l) && d.Checksum == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
+			items = append(items, l) // and not one of the spare bank
+		}
+	}
+	return items
+}
+
+// setAside passes over an item that has changed since the leader lost it. Every replica knows its checksum, even if not its bytes.
+func (l *ledger) setAside(c *change, items []*shardpb.LostValue) {
+	for _, item := range items {
+		note, sum := c.local(lackingKey(item.Key)), engine.Checksum{Size: item.Size, CRC: item.Crc}
+		value, err := c.from.Get(c.local(item.Key))
+		stored := engine.ChecksumOf(value)
+		if d := engine.DamagedValue(err); d != nil {
+			stored, err = d.Checksum, nil
+		}
+		if c.check(err); stored == sum && c.get(note) == nil {
+			c.set(note, lackingNote(sum))
+			c.state.ItemsSetAside, c.state.MayHaveStandIns, c.restated = true, true, true
+		}
+	}
+}
+
+// hides reports whether a key is that of an item which is set aside. Only commands are kept from those.
+func (s *source) hides(key []byte) bool {
+	return s.applying.GetItemsSetAside() && bytes.HasPrefix(key, s.item(nil)) && s.get(s.local(lackingKey(s.portable(key)))) != nil
+}
+
+// scanUnhidden is scan for a source that may hide some items.
+func (s *source) scanUnhidden(start, end []byte, visit func(key, value []byte) bool) {
+	from := storage.Omitting{Reader: s.from, Omits: func(d *engine.Damage) bool { return s.hides(d.Key) }}
+	s.check(from.Scan(start, end, func(key, value []byte) bool { return s.hides(key) || visit(key, value) }))
+}
+
+// mayRepeatHidden reports whether a write has the idempotency key of an item that is set aside.
+func (l *ledger) mayRepeatHidden(c *change, e *shardpb.Entry) bool {
+	if c.state.ItemsSetAside {
+		for _, name := range l.findNamesakes(c, hashKey(e.Tenant, e.IdempotencyKey)) {
+			if c.hides(c.item(name)) {
+				return true
+			}
+		}
+	}
+	return false
+}
