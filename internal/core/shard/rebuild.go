@@ -14,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -41,20 +42,21 @@ func Scavenge(id replica.GroupID, store storage.Reader, damage []*engine.Damage,
 func rebuildFrom(id replica.GroupID, store storage.Reader, damage []*engine.Damage, sources iter.Seq[[]byte], offer func(*rebuilding, []byte)) [][]byte {
 	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: &lastRead{storage.Remains{Reader: store}}, bySize: map[int][]*documentSite{}}
 	r.damage, r.places, r.whole = damage, map[string]int{}, make([][]byte, len(damage))
-	values, sites := make([][]byte, len(damage)), make([][]*documentSite, len(damage))
+	values, sites, writes := make([][]byte, len(damage)), make([][]*documentSite, len(damage)), make([][]writeSites, len(damage))
 	for i, d := range damage {
 		if len(d.Key) > len(r.prefix) {
 			r.places[string(r.portable(d.Key))] = i
 		}
-		values[i], r.sites = bytes.Clone(d.Remains), nil
+		values[i], r.sites, r.writes = bytes.Clone(d.Remains), nil, nil
 		r.findSites(d.Key, values[i])
-		sites[i] = r.sites
+		sites[i], writes[i] = r.sites, r.writes
 	}
 	for source := range sources {
 		offer(r, source)
 	}
 	for i, d := range damage {
-		if r.whole[i] == nil && (restoreBytes(values[i], sites[i], d.Checksum) || restore(values[i], sites[i], d.Checksum)) {
+		sound := func() bool { return engine.ChecksumOf(values[i]) == d.Checksum }
+		if r.whole[i] == nil && (restoreBytes(sites[i], sound) || settleWrites(writes[i]) && restoreBytes(sites[i], sound) || restore(sites[i], sound)) {
 			r.whole[i] = values[i]
 		}
 	}
@@ -92,6 +94,7 @@ type rebuilding struct {
 	keys
 	store  *lastRead       // A damaged run may have other documents whole, so this gives remains too.
 	sites  []*documentSite // of the value that is being taken apart
+	writes []writeSites    // likewise
 	bySize map[int][]*documentSite
 
 	// A piece of a re-seed has whole values, and a record can be made again whole.
@@ -184,12 +187,16 @@ func (r *rebuilding) addRecord(tenant, key string, stored []byte) {
 }
 
 func (r *rebuilding) addEntry(e *shardpb.Entry) {
+	first := len(r.sites)
 	for _, op := range e.GetOps() {
 		if r.add(e.Tenant, op.Key, op.Value) {
 			for _, src := range r.banks() {
 				r.offer(e.Tenant, op.Key, parseRecord(src.get(src.record(e.Tenant, op.Key))).compressed)
 			}
 		}
+	}
+	if e.GetFingerprint() != 0 {
+		r.writes = append(r.writes, writeSites{e, r.sites[first:]})
 	}
 	for _, dictionary := range e.GetDictionaries() {
 		r.add("", "", dictionary)
@@ -383,10 +390,11 @@ func (c candidate) isCopy() bool { return c.distance*bitsADifference <= 8*len(c.
 // Another replica's remains may have the only sound copy of one document, and bad copies of twenty that are sound here. All are equally
 // near, and too many to combine. So each site that has a copy which is known to be sound takes that. At the other sites either copy
 // may be wrong, or both in different places, so each byte in which they differ becomes a site of its own.
-func restoreBytes(value []byte, sites []*documentSite, sum engine.Checksum) bool {
-	was := bytes.Clone(value)
+func restoreBytes(sites []*documentSite, sound func() bool) bool {
+	var was [][]byte
 	var disputed []*documentSite
 	for _, site := range sites {
+		was = append(was, bytes.Clone(site.compressed))
 		if site.original.site != nil {
 			copy(site.compressed, site.original.compressed)
 			continue
@@ -400,11 +408,56 @@ func restoreBytes(value []byte, sites []*documentSite, sum engine.Checksum) bool
 			}
 		}
 	}
-	if engine.ChecksumOf(value) == sum || restore(value, disputed, sum) {
+	if sound() || restore(disputed, sound) {
 		return true
 	}
-	copy(value, was)
+	for i, site := range sites {
+		copy(site.compressed, was[i])
+	}
 	return false
+}
+
+// writeSites are the sites of one write's documents.
+type writeSites struct {
+	entry *shardpb.Entry
+	sites []*documentSite
+}
+
+// mostSettledBytes bounds the documents of a write that are decompressed for each of a thousand tries.
+const mostSettledBytes = 256 << 10
+
+// settleWrites restores each write of a value by its own fingerprint, and reports whether any is now known to be sound.
+//
+// A run whose two copies are each damaged in ten writes has twenty disputed bytes. To try a million combinations would let a wrong one
+// pass the run's checksum too often. But each write has only one or two of them, and a fingerprint of 64 bits.
+func settleWrites(writes []writeSites) (settled bool) {
+	for _, w := range writes {
+		if !slices.ContainsFunc(w.sites, func(site *documentSite) bool { return len(site.nearest) > 0 }) || !restoreBytes(w.sites, w.matchesFingerprint) {
+			continue
+		}
+		for _, site := range w.sites {
+			site.original, settled = candidate{site: site, compressed: bytes.Clone(site.compressed)}, true
+		}
+	}
+	return settled
+}
+
+// matchesFingerprint is false for a write that needs a dictionary.
+func (w writeSites) matchesFingerprint() bool {
+	var ops []*pb.Op
+	room := mostSettledBytes
+	for _, op := range w.entry.Ops {
+		size := compression.Size(op.Value)
+		if room -= size; size < 0 || room < 0 {
+			return false
+		}
+		document, err := compression.Decompress(nil, nil, op.Value)
+		if err != nil {
+			return false
+		}
+		ops = append(ops, &pb.Op{Key: op.Key, Value: document})
+	}
+	return fingerprint(ops) == w.entry.Fingerprint
 }
 
 // nearer orders candidates by their share of differing bits. Two versions of a tiny document may differ in a single bit.
@@ -412,12 +465,12 @@ func nearer(a, b candidate) int {
 	return cmp.Compare(a.distance*len(b.site.compressed), b.distance*len(a.site.compressed))
 }
 
-// restore writes documents into a value's sites until it has a checksum, and reports whether it does.
+// restore writes documents into a value's sites until it is sound, and reports whether it is.
 //
 // A site may be sound, and have been offered only another version of its record. That is as a rule further from it than a
 // damaged document is from its original, so the nearest are tried in every combination. Each of the others is tried alone,
 // for damage that hit many bits, and then all in turn, for damage that hit many documents.
-func restore(value []byte, sites []*documentSite, sum engine.Checksum) bool {
+func restore(sites []*documentSite, sound func() bool) bool {
 	var all []candidate
 	for _, s := range sites {
 		all = append(all, s.nearest...)
@@ -427,7 +480,7 @@ func restore(value []byte, sites []*documentSite, sum engine.Checksum) bool {
 	someOf = func(candidates []candidate) bool {
 		for i, c := range candidates {
 			was := bytes.Clone(c.site.compressed)
-			if copy(c.site.compressed, c.compressed); engine.ChecksumOf(value) == sum || someOf(candidates[i+1:]) {
+			if copy(c.site.compressed, c.compressed); sound() || someOf(candidates[i+1:]) {
 				return true
 			}
 			copy(c.site.compressed, was)
@@ -439,6 +492,6 @@ func restore(value []byte, sites []*documentSite, sum engine.Checksum) bool {
 	}
 	return slices.ContainsFunc(all, func(c candidate) bool {
 		copy(c.site.compressed, c.site.nearest[0].compressed)
-		return engine.ChecksumOf(value) == sum
+		return sound()
 	})
 }

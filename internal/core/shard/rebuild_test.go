@@ -105,3 +105,20 @@ func TestAZeroedRunHasNoItems(t *testing.T) {
 		t.Fatalf("it has %d", len(items))
 	}
 }
+
+// This is seed 1070000001 of 892b8bf3. Only two replicas have a run, and every document is damaged on one of them or the other.
+// The records have been overwritten, so nothing but the writes' fingerprints says which copy is right.
+func TestARunWhoseTwoCopiesAreDamagedInManyWritesIsRebuilt(t *testing.T) {
+	l := startLone(t, pb.East, loneMemoryBytes)
+	var value, here, there []byte
+	for i := range 40 {
+		ops := []*pb.Op{{Key: "a", Value: []byte("sound" + strings.Repeat(string(rune('A'+i)), 100))}}
+		sound := runOf(&shardpb.Entry{Tenant: "shop", Ops: ops, Fingerprint: fingerprint(ops)})
+		copies := [][]byte{sound, bytes.Replace(sound, []byte("sound"), []byte("round"), 1)}
+		value, here, there = append(value, sound...), append(here, copies[i%2]...), append(there, copies[1-i%2]...)
+	}
+	damage := &engine.Damage{Key: binary.BigEndian.AppendUint64(l.keys.start(tableEastLog, 8), 40), Checksum: engine.ChecksumOf(value), Remains: here}
+	if got := Scavenge(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{there}))[0]; !bytes.Equal(got, value) {
+		t.Fatalf("rebuilt %q, want %q", got, value)
+	}
+}
