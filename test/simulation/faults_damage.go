@@ -152,6 +152,7 @@ func (f *fault) flipRecords(h *harm) {
 // It must be given only the flips that the present fault has made or brought back, or whose sound copies it has taken away.
 // If the last copy of a record goes at any other time, the system destroyed it, and the run must fail.
 func (f *fault) spareLastReplicas(flips []flip) {
+	f.restartLastHolders(flips)
 	intact := f.intactRecords()
 	for _, flip := range flips {
 		if !intact[flip.tag] {
@@ -160,17 +161,30 @@ func (f *fault) spareLastReplicas(flips []flip) {
 	}
 }
 
-// intactRecords returns the tags of the records that some node has whole. The log of a running node whose store has the record damaged
-// does not count: it may write over the entry before anything has read the damage. One that is down must keep its log until it has checked its store.
-func (r *run) intactRecords() map[string]bool {
+// restartLastHolders is for records of which only Raft logs have a sound copy. A running node may write over the entry the next instant,
+// before anything could have read the damage. A node that starts must keep its log until it has checked its store, so that is demanded instead.
+func (f *fault) restartLastHolders(flips []flip) {
+	stored := f.recordsIn(storeDir)
+	for _, p := range slices.Concat(f.nodes[pb.East], f.nodes[pb.West]) {
+		logged := p.allOf(logDir)
+		isLast := func(flip flip) bool {
+			return flip.on == p && !stored[flip.tag] && bytes.Contains(logged, []byte(flip.tag))
+		}
+		if p.machine != nil && slices.ContainsFunc(flips, isLast) {
+			f.kill(p, false)
+			f.later(time.Second, func() { f.revive(p) })
+		}
+	}
+}
+
+// intactRecords returns the tags of the records that some node has whole.
+func (r *run) intactRecords() map[string]bool { return r.recordsIn(storeDir, logDir) }
+
+func (r *run) recordsIn(dirs ...string) map[string]bool {
 	intact := map[string]bool{}
 	for _, p := range slices.Concat(r.nodes[pb.East], r.nodes[pb.West]) {
-		stored, logged := p.allOf(storeDir), p.allOf(logDir)
-		for _, tag := range market.PaddingTag.FindAll(stored, -1) {
-			intact[string(tag)] = true
-		}
-		for _, tag := range market.PaddingTag.FindAll(logged, -1) {
-			if p.machine == nil || !intact[string(tag)] && !bytes.Contains(stored, flipped(tag, 1)) && !bytes.Contains(stored, flipped(tag, 2)) {
+		for _, dir := range dirs {
+			for _, tag := range market.PaddingTag.FindAll(p.allOf(dir), -1) {
 				intact[string(tag)] = true
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tidewell.dev/homeport/internal/machine/sim"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -37,20 +36,16 @@ func TestALossOfDisksTakesBackOnlyTheDamageThatItWouldMakeFinal(t *testing.T) {
 	const record, path = "~~abcdefghijkl", storeDir + "/1.seg"
 	for name, c := range map[string]struct {
 		inOtherRegion, inOwnLog string
-		running, takenBack      bool
+		takenBack               bool
 	}{
-		"the lost disks had the last sound copy":              {record, "", true, true},
-		"the only other is in a log that may be trimmed":      {record, record, true, true},
-		"the only other is in the log of a node that is down": {record, record, false, false},
-		"the system had destroyed the last":                   {"a bad repair", "", true, false},
+		"the lost disks had the last sound copy": {record, "", true},
+		"the only other is in a log":             {record, record, false},
+		"the system had destroyed the last":      {"a bad repair", "", false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			damaged, other := &process{disk: newDisk()}, &process{disk: newDisk()}
 			f := &fault{run: drawRun(firstDamagingSeed, slog.DiscardHandler), rand: rand.New(rand.NewPCG(1, 1)), region: pb.East}
 			f.nodes[pb.East], f.nodes[pb.West] = []*process{damaged}, []*process{other}
-			if c.running {
-				damaged.machine = &sim.Machine{}
-			}
 			writeFile(t, damaged, path, record)
 			f.flipRecords(f.mayHarm())
 			writeFile(t, damaged, logDir+"/1.log", c.inOwnLog)

@@ -668,6 +668,14 @@ func (s *storm) spoilSome(n *node, folder string, count, ofTheLast int) {
 				}
 			}
 			_, _ = n.lists[id].group.keys.Get(n.lists[id].key(place))
+		case folder == storeFolder:
+			// The same goes for the log of the node whose store may have been damaged first.
+			if other := s.node(s.placements[id][(place+2)%3]); other.logs(id, value) && n.spoil(folder, value) {
+				_, _ = other.lists[id].group.keys.Get(other.lists[id].key(place))
+				if n.lists[id] != nil {
+					_, _ = n.lists[id].group.keys.Get(n.lists[id].key(place))
+				}
+			}
 		}
 	}
 }
