@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // Each of these stories once ended in a stop that nothing could end.
@@ -266,6 +267,21 @@ func TestAShardThatHasLostItsManifestsHandsOverAnUnsentWrite(t *testing.T) {
 	c.converge()
 	inForce := string(c.do(west, get("acme", "x", "")).GetGet().GetValue())
 	equal(c, "that West has the write", inForce == scrambled("x") || c.filed()["x"] == scrambled("x"), true)
+}
+
+// The same, but the footers that would do in the manifests' place are damaged too, in both files on every node.
+func TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite(t *testing.T) {
+	knownissue.Expect(t, 60, "never: both regions at rest")
+	c := stocked(t)
+	c.cut()
+	c.must(east, put("acme", "x", scrambled("x"), ""))
+	c.pushOutOfTheRaftLog()
+	c.spoilManifestsAndFooters()
+	c.start(east)
+	c.heal()
+	c.Run(3 * time.Minute)
+	c.converge()
+	c.wantInForceOrFiled(west, "acme", "x")
 }
 
 // Every path between the regions loses large packets, but for the one between two replicas.

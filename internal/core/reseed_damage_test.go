@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -531,11 +532,7 @@ func TestAReassemblyThatHasLostItsStateSearchesTheKeptBank(t *testing.T) {
 	c.checkpoint()
 	c.spoilState(c.nodes[east])
 	for i, n := range c.nodes[east] {
-		c.spoilShardZero(n, func(name string, data []byte) {
-			if was, _ := sound[i].UnsafeGetFileDataBuffer(storeFolder + name); strings.Contains(string(was), scrambled("a")[:60]) {
-				copy(data, was)
-			}
-		})
+		c.recoverRecord(n, sound[i], "a")
 	}
 	unasked := func() {
 		c.dropFrom(west, func(topic machine.Topic, body []byte) bool { return len(askedForRepair(topic, body)) > 0 })
@@ -550,5 +547,38 @@ func TestAReassemblyThatHasLostItsStateSearchesTheKeptBank(t *testing.T) {
 	c.checkpoint()
 	c.heal()
 	c.Run(2 * time.Minute)
+	c.awaitRecordInBothRegions("a")
+}
+
+// recoverRecord has a node's disk return the segments with a record as an earlier copy has them.
+func (c *cluster) recoverRecord(n *node, sound *memfs.FS, key string) {
+	c.spoilShardZero(n, func(name string, data []byte) {
+		if was, _ := sound.UnsafeGetFileDataBuffer(storeFolder + name); strings.Contains(string(was), scrambled(key)[:60]) {
+			copy(data, was)
+		}
+	})
+}
+
+// East is re-seeded with a stand-in. One of its nodes is then down for long, and its disk recovers the record. It returns just as another dies.
+func TestAReplicaThatHasTheRecordOfAStandInStillGivesItsShardAQuorum(t *testing.T) {
+	c := stockedOnATinyBudget(t)
+	c.isolate(east)
+	sound := c.disks(east)
+	c.spoilEverywhere("a", east)
+	c.writeOffInWest()
+	c.reseedBeforeWestRepairs()
+	c.checkpoint()
+	holder := c.nodes[east][0]
+	holder.crash()
+	c.recoverRecord(holder, sound[0], "a")
+	c.Run(5 * time.Second)
+	c.putFiller(west, 100)
+	c.checkpoint()
+	c.nodes[east][1].kill()
+	c.startNode(east, holder, holder.disk)
+	c.insist(west, put("acme", "later", "1", ""), "")
+	c.Run(3 * time.Minute)
+	equal(c, "West's backlog", c.status(west).Link.BacklogEvents, 0)
+	c.startNode(east, c.nodes[east][1], c.nodes[east][1].disk)
 	c.awaitRecordInBothRegions("a")
 }

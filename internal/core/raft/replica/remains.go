@@ -131,14 +131,18 @@ func (rr *repairer) lacksValues() bool {
 // mayHoldValueOf reports whether a snapshot's pair is a stand-in for a value that this replica has, or cannot tell that it lacks. It blocks.
 //
 // The replica cannot store its value in the stand-in's place, since all replicas must have the same keys. So it refuses
-// the snapshot. The leader will have fetched the value by the time of a later one.
+// the snapshot. The leader will have fetched the value by the time of a later one. It needs a quorum to put that in the stand-in's place, and
+// may have none without this replica. But it needs none to repair its own damaged copy, and a snapshot that has that is not refused (Chunk.Carried).
 func (rr *repairer) mayHoldValueOf(key, stored []byte) bool {
-	keeper, keeps := rr.state.(StandInKeeper)
-	if !keeps {
-		return false
-	}
-	lost := keeper.StandsInFor(key, stored)
+	lost := rr.standsInFor(key, stored)
 	return lost != nil && (rr.recall(lost.Key, lost.Checksum) != nil || rr.unreadable(lost.Key, lost.Checksum))
+}
+
+func (rr *repairer) standsInFor(key, stored []byte) *engine.Damage {
+	if keeper, keeps := rr.state.(StandInKeeper); keeps {
+		return keeper.StandsInFor(key, stored)
+	}
+	return nil
 }
 
 var errMayHold = errors.New("it lacks a value that this replica may still be able to supply")

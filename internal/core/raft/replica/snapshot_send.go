@@ -168,7 +168,7 @@ func (sn *snapshotter) sendChunk(f *follower, o *outgoing) {
 	o.sentBytes += size
 	var next []byte
 	sn.host.offLoop(func() (err error) {
-		next, err = readChunk(chunk, o.view, o.next, sn.id.prefixEnd(), int(size))
+		next, err = sn.readChunk(chunk, o.view, o.next, sn.id.prefixEnd(), int(size))
 		return err
 	}, func(err error) {
 		o.reading = false
@@ -192,7 +192,7 @@ func (sn *snapshotter) sendChunk(f *follower, o *outgoing) {
 
 // readChunk fills a chunk with about size bytes of pairs from a key on, and returns the key after them, if any.
 // A value that is damaged ends the chunk, and goes as its checksum.
-func readChunk(chunk *replicapb.Chunk, view *storage.Snapshot, from, end []byte, size int) (next []byte, err error) {
+func (sn *snapshotter) readChunk(chunk *replicapb.Chunk, view *storage.Snapshot, from, end []byte, size int) (next []byte, err error) {
 	pairs := make([]byte, 0, size+size/8)
 	err = storage.ScanPastDamage(view, from, end, func(key, value []byte, damage *engine.Damage) bool {
 		switch {
@@ -203,6 +203,9 @@ func readChunk(chunk *replicapb.Chunk, view *storage.Snapshot, from, end []byte,
 			chunk.Damaged = wanted(damage)
 		default:
 			pairs = appendBytesField(appendBytesField(pairs, key), value)
+			if lost := sn.repairer.standsInFor(key, value); lost != nil && sn.repairer.recallFrom(view, lost.Key, lost.Checksum) != nil {
+				chunk.Carried = append(chunk.Carried, slices.Clone(key))
+			}
 		}
 		return true
 	})

@@ -22,13 +22,16 @@ func eachPair(g *Group, chunk *replicapb.Chunk, visit func(key, value []byte)) e
 	if err != nil {
 		return err
 	}
-	prefix := g.id.Prefix()
+	prefix, carried := g.id.Prefix(), map[string]bool{}
+	for _, key := range chunk.Carried {
+		carried[string(key)] = true
+	}
 	for d := (decoder{rest: pairs}); len(d.rest) > 0; {
 		key, value := d.bytes(), d.bytes()
 		if d.bad || !bytes.HasPrefix(key, prefix) {
 			return errBadChunk
 		}
-		if g.repairer.mayHoldValueOf(key, value) {
+		if !carried[string(key)] && g.repairer.mayHoldValueOf(key, value) {
 			return errMayHold
 		}
 		visit(key, value)

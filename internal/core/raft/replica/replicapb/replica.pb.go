@@ -1746,7 +1746,9 @@ type Chunk struct {
 	// A value that the sender cannot read. It follows the pairs.
 	Damaged *Wanted `protobuf:"bytes,9,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// The sender no longer expects that any replica will supply that value.
-	WrittenOff    bool `protobuf:"varint,10,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	WrittenOff bool `protobuf:"varint,10,opt,name=written_off,json=writtenOff,proto3" json:"written_off,omitempty"`
+	// The keys of the stand-ins among the pairs whose values the snapshot has too, under some other key.
+	Carried       [][]byte `protobuf:"bytes,260,rep,name=carried,proto3" json:"carried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1814,6 +1816,13 @@ func (x *Chunk) GetWrittenOff() bool {
 		return x.WrittenOff
 	}
 	return false
+}
+
+func (x *Chunk) GetCarried() [][]byte {
+	if x != nil {
+		return x.Carried
+	}
+	return nil
 }
 
 // Reply answers an offer or a chunk.
@@ -2806,7 +2815,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aapplied\x18\x03 \x01(\v2\x19.homeport.replica.AppliedR\aapplied\x12\x12\n" +
 	"\x04seed\x18\x04 \x01(\bR\x04seed\x12\x14\n" +
 	"\x05bytes\x18\x15 \x01(\x04R\x05bytes\x12\x1a\n" +
-	"\bholdings\x18F \x01(\fR\bholdings\"\xa2\x01\n" +
+	"\bholdings\x18F \x01(\fR\bholdings\"\xbd\x01\n" +
 	"\x05Chunk\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05pairs\x18\x02 \x01(\fR\x05pairs\x12\x12\n" +
@@ -2814,7 +2823,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\adamaged\x18\t \x01(\v2\x18.homeport.replica.WantedR\adamaged\x12\x1f\n" +
 	"\vwritten_off\x18\n" +
 	" \x01(\bR\n" +
-	"writtenOff\"\x82\x01\n" +
+	"writtenOff\x12\x19\n" +
+	"\acarried\x18\x84\x02 \x03(\fR\acarried\"\x82\x01\n" +
 	"\x05Reply\x129\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1f.homeport.replica.Reply.VerdictR\averdict\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"*\n" +
