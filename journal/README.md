@@ -148,6 +148,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Planted bugs](findings/planted-bugs.md): whether the tests can fail, and the nine that they first missed
 - [Loose ends of the gateway, of guards and of reads in a cut](findings/loose-ends-checks.md): what was known only by reading, and is no bug or cannot be mended
 - [Loose ends of erasing a replica](findings/loose-ends-erasing.md): a rival whose disk is lost, calendars, and every place that deletes durable data
+- [Loose ends of repair](findings/loose-ends-repair.md): suspicions about damage, the stops that we have kept, and the faults that were put back
 - [An outside audit](findings/an-outside-audit.md): a second checker, written from the documents alone, and what it found
 - [The checker's allowances, looked at again](findings/loose-ends-sweep.md): one that is gone, four that stay and why, and when the simulator's operator may vouch
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
@@ -241,6 +242,9 @@ what that cost and which test shows it.
 - [83. Strangers in the lobby filled the kernel's receive buffers](bugs/83-strangers-filled-the-receive-buffers.md)
 - [84. Damage to an acknowledged write passed for a tear](bugs/84-damage-to-an-acknowledged-write-passed-for-a-tear.md)
 - [85. A shard that had lost its state took the wrong bank, and deleted the right one](bugs/85-a-shard-that-lost-its-state-took-the-wrong-bank.md)
+- [89. A halted shard took over, and stranded writes that both regions had](bugs/89-a-halted-shard-stranded-writes-that-both-regions-had.md)
+- [90. A run of the outbox was lost, though each of its writes had a sound copy](bugs/90-a-run-was-lost-though-each-write-had-a-sound-copy.md)
+- [91. A replica that had the record of a stand-in denied its shard a quorum](bugs/91-a-replica-with-a-lost-record-denied-its-shard-a-quorum.md)
 
 ## Old words and new
 

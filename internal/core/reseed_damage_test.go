@@ -542,6 +542,11 @@ func TestAReassemblyThatHasLostItsStateSearchesTheKeptBank(t *testing.T) {
 	c.awaitSurrender()
 	c.cut()
 	c.checkpoint()
+	for _, n := range c.nodes[east] {
+		for s := range n.core.Replicas {
+			equal(c, "that "+n.name+" has given way, and keeps the old bank", s.ShardState().Damaged && s.State().OldBankKept, true)
+		}
+	}
 	unasked()
 	c.eventually("East is re-seeded again", func() bool { return c.atRest(east) && c.atRest(west) })
 	c.checkpoint()

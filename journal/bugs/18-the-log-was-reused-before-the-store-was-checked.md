@@ -16,7 +16,7 @@ The files go only if the disk fills further, as a follower's can, until a thirty
 
 **The tests** are `TestDamageInOneShardHasTheOthersScrubbedBeforeTheLogIsReused` and `TestALogIsKeptUntilTheStoreHasBeenScrubbed`.
 
-Two random faults had been softened because of this bug, and are now as strict as the rule allows. The simulator counts the log of a node that is down as a record's last sound copy. `TestRandomDamage` has a node read
+Two random faults had been softened because of this bug, and are now as strict as the rule allows. The simulator counts any log as a record's last sound copy, and restarts its node if that is running. `TestRandomDamage` has a node read
 some other damaged value, and so find the one that matters by itself. Neither goes back to damage that nothing has read on a running node: its log may turn over at any moment, and only reading the whole store before each reuse would prevent that.
 
 **What it cost.** For about half a minute for each GiB of the store, after a start and after new damage, the log takes new files in place of old ones. It grows by all that is written meanwhile, and its syncs

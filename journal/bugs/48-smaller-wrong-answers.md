@@ -17,5 +17,6 @@ The test is `TestACommitThatWritesOneRecordManyTimesReplacesItOnce`.
 A record was lost on every replica, together with the bytes that give its length, so its deletion took too little from the tenant's size. A write that leaves a tenant with no records now leaves it with no bytes (`shard/quota.go`).
 The test is `TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost`.
 
-**Still open** while the tenant has other records: the count stays too high by that record's length. Only a scan of the whole tenant could find it, which was not tried.
-`TestTheDeletionOfARecordWhoseLengthWasLostFreesItsBytes` shows it, and is expected to fail.
+While the tenant had other records, the count stayed too high by that record's length. So the write that replaces a tenant's last lost record now counts all that the tenant holds, and its entry carries the difference.
+That reads the tenant's records once, during which its shard applies nothing else. While the tenant has other lost records the count is still too high, since only the sum of their lengths is known.
+The command has a new flag for that, so an old one applies as it did. The test is `TestTheDeletionOfARecordWhoseLengthWasLostFreesItsBytes`.

@@ -1,26 +1,36 @@
 # 60. Damage to one thing stopped a whole shard, or a rejoin, for ever
 
-Still open, in two forms: lost manifests, and an item of the ledger that all six replicas have lost.
+Still open, in one form: an unsent write that no copy of the index locates, on any of the three replicas.
 
 | How it showed | The cause | The fix | The test |
 |---|---|---|---|
 | A rejoin met a lost undo after it had undone some writes. The re-seed that followed never began | The oldest write that was undone referred to one that the ledger did not have yet | The salvage takes that document from the outbox, or sends the write without what it overwrote (`ReadSalvage`) | `TestARejoinThatMeetsALostUndoAfterSomeStepsBecomesAReseed` |
 | One region had lost an item of the ledger, and the other discarded it. The shard stopped | Repair goes by the checksum, and no replica had the item in its old state | A replica also offers a closed item as it was while open (`Recall`) | `TestAnItemThatOneRegionHasLostCanBeDiscardedInTheOther` |
 | The sender of a re-seed had lost a part of a large item. The re-seed never ended | A snapshot could not go without such a part | It can, and the part is [sought afterwards](17-a-reseed-deleted-what-its-snapshot-lacked.md). Meanwhile the item is `incomplete`, and its replay is refused | `TestAReseedGoesOnWithoutALostPartOfAnItem` |
-| An open item was lost in both regions. After the next takeover the survivor's shard stopped too, each time that it tried to match older items with their retries | The step that reads the item was made void, and proposed again | The leader proposes no such step while an item is lost (`ItemLost`) | `TestAnItemThatBothRegionsHaveLostDoesNotStopTheSurvivorOfATakeover` |
+| An item was lost on all six replicas. A batch with a decision on it was made void and sent again for ever, so the link stopped. If it was open, the matching after a takeover never ended, and the deposed region was not reinstated | No replica could apply a command that read the item | The item is set aside: see below | `TestTheDiscardOfAnItemThatBothRegionsHaveLostDoesNotStopTheLink`, `TestAnItemThatBothRegionsHaveLostDoesNotHoldUpAReinstatement`, `TestAnItemThatBothRegionsHaveLostDoesNotStopTheSurvivorOfATakeover` |
+| All three replicas lost both manifests of a shard that had an unsent write. The shard stayed stopped, though every segment was intact | Only the manifest said where the pages of the index lay | Segments end in a footer: see below | `TestAShardThatHasLostItsManifestsHandsOverAnUnsentWrite` |
 
-These cost nothing. The review's story of the lost item demanded that its discard be acknowledged in a cut, which [it no longer is](23-a-takeover-undid-decisions.md). The test only has it saved.
+The review's story of the lost item demanded that its discard be acknowledged in a cut, which [it no longer is](23-a-takeover-undid-decisions.md). The test only has it saved.
 
-**What is open.** If all three replicas lose both manifests of a shard that has an unsent write, and that write has left the Raft log, the shard stays stopped in that region. Its files are intact, but they have no framing, so nothing can find the write in them.
-To give way would be to give the write up on a guess. So the shard keeps all that it has, with an alarm, until [an operator chooses](../../docs/runbooks/damaged-data.md#a-shard-is-stopped-on-all-three-nodes).
-Ending that needs files that can be read without their manifest, which is another format for the store, and has not been tried. `TestAShardThatHasLostItsManifestsHandsOverAnUnsentWrite` shows it, and is expected to fail.
+**An item that is set aside.** Once an item is written off, the leader proposes a note for it, the same that a re-seed leaves for an item that it went without (`shard/lostitems.go`). Every command then takes the item for missing,
+and the note keeps any decision on it. We had rejected two simpler ways. To put the note in the item's place would have a replica that was only down delete the last sound copy, so the item stays where it is.
+To pass over it would let its retry be forgotten, so a write that has its idempotency key keeps its record for as long as the tenant is watched. When a copy turns up, the note goes and the decision takes effect.
+`TestAnItemThatWasSetAsideComesBackWithItsLastCopy` and `shard/lostitems_test.go` show that.
 
-An item that is lost on all six replicas still does two kinds of harm. Each has a test that is expected to fail.
+Meanwhile the item cannot be replayed or discarded, the ledger is not called complete, and the leader goes through the shard's records once a minute, as it does for a stand-in.
+A region that took the decision without the item goes on counting it as open.
 
-- If a decision on it had not crossed the link, the other region can never apply that. Its shard makes the batch void, is sent it again, and receives nothing further: `TestTheDiscardOfAnItemThatBothRegionsHaveLostDoesNotStopTheLink`.
-- If it is open, the matching after the next takeover never ends. The survivor serves, but the deposed region is not reinstated, and the survivor's idempotency records do not expire: `TestAnItemThatBothRegionsHaveLostDoesNotHoldUpAReinstatement`.
+**Footers.** Each segment that has blocks of the index ends with a description of their pages, and the last that a change writes also lists the segments and the pages that are in force (`segments/footer.go`). A start that has no manifest
+puts the exact version together from those, and writes both manifests again. So the shard needs no re-seed, and a returning disk gives the ledger its outbox.
+We did not search the files for blocks instead. That needs no new format, but it cannot tell a page that was dropped from one in force, so deleted keys would come back.
 
-To put a note in the item's place would end both, but a replica that was only down would then delete the last sound copy. To pass over the item would let its retry be forgotten, and the write be made twice if the item came back.
+Our first version demanded that the disk have just the segments that the footer lists. A power loss brings back those that the last change deleted, so the footer now names them too.
+It costs about 5 bytes for each page and 16 for each segment, twice, at each checkpoint, and some 40 for each page that is written. The scrub does not read footers. Segments from before have none, and are read as ever.
+
+**What is open.** The footers do not help if one that is needed is damaged in both its files, or if the node died in the middle of a checkpoint, which leaves a segment that no footer names. Nor do they help with a page that is destroyed in both files, since only the page has its keys.
+If that happens on all three replicas, to the part that locates an unsent write which has left the Raft log, the shard stays stopped in that region. To give way would be to give the write up on a guess. So the shard keeps all that it has, with an alarm, until
+[an operator chooses](../../docs/runbooks/damaged-data.md#a-shard-is-stopped-on-all-three-nodes). The write's bytes may still be in a segment, but we have not written a search for them.
+`TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite` shows it, and is expected to fail.
 
 If the node that has reassembled a shard dies just after its marker, the shard waits for it, with an alarm that names it. That needs two faults, and ends when the node starts, on an empty disk if need be:
 `TestAShardIsReassembledAgainIfTheNodeThatDidSoLosesItsDisk`.

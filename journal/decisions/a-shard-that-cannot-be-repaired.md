@@ -206,14 +206,12 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 - No command reads a preserved log. It has what the node could read at that moment, so it lacks a command that the log had already written over. The shard applies nothing while it is written, which we have not timed at full size,
   and a node whose disk has no room for it stops until it is given some.
 - Requests are matched with the outbox to leave out those that had crossed the link. If the outbox has been trimmed past them all, they are filed too. A few writes may be filed both as writes and as requests.
-- A shard stays without a quorum if its third node is down, and its second refuses a snapshot because it has the record of a stand-in. The leader needs a quorum to store that record.
 - A stand-in has an alarm, but no metric counts it. The digests differ until its record is found or written again.
 - A lost dictionary still holds up a re-seed.
 - A disk that refuses reads for good must be replaced by a person, since nothing tells it from one that will recover.
 - Each search for a value that stays lost reads all the log's files twice, on every replica of the shard. The pause between searches grows to a minute. We have not timed one at full size.
-- The simulator counts a copy in a retired log file as intact unless that node's store has the record damaged, although the log may write over it before any node knows of the damage. It goes by a tag in the document,
+- The simulator counts a copy in a retired log file as intact, although the log may write over it before any node knows of the damage. It goes by a tag in the document,
   so it also counts a copy whose first bytes are gone, or one in a record that is about to be overwritten. A run could fail for those reasons, through no fault of the system.
-- The simulator does not ruin a store that has the only copy of some writes, since no system survives every such run. While it did, one of 2,000 harsh runs lost every copy of an idempotency key, and in one the shard stopped as described above.
 - A mirror adds to a value's remains only where the segment has zeros. Where the segment has other wrong bytes, or cannot be read, the mirror helps only if it has the whole value.
-- While one replica is empty, the simulator may damage a document on both of the others. If the record has been overwritten, only the disputed bytes can restore it, and more than ten of those in one value are too many. Such a run fails.
+- While one replica is empty, the simulator may damage a document on both of the others. If the record has been overwritten, only the disputed bytes can restore it, and more than ten of those in one write, or in a run of the undo, are too many. Such a run fails.
 - A zeroed record whose write had no idempotency key cannot be made again if its entry of the outbox is lost too, since nothing then says which offset and seq it had. If the other region lacks the write, its command is in the preserved logs.

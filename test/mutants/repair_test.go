@@ -18,6 +18,16 @@ var repairMutants = []mutant{
 		catcher{"internal/core/storage/segments", "TestUnreadableFilesCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast"},
 	},
 	{
+		"repair: go on from footers that leave a segment out",
+		[]edit{{"storage/segments/footer.go", "if !slices.Equal(slices.Sorted(maps.Keys(v.segments)), onDisk) {", "if _ = maps.Clone(v.segments); false {"}},
+		catcher{"internal/core/storage/segments", "TestTheSegmentsAloneGiveNoVersionThatLeavesOneOfThemOut"},
+	},
+	{
+		"repair: forget the retry of an item that is set aside",
+		[]edit{{"shard/namesakes.go", " || l.mayRepeatHidden(c, e)", ""}},
+		catcher{"internal/core/shard", "TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileItsItemWasSetAside"},
+	},
+	{
 		"repair: let a snapshot's damage replace a sound value",
 		[]edit{{"raft/replica/tables.go", "case value != nil:", "case value != nil && false:"}},
 		catcher{"internal/core/raft/replica", "TestASnapshotCarriesDamageAndTakesNothingSoundAway"},
