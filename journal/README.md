@@ -245,6 +245,7 @@ what that cost and which test shows it.
 - [89. A halted shard took over, and stranded writes that both regions had](bugs/89-a-halted-shard-stranded-writes-that-both-regions-had.md)
 - [90. A run of the outbox was lost, though each of its writes had a sound copy](bugs/90-a-run-was-lost-though-each-write-had-a-sound-copy.md)
 - [91. A replica that had the record of a stand-in denied its shard a quorum](bugs/91-a-replica-with-a-lost-record-denied-its-shard-a-quorum.md)
+- [92. A zeroed record was lost, though its command was intact](bugs/92-a-zeroed-record-was-lost-though-its-command-was-intact.md)
 
 ## Old words and new
 

@@ -214,4 +214,4 @@ Any change gives a seed another course, so we put each mend on the commit at whi
   so it also counts a copy whose first bytes are gone, or one in a record that is about to be overwritten. A run could fail for those reasons, through no fault of the system.
 - A mirror adds to a value's remains only where the segment has zeros. Where the segment has other wrong bytes, or cannot be read, the mirror helps only if it has the whole value.
 - While one replica is empty, the simulator may damage a document on both of the others. If the record has been overwritten, only the disputed bytes can restore it, and more than ten of those in one write, or in a run of the undo, are too many. Such a run fails.
-- A zeroed record whose write had no idempotency key cannot be made again if its entry of the outbox is lost too, since nothing then says which offset and seq it had. If the other region lacks the write, its command is in the preserved logs.
+- A zeroed record whose write had no idempotency key cannot be made again if its entry of the outbox is trimmed, or lies among [too many lost ones](../bugs/92-a-zeroed-record-was-lost-though-its-command-was-intact.md). If the other region lacks the write, its command is in the preserved logs.

@@ -41,7 +41,7 @@ func Scavenge(id replica.GroupID, store storage.Reader, damage []*engine.Damage,
 
 func rebuildFrom(id replica.GroupID, store storage.Reader, damage []*engine.Damage, sources iter.Seq[[]byte], offer func(*rebuilding, []byte)) [][]byte {
 	r := &rebuilding{keys: keys{prefix: id.Prefix()}, store: &lastRead{storage.Remains{Reader: store}}, bySize: map[int][]*documentSite{}}
-	r.damage, r.places, r.whole = damage, map[string]int{}, make([][]byte, len(damage))
+	r.damage, r.places, r.whole, r.unplaced = damage, map[string]int{}, make([][]byte, len(damage)), map[string][]*pb.Op{}
 	values, sites, writes := make([][]byte, len(damage)), make([][]*documentSite, len(damage)), make([][]writeSites, len(damage))
 	for i, d := range damage {
 		if len(d.Key) > len(r.prefix) {
@@ -61,6 +61,7 @@ func rebuildFrom(id replica.GroupID, store storage.Reader, damage []*engine.Dama
 		}
 	}
 	r.remakeFromLogs()
+	r.placeInLostRuns()
 	return r.whole
 }
 
@@ -101,6 +102,8 @@ type rebuilding struct {
 	damage []*engine.Damage
 	places map[string]int // in the damage, by portable key
 	whole  [][]byte
+	// unplaced has, by tenant, the operations of commands that may have written damaged records (unplaced.go).
+	unplaced map[string][]*pb.Op
 }
 
 // lastRead gives the remains of damaged values. Its MetDamage speaks of the latest read alone.
@@ -232,6 +235,7 @@ func (r *rebuilding) offerProposal(proposal []byte) {
 	r.offer("", "", command.GetDictionary())
 	r.offerOps(command.GetCommit().GetTenant(), command.GetCommit().GetOps())
 	r.remakeFromCommit(command.GetCommit())
+	r.noteUnplaced(command.GetCommit())
 	for i, raw := range command.GetBatch().GetEntries() {
 		e := looseEntry(raw)
 		r.offerEntry(e)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -119,6 +121,43 @@ func TestARunWhoseTwoCopiesAreDamagedInManyWritesIsRebuilt(t *testing.T) {
 	}
 	damage := &engine.Damage{Key: binary.BigEndian.AppendUint64(l.keys.start(tableEastLog, 8), 40), Checksum: engine.ChecksumOf(value), Remains: here}
 	if got := Scavenge(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{there}))[0]; !bytes.Equal(got, value) {
+		t.Fatalf("rebuilt %q, want %q", got, value)
+	}
+}
+
+// withALostRun reads as if one run were damaged.
+type withALostRun struct {
+	storage.Reader
+	key []byte
+}
+
+func (w withALostRun) Scan(start, end []byte, visit func(key, value []byte) bool) error {
+	var met error
+	err := w.Reader.Scan(start, end, func(key, value []byte) bool {
+		if bytes.Equal(key, w.key) {
+			met = &engine.Damage{Key: w.key, Checksum: engine.ChecksumOf(value), Cause: engine.ErrChecksum}
+		}
+		return met == nil && visit(key, value)
+	})
+	return cmp.Or(err, met)
+}
+
+// This is seed 1050000246, once a store with the only copy of some writes may be ruined.
+func TestAZeroedRecordIsMadeAgainFromACommandAloneThoughItsRunIsLost(t *testing.T) {
+	l := startLone(t, pb.East, loneMemoryBytes)
+	write := func(seq uint64) []byte {
+		return runOf(&shardpb.Entry{Tenant: "shop", Epoch: 3, Seq: seq, Ops: []*pb.Op{{Key: "other", Value: []byte("1")}}})
+	}
+	b, log := l.group.Store().Batch(), l.keys.log(pb.East)
+	b.Set(log.key(100), write(20))
+	b.Set(log.key(110), bytes.Repeat(write(0), 10))
+	b.Set(log.key(111), write(26))
+	b.Commit()
+	ops := []*pb.Op{{Key: "a", Value: []byte("a document")}}
+	value := record{pb.East, 104, 3, 22, ops[0].Value}.appendTo(nil)
+	command := codec.Encode(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "shop", Ops: ops}}})
+	damage := &engine.Damage{Key: l.keys.record("shop", "a"), Checksum: engine.ChecksumOf(value), Remains: make([]byte, len(value))}
+	if got := Rebuild(0, withALostRun{l.group.Store(), log.key(110)}, []*engine.Damage{damage}, slices.Values([][]byte{command}))[0]; !bytes.Equal(got, value) {
 		t.Fatalf("rebuilt %q, want %q", got, value)
 	}
 }
