@@ -369,3 +369,20 @@ func TestAHaltedShardThatIsBehindTakesOverOnceItsDisksAreAllThatIsLeft(t *testin
 	c.must(west, vouch("disks"))
 	c.epochOfAWrite(west, "acme")
 }
+
+// A node of West is down, so the lost item is waited for, and no step that needs it could be made void.
+func TestAnItemThatIsYetToBeWrittenOffDoesNotStopTheSurvivorOfATakeover(t *testing.T) {
+	c, _ := withAnItem(t)
+	c.isolate(east)
+	c.Run(30 * time.Second)
+	c.spoilEverywhere("x", east, west)
+	c.nodes[west][0].kill()
+	c.Run(5 * time.Second)
+	for _, n := range c.nodes[west][1:] {
+		c.doAt(n, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{}}})
+	}
+	c.Run(5 * time.Second)
+	c.heal()
+	c.Run(30 * time.Second)
+	c.must(west, put("acme", "later", "1", ""))
+}

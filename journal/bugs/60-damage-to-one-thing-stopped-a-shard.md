@@ -18,7 +18,8 @@ To pass over it would let its retry be forgotten, so a write that has its idempo
 `TestAnItemThatWasSetAsideComesBackWithItsLastCopy` and `shard/lostitems_test.go` show that.
 
 Meanwhile the item cannot be replayed or discarded, the ledger is not called complete, and the leader goes through the shard's records once a minute, as it does for a stand-in.
-A region that took the decision without the item goes on counting it as open.
+A region that took the decision without the item goes on counting it as open. While a node is down, the item is written off only after a minute, and no step of the matching is proposed until then.
+A batch that reads the item before it is set aside still holds the shard until that node starts, since it may have applied the batch.
 
 **Footers.** Each segment that has blocks of the index ends with a description of their pages, and the last that a change writes also lists the segments and the pages that are in force (`segments/footer.go`). A start that has no manifest
 puts the exact version together from those, and writes both manifests again. So the shard needs no re-seed, and a returning disk gives the ledger its outbox.

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -26,6 +27,14 @@ func (s *Shard) LostItems() (items []*shardpb.LostValue) {
 		}
 	}
 	return items
+}
+
+// AwaitsItem reports whether an item of the ledger is lost and not yet written off. A step that goes through the ledger would stop every replica.
+func (s *Shard) AwaitsItem() bool {
+	return s.group.HasLostValues() && slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
+		_, writtenOff := s.group.LostValue(d.Key)
+		return bytes.HasPrefix(d.Key, s.keys.item(nil)) && (!writtenOff || !d.Lasting())
+	})
 }
 
 // setAside passes over an item that has changed since the leader lost it. Every replica knows its checksum, even if not its bytes.
