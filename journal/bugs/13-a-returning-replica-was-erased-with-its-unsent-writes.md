@@ -39,7 +39,7 @@ if the replica's logs had the write that put it (`shard/lost_deletes.go`). That 
 The tests of these three are in `internal/core/lost_decisions_test.go` and `returning_test.go`. An entry of a quota or a move is some 50 bytes longer for each tenant, and the store has a new table.
 A decision from before that table has no name, and is not made again.
 
-**What is left.** A write is not filed if the page that locates its entry and the one that locates its record are each destroyed in both copies, and it has left the Raft log.
+**What is left.** A write is not filed if the page that locates its entry and the one that locates its record are each destroyed in both copies, and it has left the Raft log. The same goes if both manifests and a footer are lost.
 The files are kept, with an alarm, and a loss window covers the write, but no command reads them. The marked test is `TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger`.
 
 Keys, lengths and checksums are only in the pages. We considered searching the bare segments for bytes that parse as an entry. Nothing would say which offset it had, and so whether it is in force, and a tenant could put such bytes in a document,
