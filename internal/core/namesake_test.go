@@ -1,13 +1,14 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
-	"tidewell.dev/homeport/test/knownissue"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A node runs for a while on a copy of its folder, and is then started on the original, beside the watermark that was left there.
@@ -40,35 +41,69 @@ func TestAFormerFolderDoesNotPassForCurrent(t *testing.T) {
 	equal(c, "the record", string(c.must(east, get("acme", "x", "")).GetGet().Value), "1")
 }
 
-// The same, but the copy runs on another machine, and the third node is down for all that time. Both words are true when given.
+// The same, but the copy runs on another machine, and the third node is away for all that time. Both words are true when given.
 func TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor(t *testing.T) {
-	knownissue.Expect(t, 3, "two writes were acknowledged as epoch 1, seq 1")
-	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
-	c.create("acme", east)
-	leader, followers := c.leaderOf(east, "acme")
-	moved, third := followers[0], followers[1]
-	c.cut()
-	third.crash()
-	c.Run(3 * time.Second)
-	moved.crash()
-	formerDisk, formerMemory := moved.synced(), moved.watermark
-	c.restartNode(east, moved)
-	for _, what := range []string{"disks", "region"} {
-		c.Run(10 * time.Second)
-		equal(c, "that the word is taken", c.doAt(leader, vouch(what)).GetError() == nil, true)
-	}
-	c.Run(10 * time.Second)
-	first := c.doAt(leader, put("acme", "x", "1", "")).GetCommit()
-	equal(c, "that the write is acknowledged", first != nil, true)
+	t.Parallel()
+	for name, story := range map[string]struct {
+		cutOff bool
+		pace   time.Duration // of the operator
+	}{
+		"the voter was down":              {pace: 10 * time.Second},
+		"the voter was cut off":           {cutOff: true, pace: 10 * time.Second},
+		"it was cut off for a short time": {cutOff: true, pace: 500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
+			c.create("acme", east)
+			leader, followers := c.leaderOf(east, "acme")
+			moved, third := followers[0], followers[1]
+			c.cut()
+			if story.cutOff {
+				severed := c.Blocked
+				c.Blocked = func(from, to machine.Peer) bool { return severed(from, to) || from == third.peer || to == third.peer }
+			} else {
+				third.crash()
+			}
+			c.Run(min(story.pace, 3*time.Second))
+			moved.crash()
+			formerDisk, formerMemory := moved.synced(), moved.watermark
+			c.restartNode(east, moved)
+			for _, what := range []string{"disks", "region"} {
+				c.Run(story.pace)
+				c.eventually("the word is taken", func() bool { return c.doAt(leader, vouch(what)).GetError() == nil })
+			}
+			var first *pb.CommitResponse
+			c.eventually("a write is acknowledged", func() bool {
+				first = c.doAt(leader, put("acme", "x", "1", "once")).GetCommit()
+				return first != nil
+			})
 
-	leader.crash()
-	moved.crash()
-	moved.watermark = formerMemory
-	c.startNode(east, moved, formerDisk)
-	c.startNode(east, third, third.disk)
-	c.Run(20 * time.Second)
-	if second := c.doAt(third, put("acme", "y", "1", "")).GetCommit(); second.GetEpoch() == first.Epoch && second.GetSeq() == first.Seq {
-		t.Fatalf("two writes were acknowledged as epoch %d, seq %d", first.Epoch, first.Seq)
+			leader.crash()
+			moved.crash()
+			moved.watermark = formerMemory
+			c.startNode(east, moved, formerDisk)
+			if story.cutOff {
+				c.sever()
+			} else {
+				c.startNode(east, third, third.disk)
+			}
+			c.Run(20 * time.Second)
+			if second := c.doAt(third, put("acme", "y", "1", "")).GetCommit(); second != nil {
+				t.Fatalf("epoch %d, seq %d was acknowledged, and then epoch %d, seq %d without it", first.Epoch, first.Seq, second.Epoch, second.Seq)
+			}
+
+			c.heal()
+			equal(c, "that the epoch rises, with no operator", c.epochOfAWrite(east, "acme") > first.Epoch, true)
+			c.eventually("a possible loss is listed", func() bool { return len(c.losses(west)) > 0 })
+			c.startNode(east, leader, leader.disk)
+			c.converge()
+			for _, key := range []string{"x", "a"} {
+				c.eventually(key+" is in force or in the ledger", func() bool {
+					filed := func(item *pb.StrandedWrite) bool { return item.Ops[0].Key == key }
+					return c.do(east, get("acme", key, "")).GetGet() != nil || slices.ContainsFunc(c.ledger(east), filed)
+				})
+			}
+		})
 	}
 }
 

@@ -1,7 +1,5 @@
 # 03. A former data folder passed for current
 
-Still open in part: see the end.
-
 **How it showed.** A node ran on a copy of its folder, and it and one peer acknowledged a write. While that peer was down, the node was started on the original folder again. The shard went on without the write, and listed no loss.
 
 **Cause.** The watermark in `/dev/shm` proves that a disk has all that ran *with that memory*. The one beside the original knew nothing of the copy, and no peer remembered it.
@@ -21,8 +19,12 @@ An ID starts from the calendar. If that has gone back, and a voter that was left
 **A hole in that fix.** A voter that was down for all the time that the copy ran, which takes a `vouch disks`, has no record of it. That voter and the former folder then both have their proof, and go on as a majority.
 On one machine this is closed: a node that starts frees the memory that it left for any other folder (`TestANodeThatMovesLeavesNoMemoryWithItsFormerFolder`, in `internal/system/shm`).
 
-**What is still open.** The same, if the copy ran on another machine and the former one has not rebooted. If the other region heard from the copy, it fences the two. If the link was cut throughout, they give out an epoch and a `seq` again.
-The earlier write goes to the ledger, with a loss window, once its holder returns. `TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` shows it.
-Both words in that story are true as the runbooks define them. `vouch disks` says that the disks which run are current, and allows for the absent node's return. `vouch region` adds that the other region did not take over.
-Neither speaks of a folder that is started later.
-The two nodes are, to the last byte, as after a restart of two processes beside a dead machine. So only giving up the watermark would close it, and that restart would then need an operator.
+**On another machine** nothing can free that memory. In a cut, after a true `vouch disks` and a true `vouch region`, the two gave out an epoch and a `seq` again. They are, to the last byte, as after
+a restart of two processes beside a dead machine, so they cannot know. But they need not: they now act in both cases as if writes had been lost (`mayHaveSuccessor` in `replica/absent.go`). They go on with no operator,
+list a possible loss, and write only under an epoch bump. The earlier write goes to the ledger when its holder returns.
+
+That is needless if one of the two stayed up and was current less than 10 s ago, as when one process restarts beside a dead machine. To make that a proof, a disk with a new ID waits those 10 s before it does without a voter.
+`TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` shows both rules, and `model/successors.pml` has them.
+
+**What that costs.** While one machine of a shard is missing, a restart of both other processes, or of one that takes over 10 s, counts as a power loss of the shard: an alarm, an epoch bump, and in a cut a `vouch region`.
+They wait 3 s for the third and not one, so that nodes which are started together do not pay this. `vouch disks` and `vouch-after` take effect no sooner than 10 s after a rebooted node has started. Reports have a new field, `in_touch`.

@@ -23,10 +23,35 @@ import (
 //   - An operator's word on this occasion, which covers any disk (recovery_generation.go).
 //
 // Only proof rules a loss out. On either word the group's Restart is Lossy, and a loss window is reported.
+//
+// Even proof speaks only of what ran on that machine:
+//
+//  1. c is away. b is moved to another machine, and goes on with a on an operator's word. They acknowledge a write.
+//  2. Both die. b is started on its former machine, whose watermark still proves its folder, and c returns.
+//  3. Nothing that b or c has tells of the write.
+//
+// They see the same if b never moved, so they go on. But their Restart is Lossy, and the shard raises its epochs, unless c can rule
+// that story out. It can if it was current less than successorWait ago, since a new disk waits so long before it does without a voter.
+
+// successorWait is longer than a process takes to restart, which beside a dead machine must not count as a possible loss.
+const successorWait = 10 * second
+
+// inTouch reports whether the replica would know of any disk that has gone on under another voter's name.
+func (vf *verifier) inTouch() bool {
+	const drift = second / 4 // between two machines' clocks, over that time
+	last := vf.prover.lastCurrent
+	return vf.sound && last != 0 && vf.host.m.Now().Sub(last) < time.Duration(successorWait-drift)*tick
+}
+
+// mayHaveSuccessor reports whether none of the others can say that this node has not run elsewhere meanwhile.
+func (vf *verifier) mayHaveSuccessor(others []string) bool {
+	return !slices.ContainsFunc(others, func(node string) bool { return vf.answer(node).GetInTouch() })
+}
 
 // latecomersWait is how long even proved replicas wait for a silent voter. Without its report they could
-// not tell that it has stayed up, and would commit a Restart that says that none has.
-const latecomersWait = second
+// not tell that it has stayed up, and would commit a Restart that says that none has. If that Restart would be Lossy,
+// they wait for longer, so that nodes which are started together need not start in the same second.
+const latecomersWait, lossyLatecomersWait = second, 3 * second
 
 // unheardTerms is how far a group raises its term when it goes on without a voter on an operator's word.
 //
@@ -69,7 +94,8 @@ func (vf *verifier) mayHaveLost(voters []string) bool {
 // canSpare reports whether the group needs no operator to go on without this voter.
 func (vf *verifier) canSpare(node string, voters []string) bool {
 	others, waited := without(voters, node), vf.host.now-vf.suspectSince
-	if waited >= latecomersWait && len(vf.lacking(proved, others)) == 0 {
+	inTouch := vf.compared || !vf.mayHaveSuccessor(without(others, vf.host.name))
+	if (waited >= lossyLatecomersWait || waited >= latecomersWait && inTouch) && len(vf.lacking(proved, others)) == 0 {
 		return true
 	}
 	after := vf.host.config.VouchAfter
@@ -83,7 +109,7 @@ func (vf *verifier) quorumOf(nodes []string) (present []string, enough bool) {
 	for _, node := range nodes {
 		if node == vf.host.name || vf.answer(node) != nil {
 			present = append(present, node)
-		} else if vf.host.Up(node) || !vf.vouched && !vf.host.Vouched() && !vf.canSpare(node, nodes) {
+		} else if vf.host.Up(node) || vf.host.now < vf.host.disks.newUntil && !proved(vf.report()) || !vf.vouched && !vf.host.Vouched() && !vf.canSpare(node, nodes) {
 			enough = false
 		}
 	}

@@ -86,6 +86,27 @@ func TestTwoProvedReplicasGoOnWithoutTheThird(t *testing.T) {
 	c.heal()
 	c.start(b, third)
 	c.write(3)
+	c.wantLossy(1) // b may have run elsewhere meanwhile, and gone on with a
+	c.start(a)
+	c.settle()
+}
+
+func TestALatecomerToARestartOfAllCostsNoPossibleLoss(t *testing.T) {
+	c, a, b, third := armed(t, 0)
+	c.killProcess(c.nodes...)
+	c.start(b, third)
+	c.Run(2 * time.Second)
+	c.start(a)
+	c.write(3)
+	c.wantLossy(0)
+}
+
+func TestAReplicaThatStayedInTouchRulesALossOut(t *testing.T) {
+	c, a, b, _ := armed(t, 0)
+	c.killProcess(a, b)
+	c.Run(5 * time.Second)
+	c.start(b)
+	c.write(3)
 	c.wantLossy(0)
 
 	// Nothing was forgotten, so the latecomer is only behind, and keeps what it has.

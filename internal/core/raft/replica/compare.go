@@ -138,7 +138,7 @@ func (vf *verifier) conclude(p picture, others []string) {
 		}
 	}
 	vf.bestLog, vf.unheard = bestLog, without(without(p.voters, vf.host.name), others...)
-	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked
+	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked || !vf.compared && len(vf.unheard) > 0 && vf.mayHaveSuccessor(others)
 	suspectsLoss := vf.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
 	// The best log may have gone with its disk since the last comparison, which still ruled a loss out.
 	suspectsLoss = suspectsLoss || lossy && !vf.suspectedLoss.lossy

@@ -22,7 +22,7 @@ func (vf *verifier) report() *replicapb.Report {
 		Suspect: !vf.compared, Sound: vf.sound, Leading: vf.status.Leading, Intact: vf.intact && !vf.eraser.erasing,
 		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
 		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
-		Renamed: vf.renamed, ForkedSince: vf.forkedSince,
+		Renamed: vf.renamed, InTouch: vf.inTouch(), ForkedSince: vf.forkedSince,
 	}
 }
 

@@ -247,6 +247,7 @@ func (m *Report) CloneVT() *Report {
 	r.Intact = m.Intact
 	r.PresumedIntact = m.PresumedIntact
 	r.Renamed = m.Renamed
+	r.InTouch = m.InTouch
 	r.Damaged = m.Damaged
 	r.Elected = m.Elected
 	r.MembershipAnnounced = m.MembershipAnnounced
@@ -1472,6 +1473,18 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InTouch {
+		i--
+		if m.InTouch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.ForkedSince != nil {
 		i -= 4
@@ -3592,6 +3605,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.ForkedSince != nil {
 		n += 6
+	}
+	if m.InTouch {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6274,6 +6290,26 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ForkedSince = &v
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InTouch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.InTouch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
