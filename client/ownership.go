@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -34,6 +35,7 @@ func (c *Client) FailoverWithoutWitness(ctx context.Context, from pb.Region) (*p
 }
 
 func (c *Client) failover(ctx context.Context, request *pb.FailoverRequest) (*pb.Operation, error) {
+	request.UnixMs = time.Now().UnixMilli()
 	response, err := c.order(ctx, request.From.Other(), &pb.Request{Body: &pb.Request_Failover{Failover: request}})
 	return response.GetOperation(), err
 }

@@ -7,8 +7,10 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
+
+// epochsPerBump is what an epoch bump adds to every epoch.
+const epochsPerBump = 10_000_000_000_000
 
 // awaitConfirmationWithoutABump runs until West has confirmed a restarted shard of East's, and stops before its epochs are raised.
 func (c *cluster) awaitConfirmationWithoutABump(machines []*node) {
@@ -50,7 +52,7 @@ func TestAVouchEndsAShardsWaitForAnEpochBump(t *testing.T) {
 			c.converge()
 			c.Run(10 * time.Second)
 			atRest := c.epochOfAWrite(east, tenant)
-			equal(c, "that there was one epoch bump at most", atRest <= before.Epoch+1_000_000, true)
+			equal(c, "that there was one epoch bump at most", atRest <= before.Epoch+epochsPerBump, true)
 			c.Run(time.Minute)
 			equal(c, "the epoch a minute later", c.epochOfAWrite(east, tenant), atRest)
 		})
@@ -106,9 +108,8 @@ func TestAnOrderEndsASurvivorsShardsWaitForAnEpochBump(t *testing.T) {
 	}
 }
 
-// Each of East's takeovers follows a stall, and so adds a margin. Together they add more than an epoch bump does.
+// Each of East's takeovers follows a stall, and so adds a margin. Together they must not pass for an epoch bump.
 func TestTheMarginsOfManyTakeoversAreNotTakenForAnEpochBump(t *testing.T) {
-	knownissue.Expect(t, 32, "two writes were acknowledged with epoch")
 	c := twoSitesWithATenantEach(t)
 	c.freeze(west)
 	for range 46 {

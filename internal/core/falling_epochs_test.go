@@ -362,7 +362,6 @@ func TestALaterRivalPassesATakeoverOnVouchedDisks(t *testing.T) {
 
 // East was never down, so it leaves out one term only.
 func TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks(t *testing.T) {
-	knownissue.Expect(t, 32, "and then the later rival wrote it under")
 	c := newClusterOf(t, 6)
 	tenant, machines := c.tenantApartFromTheDirectory(west)
 	c.create(tenant, east)

@@ -165,7 +165,7 @@ func TestARaiseChangesNeitherTheTokenNorTheRecordThatAReadShows(t *testing.T) {
 	c.Run(lease.Longest.WaitOut() + 5*time.Second)
 	raised := c.must(west, get("bolt", "a", written.Token)).GetGet()
 	behind := c.must(east, get("bolt", "a", raised.Token)).GetGet()
-	equal(c, "the epoch in West", raised.Epoch, written.Epoch+1_000_000)
+	equal(c, "the epoch in West", raised.Epoch, written.Epoch+epochsPerBump)
 	equal(c, "the epoch in East", behind.Epoch, written.Epoch)
 	for _, shown := range []*pb.GetResponse{raised, behind} {
 		equal(c, "the token", shown.Token, written.Token)
@@ -181,7 +181,7 @@ func TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay(t *testing.T) 
 	c.Run(lease.Longest.WaitOut() + 5*time.Second)
 	c.freeze(west)
 	earlier := c.takeOverAfterAStall(east)
-	equal(c, "the millions in acme's epoch", earlier["acme"]/1_000_000, 1)
+	equal(c, "the epoch bumps in acme's epoch", earlier["acme"]/epochsPerBump, 1)
 	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
 	c.thaw(west)
 	c.Run(2 * time.Second) // West learns of the failover term, but not of its epochs
@@ -291,7 +291,7 @@ func TestARegionThatOwesAnEpochBumpGrantsNothing(t *testing.T) {
 func TestATenantThatBeganAtAHighEpochIsRaisedToo(t *testing.T) {
 	c := newCluster(t, twoSites)
 	for tenant, home := range map[string]pb.Region{"acme": east, "bolt": west} {
-		create := &pb.CreateTenantRequest{Tenant: tenant, Home: home, AfterEpoch: 5_000_000}
+		create := &pb.CreateTenantRequest{Tenant: tenant, Home: home, AfterEpoch: 5 * epochsPerBump}
 		c.must(home, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
 	}
 	c.converge()
@@ -305,7 +305,7 @@ func TestOneRegionsPowerLossRaisesTheEpochsOnce(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
 	c.restartWith(east, c.disks(east))
-	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), 1_000_001)
+	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), epochsPerBump+1)
 }
 
 func TestARestartOfEveryProcessRaisesNoEpoch(t *testing.T) {

@@ -182,7 +182,7 @@ func TestAReplayedCreationPassesEpochsThatWereRaised(t *testing.T) {
 	c.restartWith(west, c.disks(west))
 	c.start(east)
 	raised := c.epochOfAWrite(west, "acme")
-	equal(c, "that it was raised", raised > 1_000_000, true)
+	equal(c, "that it was raised", raised > epochsPerBump, true)
 	c.kill(west)
 	c.restartWith(east, nil)
 	c.eventually("the vouch is taken", func() bool { return c.do(east, vouch("region")).GetDone() != nil })

@@ -260,7 +260,7 @@ func TestAClientCanTellTheWritesBeforeOldDisksFromThoseAfter(t *testing.T) {
 	c.converge()
 	equal(c, "the token of what outlived it", c.expect(pb.Code_CODE_LOST, west, get("acme", "a", lost.Token)).GetError().Token, kept.Token)
 	next := c.must(east, put("acme", "a", "3", "")).GetCommit()
-	equal(c, "the epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{lost.Epoch + 1_000_000, lost.Seq})
+	equal(c, "the epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{lost.Epoch + epochsPerBump, lost.Seq})
 	equal(c, "the span of the lost write", lost.Span, kept.Span)
 	equal(c, "that the next write has that span", next.Span == lost.Span, false)
 }

@@ -63,7 +63,7 @@ func TestStrandedWritesAreFiledUndoneAndResolved(t *testing.T) {
 	stale := put("acme", "a", "1", "")
 	stale.GetCommit().Epoch = 1
 	for _, region := range []pb.Region{east, west} {
-		equal(c, "the current epoch", c.expect(pb.Code_CODE_STALE_EPOCH, region, stale).GetError().Epoch, 1_000_003) // East had lost power
+		equal(c, "the current epoch", c.expect(pb.Code_CODE_STALE_EPOCH, region, stale).GetError().Epoch, epochsPerBump+3) // East had lost power
 	}
 	equal(c, "the next seq", c.must(east, put("acme", "a", "1", "")).GetCommit().Seq, 6)
 
@@ -158,7 +158,7 @@ func TestARegionThatLostItsDisksIsReseeded(t *testing.T) {
 				}
 			}
 			written := c.must(east, put("acme", "a", "3", "")).GetCommit()
-			equal(c, "epoch and seq", [2]uint64{written.Epoch, written.Seq}, [2]uint64{1_000_002, 2})
+			equal(c, "epoch and seq", [2]uint64{written.Epoch, written.Seq}, [2]uint64{epochsPerBump + 2, 2})
 		})
 	}
 }

@@ -1,28 +1,34 @@
 # 32. A re-seed was given up, and epochs were counted from the old records
 
-Still open in part.
-
 **How it showed.** East came back on old disks, and West died while it was re-seeding East. After a true `vouch disks`, East wrote a tenant under a lower epoch than West had.
 
-**Cause.** The takeover allowed for the takeovers that the records lacked, but not for the moves.
+**Cause.** The takeover allowed for the takeovers that the records lacked, but not for the moves. The first mends each added a margin, and each margin was too small or too large for another:
 
-**Fix.** Every takeover that rests on `vouch disks` raises all of the shard's tenants by a further 10,000 (`epochsOfOldRecords` in `shard/raise.go`). A move adds one. Nothing that is left can say how many there were, so this is a margin, like that of an epoch bump.
-It cannot be a whole bump, which the other region must first agree to.
+- A later rival wrote below the margin of a takeover on `vouch disks`: 10,002 and then 3.
+- The margins of 46 takeovers added up to 1,000,000, and were taken for an epoch bump. The next bump then raised nothing, and an epoch and `seq` were given out again.
+- Of two rivals that had both been down, each left out 100 terms, so the later could have the lower epochs. That was listed as unavoidable.
 
-**Test.** `TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp`, in `internal/core`.
+**Fix.** Epochs now have one scale, on which each kind of event is worth more than all those below it together (`shard/raise.go`).
 
-**Cost.** Those epochs jump. The command has a new field, `old_records`, and applies as before without it.
+| Event | Adds |
+|---|---|
+| A move, or a takeover that has missed nothing | 1 or 2 |
+| A takeover on `vouch disks`, for the moves that its records may lack | 10,000 |
+| Each term that a takeover left out, or that its records lack | 11,000 |
+| An epoch bump | 10¹³ |
 
-**A hole in that fix.** A tenant that the old records lacked altogether was created again below the epochs that it had had. The takeover's entry and record now keep the margin (`forgotten_epochs`, zero in earlier ones),
-and a creation adds it. `TestATenantThatOldDisksLackIsCreatedAgainAboveItsEpochs` shows it.
+So a takeover passes every takeover of a lower term, and a bump passes every term. A creation adds the same amounts, since old records may lack the tenant altogether.
 
-**A bug that the fix caused.** If the dead region returned after all, and took over in turn before the two had met, it wrote below the margin: 10,002 and then 103. A takeover now adds 11,000 for every 50 terms that its records lack
-(`epochsOfMissedTerms`), and a region that had been down leaves out 100. `TestALaterRivalPassesATakeoverOnVouchedDisks` shows it. The margin goes by terms so that old records which have forgotten such a takeover pass it too.
+It remains to give the later rival the higher term. One that was only cut off has it, by leaving out one. Two that had both been down see the same whichever came first, so only the orders can say.
+An order now has a date, from the operator's clock or else from that of the node which receives it. A region that has been down takes that date, in seconds since 2025, as its term (`lease/skip.go`).
+The date decides nothing else. If it is wrong the earlier rival may win, as before. Leases do not depend on it, and an epoch bump passes any date, since those after 2049 are not used.
 
-**That fix has a limit, which is still open.** A tenant's epoch itself says how many bumps it allows for, so margins that add up to 1,000,000 are taken for one. After 46 takeovers in a tenant's life, each on an operator's word by a region that had been down,
-the next bump does not raise it. If that bump was for old disks, an epoch and `seq` are given out again. `TestTheMarginsOfManyTakeoversAreNotTakenForAnEpochBump` shows it, and is expected to fail.
-The count of bumps would have to be kept beside each epoch, and go with every handover. The margin stays, since one such takeover was enough for the fall that it prevents.
+**Tests.** In `internal/core`: `TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp`, `TestATenantThatOldDisksLackIsCreatedAgainAboveItsEpochs`, `TestALaterRivalPassesATakeoverOnVouchedDisks`,
+`TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks`, `TestTheMarginsOfManyTakeoversAreNotTakenForAnEpochBump`, `TestTheLaterOfTwoRivalsThatHadBothBeenDownWins` and `TestAnEpochBumpPassesATakeoverOfAnyDate`.
+`model/dates.pml` has the rules. The simulator's checker no longer allows a lower epoch after a tie.
 
-**What is still open.** The later rival passes the margin only if it had been down, and the earlier had not. One that was only cut off from the other region and the witness leaves out one term, and writes below the margin until they meet: 10,002 and then 3.
-`TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks` shows it, and is expected to fail. If every term were worth the margin, the 100 that an absent region leaves out would be taken for an epoch bump. If only the first few were,
-old records that had forgotten several takeovers would no longer pass them. The margin would have to be a number of terms that the directory leaves out, and that the witness can tell of.
+**Cost.** Numbers are larger. An epoch needs 64 bits after one bump, so `after_epoch` now has as many. After 900 bumps it passes 2⁵³, and a program that reads JSON numbers as doubles would round it.
+A takeover by a region that had been down has a term in the tens of millions. If such a takeover is lost with its disks, and the same region then makes another with the other still dead, the second passes the first only if its date is later.
+A takeover, a raise or a creation that an older release left in a Raft log gives other epochs now.
+
+**What we did not do.** Epochs that are simply the time would be plainer still. But a bump has no operator, so it would go by the nodes' calendars, and passing a forgotten takeover would rest on those. Today it rests on no clock.

@@ -19,5 +19,13 @@ begins another term when such a shard waits (`failover/takeover.go`), and the sh
 **What is still open.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. The alarm of a region that had been down says that epochs may be lower.
 `TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump` shows it, and is expected to fail. Nothing that is left bounds the number of bumps, so no margin would be a proof.
 
+**No design closes this** without opening its mirror image. Take two runs that begin from the same disks:
+
+1. West loses power, and the regions agree a bump. West dies. East goes back to the first disks, and takes over.
+2. West dies. East restarts on the first disks, and takes over. East goes back to them again, West returns, and the regions agree a bump.
+
+The takeover sees the same in both, and so does the bump. Yet the takeover must be the higher in the first run, and the bump in the second. Only calendars could order them, as they do [two rivals](32-a-reseed-was-given-up-under-old-epochs.md),
+and a bump has no operator to date it. So the second run, which now holds whatever the clocks say, would rest on every node's calendar. We keep the second.
+
 An attempt had such a takeover count one more bump by itself. That passed this test, but would not pass two forgotten bumps, and it made a worse hole: the other region had never agreed to that bump, so when it returned and took over in turn,
-epoch 1,032,103 was followed by 22,102. An order that names an epoch to pass would work where the operator knows one. It was not tried: the order would have to be refused without it, and no machine that is left can supply it.
+epoch 1,032,103 was followed by 22,102.

@@ -9,7 +9,7 @@ And a reader that followed a log by `after` missed writes, with no error.
 
 **Tests.** `TestNoTwoWritesAreAcknowledgedWithOneEpochAndSeq` and `TestNoEpochFallsForGoodAfterATakeoverOnAFalseWordIsLost`, in `internal/core`.
 
-**Cost.** When a region returns from a power loss, every tenant's epoch in both regions rises by 1,000,000. A client that names an epoch is told `stale_epoch` once, and writes in the other region wait for one commit of their shard.
+**Cost.** When a region returns from a power loss, every tenant's epoch in both regions rises by 1,000,000, and [since bug 32](32-a-reseed-was-given-up-under-old-epochs.md) by 10¹³. A client that names an epoch is told `stale_epoch` once, and writes in the other region wait for one commit of their shard.
 A bump no longer makes a survivor wait out the old lease again.
 
 **When only a shard went back,** nothing asked for a bump. Now a restart that may have lost entries sets `needs_epoch_bump` in the shard's state, and the fence refuses its writes. Its leader asks the directory for a bump that was proposed

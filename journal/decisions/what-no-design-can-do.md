@@ -72,7 +72,7 @@ Each argument gives two runs that some region cannot tell apart, and that demand
 |---|---|---|---|
 | A false `confirm_down` or `vouch` | The other region is dead; the word is true, and must be obeyed | It is cut off, and the word is false | An alarm, while the region rests on the word and cannot reach the other |
 | The loser of true rivals is undone | East never returns, so West must serve without its last writes | East returns alone, and is told to serve without West's | That alarm in both; `provisional`; the ledger |
-| The later rival has the lower epoch | Both have been down; East takes over and goes down, then West takes over | The same, West first. Each sees the same in both runs and picks the same epoch, so in one run it falls. Only wall clocks could order them | The same |
+| The later rival has the lower epoch | Both have been down; East takes over and goes down, then West takes over | The same, West first. Each sees the same in both runs and picks the same epoch, so in one run it falls. Only wall clocks could order them, so [the orders now have dates](../bugs/32-a-reseed-was-given-up-under-old-epochs.md), and it falls only if those are wrong | The same |
 | A `both` write in the ledger | West restarts with nothing lost and East dies, so West must take over | West's disks were old | The possible loss; the ledger |
 | `before_unknown` | West's disks are sound, so East must at some time drop what it overwrote | They are replaced by older ones just after | The item |
 | A creation refused in a cut | Only East is asked for the name | Both are. If each accepted when asked alone, both accept here | The refusal |

@@ -2497,8 +2497,11 @@ type FailoverRequest struct {
 	// With confirm_down, the operator's word that the witness is dead, or was restarted after that region went down.
 	// One that is only frozen or out of reach is not stopped. It is needed if the witness cannot record the order.
 	WitnessStopped bool `protobuf:"varint,4,opt,name=witness_stopped,json=witnessStopped,proto3" json:"witness_stopped,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When the order was given. If it is zero, the node that receives the order reads its own calendar.
+	// If each region takes over from the other, and both had been down, the later order gets the higher term and epochs.
+	UnixMs        int64 `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FailoverRequest) Reset() {
@@ -2557,6 +2560,13 @@ func (x *FailoverRequest) GetWitnessStopped() bool {
 		return x.WitnessStopped
 	}
 	return false
+}
+
+func (x *FailoverRequest) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 type FailoverPlan struct {
@@ -3990,12 +4000,13 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\rledger_digest\x18\x04 \x01(\tR\fledgerDigest\"L\n" +
 	"\vMoveRequest\x12#\n" +
 	"\x02to\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
-	"\atenants\x18\x02 \x03(\tR\atenants\"\x9f\x01\n" +
+	"\atenants\x18\x02 \x03(\tR\atenants\"\xb8\x01\n" +
 	"\x0fFailoverRequest\x12'\n" +
 	"\x04from\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x04from\x12!\n" +
 	"\fconfirm_down\x18\x02 \x01(\bR\vconfirmDown\x12\x17\n" +
 	"\adry_run\x18\x03 \x01(\bR\x06dryRun\x12'\n" +
-	"\x0fwitness_stopped\x18\x04 \x01(\bR\x0ewitnessStopped\"\xa3\x03\n" +
+	"\x0fwitness_stopped\x18\x04 \x01(\bR\x0ewitnessStopped\x12\x17\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xa3\x03\n" +
 	"\fFailoverPlan\x12'\n" +
 	"\x04from\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x04from\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12$\n" +

@@ -559,8 +559,8 @@ type CreateTenantRequest struct {
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Home   Region                 `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
 	// If the tenant is new, its first epoch is above this one. A restore uses it, so that no epoch
-	// that clients knew in the old cluster is valid in the new.
-	AfterEpoch    uint32 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// that clients knew in the old cluster is valid in the new. It may be at most 2^63.
+	AfterEpoch    uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,7 +609,7 @@ func (x *CreateTenantRequest) GetHome() Region {
 	return Region_REGION_UNSPECIFIED
 }
 
-func (x *CreateTenantRequest) GetAfterEpoch() uint32 {
+func (x *CreateTenantRequest) GetAfterEpoch() uint64 {
 	if x != nil {
 		return x.AfterEpoch
 	}
@@ -1892,7 +1892,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x13CreateTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
-	"\vafter_epoch\x18\x03 \x01(\rR\n" +
+	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\"]\n" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +

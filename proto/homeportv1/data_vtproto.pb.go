@@ -3489,7 +3489,7 @@ func (m *CreateTenantRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AfterEpoch |= uint32(b&0x7F) << shift
+				m.AfterEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7278,7 +7278,7 @@ func (m *CreateTenantRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AfterEpoch |= uint32(b&0x7F) << shift
+				m.AfterEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

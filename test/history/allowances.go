@@ -133,12 +133,6 @@ func (t *tenant) takerLostDisks(w *write, by time.Duration) bool {
 	})
 }
 
-// tied reports whether a tie leaves the epochs of two writes in no order. It does so only between the two
-// rivals' histories: each region knows its own epochs, and so does whoever builds on them.
-func (t *tenant) tied(a, b *write, start, end time.Duration) bool {
-	return t.during(Tie, start, end) != nil && writerOf(a.epoch) != writerOf(b.epoch) && a.line != b.line
-}
-
 // revivedThenLost reports whether a write's region was at that time the last to have taken over from its rival,
 // which put the write in force again, and later lost its disks or gave way to an abandoned log.
 func (t *tenant) revivedThenLost(w *write, at time.Duration) bool {

@@ -99,12 +99,6 @@ func TestAllowed(t *testing.T) {
 			s.fault(AbandonedLog, "west")
 			s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 		},
-		"a lower epoch than a tied rival's": func(s *story) {
-			s.fault(Tie, "east")
-			s.rivalWrites(4)
-			s.commit(pb.West, "k6", put("d", "6"), acknowledged(2, 5))
-			s.survives(put("d", "6"))
-		},
 		"a provisional stranded that a rival revives": func(s *story) {
 			s.get(pb.West, "a", "token-1.1", provisional())
 			s.fault(Rivals, "west")
@@ -317,8 +311,14 @@ var violations = []struct {
 		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 		s.fault(LostDisks, "east")
 	}},
-	{ruleFence, "in a tie, a region goes back to an epoch that it had itself ended", func(s *story) {
-		s.fault(Tie, "east")
+	{ruleFence, "the later of two rivals writes under a lower epoch", func(s *story) {
+		s.fault(Rivals, "east")
+		s.rivalWrites(4)
+		s.commit(pb.West, "k6", put("d", "6"), acknowledged(2, 5))
+		s.survives(put("d", "6"))
+	}},
+	{ruleFence, "a rival goes back to an epoch that it had itself ended", func(s *story) {
+		s.fault(Rivals, "east")
 		s.rivalWrites(3)
 		s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3))
 	}},

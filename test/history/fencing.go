@@ -16,10 +16,10 @@ func (t *tenant) checkFencing() {
 	epochs := slices.Sorted(maps.Keys(began))
 	fenced := func(w *write, ack *Call, sent time.Duration) {
 		ended := func(e uint64) bool { return e > w.epoch && began[e].firstAck().End < sent }
-		i := slices.IndexFunc(epochs, func(e uint64) bool { return ended(e) && !t.tied(w, began[e], sent, ack.End) })
+		i := slices.IndexFunc(epochs, ended)
 		switch {
-		case !slices.ContainsFunc(epochs, ended):
-		case i < 0 || t.during(FalseWord, sent, ack.End) != nil:
+		case i < 0:
+		case t.during(FalseWord, sent, ack.End) != nil:
 			t.Excused++
 		default:
 			t.violate(ruleFence, "a write was acknowledged under an epoch that had ended", began[epochs[i]].firstAck(), ack, w)

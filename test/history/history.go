@@ -72,9 +72,6 @@ const (
 	// or put back disks with a takeover on them after their region had been re-seeded without it.
 	// What the losing takeover called stranded may then survive after all.
 	Rivals = "rivals"
-	// Tie, beside Rivals, says that each region had been down before it took over on a true word. The later
-	// may then write under a lower epoch than the earlier did. It excuses nothing else.
-	Tie = "tie"
 	// AbandonedLog, beside Rivals, says that the survivor Target, which was taken over in turn, may have abandoned its log. Its
 	// shards then win whatever the terms. It excuses only the later rival's repeats of answers from its own history.
 	AbandonedLog = "abandoned_log"

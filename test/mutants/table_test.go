@@ -519,6 +519,31 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp"},
 	},
 	{
+		"take no notice of an order's date",
+		[]edit{{"region/lease/skip.go", "return uint64(term) - from", "return 0"}},
+		catcher{"internal/core", "TestTheLaterOfTwoRivalsThatHadBothBeenDownWins"},
+	},
+	{
+		"let a date raise epochs by more than an epoch bump",
+		[]edit{{"region/lease/skip.go", " && term <= lastDatedTerm", ""}},
+		catcher{"internal/core", "TestAnEpochBumpPassesATakeoverOfAnyDate"},
+	},
+	{
+		"count a missed term for less than a takeover from old records",
+		[]edit{{"shard/raise.go", "epochsPerTerm = epochsOfOldRecords + 1_000", "epochsPerTerm = 1_000"}},
+		catcher{"internal/core", "TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks"},
+	},
+	{
+		"rule a loss out by the watermark of a machine that the node may have left",
+		[]edit{{"raft/replica/compare.go", " || !vf.compared && len(vf.unheard) > 0 && vf.mayHaveSuccessor(others)", ""}},
+		catcher{"internal/core", "TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor"},
+	},
+	{
+		"let a new disk do without a voter that still counts itself in touch",
+		[]edit{{"raft/replica/namesake.go", "h.now + successorWait", "h.now"}},
+		catcher{"internal/core", "TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor"},
+	},
+	{
 		"take over unconfirmed with no word for the disks",
 		[]edit{{"region/lease/unconfirmed.go", "case !k.disksVouched:", "case false:"}},
 		catcher{"internal/core", "TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords"},
@@ -595,7 +620,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave no more terms out for having been down",
-		[]edit{{"region/lease/takeover.go", "missed = skippedIfAbsent\n", "missed = 1\n"}},
+		[]edit{{"region/lease/takeover.go", "cmp.Or(untilDate, skippedIfAbsent), untilDate > 0", "1, false"}},
 		catcher{"internal/core/region/lease", "TestOfTwoTrueRivalsTheLaterWins"},
 	},
 	{

@@ -43,7 +43,13 @@ func (c *clients) send(region pb.Region, request *pb.Request, done func(*history
 	return call
 }
 
+// operatorsDate is when a run begins, by the calendar of whoever gives the orders. The nodes' calendars are days apart.
+var operatorsDate = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
 func (c *clients) sendNode(p *process, request *pb.Request, done func(*history.Call)) *history.Call {
+	if order := request.GetFailover(); order != nil {
+		order.UnixMs = operatorsDate.Add(c.r.world.Now()).UnixMilli()
+	}
 	call := &history.Call{Start: c.r.world.Now(), End: c.r.world.Now(), Region: p.region(), Node: p.name, Request: request}
 	if request.GetStatus() != nil {
 		done = c.r.checkingLag(call, done)

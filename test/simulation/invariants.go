@@ -29,8 +29,6 @@ type fences struct {
 	oldLeaseExpired map[takeover]time.Duration
 	// latest is each region's highest such term.
 	latest map[pb.Region]uint64
-	// absentIn is the term of each region's latest takeover on a word, if it had itself been down before that.
-	absentIn map[pb.Region]uint64
 	// tookOver is every takeover of each region's, in the order in which they were seen to be in effect, even those since lost.
 	tookOver map[pb.Region][]leaseExpiry
 	// firstHand is the writes that were acknowledged by the very node that checked the lease.
@@ -190,7 +188,7 @@ func (r *run) firstSent(call *history.Call) time.Duration {
 }
 
 // byLaterRival reports whether the region that answered a call had itself taken over since the other last did, and
-// so was the only writer. It can still lose to an earlier takeover, but only by a tie or with its disks.
+// so was the only writer. It can still lose to an earlier takeover, but only with its disks.
 func (r *run) byLaterRival(call *history.Call, since time.Duration) bool {
 	for _, t := range r.tookOver[call.Region.Other()] {
 		if t.at < call.End {
@@ -198,10 +196,7 @@ func (r *run) byLaterRival(call *history.Call, since time.Duration) bool {
 		}
 	}
 	later := slices.ContainsFunc(r.tookOver[call.Region], func(t leaseExpiry) bool { return since < t.at && t.at <= call.End+watchEvery })
-	tied := slices.ContainsFunc(r.history.Faults, func(f *history.Fault) bool {
-		return f.Kind == history.Tie && since <= f.Start && f.Start <= call.End
-	})
-	return later && (tied || r.truth.disksLost[call.Region] >= call.End)
+	return later && r.truth.disksLost[call.Region] >= call.End
 }
 
 // checkReplicas checks that all copies come to hold the same records and logs. A node answers these

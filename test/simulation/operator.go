@@ -123,7 +123,7 @@ func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call
 			stop(p)
 		}
 		f.lasts = takesEffect
-		rivals, term := isSurvivor || !f.reinstated(f.region.Other()), f.termOf(f.region.Other())
+		rivals := isSurvivor || !f.reinstated(f.region.Other())
 		down := f.note("down", f.region.Name())
 		// Two regions that each wait for the other's answer would stay down for ever.
 		ended := false
@@ -138,7 +138,6 @@ func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call
 					f.noteLasting(history.AbandonedLog, f.region)
 				}
 			}
-			f.noteTie(term)
 			if !answer.OK() && !answer.NotApplied() {
 				f.noteLasting(history.FalseWord, f.region) // the order may be carried out after the return
 			}
@@ -160,21 +159,6 @@ func (r *run) termOf(region pb.Region) (term uint64) {
 		term = max(term, p.core.Vitals().Standing.Term)
 	}
 	return term
-}
-
-// noteTie runs once a survivor, which knew of that term, has been given a true word. If both regions had been
-// down when they took over, nothing can tell them which was first. The earlier may then win.
-func (f *fault) noteTie(was uint64) {
-	const leftOutIfAbsent = 3
-	survivor := f.region.Other()
-	term := f.termOf(survivor)
-	if term <= was+leftOutIfAbsent {
-		return
-	}
-	f.absentIn[survivor] = term
-	if f.absentIn[f.region] >= term {
-		f.noteLasting(history.Tie, f.region)
-	}
 }
 
 // reinstated reports whether a region knows that the last takeover from it is over, or there was none.

@@ -155,7 +155,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 		truth: newTruth(), harm: map[pb.Region]*harm{},
 		fences: fences{
 			oldLeaseExpired: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
-			tookOver: map[pb.Region][]leaseExpiry{}, absentIn: map[pb.Region]uint64{}, entered: map[shardTerm]time.Duration{},
+			tookOver: map[pb.Region][]leaseExpiry{}, entered: map[shardTerm]time.Duration{},
 		},
 	}
 	r.world.Logs, r.world.Sent = logs, r.traceMessage

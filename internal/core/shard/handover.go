@@ -41,7 +41,7 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 			owner = c.here
 		}
 		// A takeover may have undone an earlier tenant of this name. Start above the epoch it began with.
-		used := uint64(r.AfterEpoch) + c.epochsOfTakeovers()
+		used := r.AfterEpoch + c.epochsOfTakeovers()
 		if r.AboveStranded { // An import may have begun that tenant at any epoch.
 			used = max(used, c.strandedEpoch(r.Tenant), c.undoneEpoch(r.Tenant))
 		}

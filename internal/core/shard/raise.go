@@ -7,23 +7,24 @@ import (
 // An epoch bump is the lease's finding that a takeover may have been lost with a region's disks. Clients may
 // have seen that takeover's epochs, so each region raises its own tenants past them before it writes again.
 
-// epochsPerBump is more than all the moves and takeovers of a tenant's life add to its epoch, so a raise
-// passes whatever was forgotten. It is even, so the owner stays the same.
-const epochsPerBump = 1_000_000
-
-// epochsOfOldRecords is what a takeover adds for the moves that its records may have forgotten, when neither the peer shard nor an operator
-// has said that they are current. It is far below epochsPerBump, since raisedEpoch would take that much for a bump that was allowed for.
-const epochsOfOldRecords = 10_000
-
-// epochsOfMissedTerms is what a takeover adds for a long run of terms that its records lack, as when its region had been down and left
-// them out. The other region may have taken over meanwhile from old records, and added epochsOfOldRecords.
+// A region that cannot see what another did must still choose a higher epoch. So each kind of event adds more than all the
+// events of the kinds below it can:
 //
-// It goes by the terms, and not by why they were left out, so that records which have forgotten such a takeover pass it in their turn.
-// A region that was vouched for leaves out one run and an absent one two, so the absent one passes that and its old records too.
-func epochsOfMissedTerms(terms uint64) uint64 {
-	const run, epochsPerRun = 50, epochsOfOldRecords + 1_000
-	return terms / run * epochsPerRun
-}
+//	a move, or a takeover that has missed nothing    1 or 2
+//	a takeover from records that may be old          epochsOfOldRecords
+//	each term whose takeover the records lack        epochsPerTerm
+//	an epoch bump                                    epochsPerBump
+const (
+	// epochsOfOldRecords is for the moves that a shard's records may have forgotten, when neither the peer shard nor an operator
+	// has said that they are current.
+	epochsOfOldRecords = 10_000
+	// epochsPerTerm is more than a takeover adds for its own term, even from old records. It does not matter whether the term was left out or
+	// forgotten, or who had it: a takeover passes every takeover of a lower term.
+	epochsPerTerm = epochsOfOldRecords + 1_000
+	// epochsPerBump is more than all the terms that there can be are worth (see lastDatedTerm in package lease), so a raise
+	// passes whatever was forgotten, and raisedEpoch takes nothing else for one. It is even, so the owner stays the same.
+	epochsPerBump = 10_000_000_000_000
+)
 
 // raisedEpoch returns the tenant's epoch once it allows for that count of epoch bumps. The epoch itself says how
 // many it allows for already. So a raise may be repeated, by either region, and before or after a move or a

@@ -161,12 +161,9 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	a := c.shardState
 	// A shard that was itself deposed cannot know what the other region did with its tenants
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
-	// It goes one epoch further for each term whose takeover its records lack, to pass any that those used,
-	// and past as many epochs as its records may have forgotten.
-	missed := rc.missedTerms(c, term)
-	forgotten += epochsOfMissedTerms(missed)
-	missed += forgotten
-	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || missed > 0 || a.NeedsEpochBump
+	// It goes past all that the takeovers which its records lack may have used, and past as many moves as they may have forgotten.
+	forgotten += rc.missedTerms(c, term) * epochsPerTerm
+	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || forgotten > 0 || a.NeedsEpochBump
 	if !a.ForkOpen() {
 		a.ForkOffset = a.Inbox.End
 	}
@@ -177,7 +174,7 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	e.ForgottenEpochs = forgotten
 	for _, t := range c.allTenants() {
 		if name := t.name; t.owner != c.here || wasDeposed {
-			epoch := ownership.NextEpoch(max(t.raisedEpoch(a.Outbox.EpochBumps)+missed, c.undoneEpoch(name)), c.here)
+			epoch := ownership.NextEpoch(max(t.raisedEpoch(a.Outbox.EpochBumps)+forgotten, c.undoneEpoch(name)), c.here)
 			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, epoch))
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"io"
 	"iter"
 	"maps"
-	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -63,13 +62,13 @@ func (l *line) request() *pb.Request {
 	if l.Key != "" {
 		return &pb.Request{Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: l.Tenant, Ops: []*pb.Op{{Key: l.Key, Value: l.Value}}}}}
 	}
-	create := &pb.CreateTenantRequest{Tenant: l.Tenant, Home: l.home, AfterEpoch: uint32(min(l.Epoch, math.MaxUint32))}
+	create := &pb.CreateTenantRequest{Tenant: l.Tenant, Home: l.home, AfterEpoch: min(l.Epoch, limits.AfterEpoch)}
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}}
 }
 
 // creatable says why a tenant cannot be created above its line's epoch. The line is still good for a tenant that exists.
 func (l *line) creatable() error {
-	if l.Epoch > math.MaxUint32 {
+	if l.Epoch > limits.AfterEpoch {
 		return fmt.Errorf("no tenant can be created above epoch %d; if a lower one will do, create the tenant first", l.Epoch)
 	}
 	return nil

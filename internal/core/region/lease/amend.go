@@ -2,6 +2,7 @@ package lease
 
 import (
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
@@ -27,6 +28,8 @@ type order struct {
 	reason string
 	word   Word
 	given  machine.Instant
+	// date is when it was given, by its giver's calendar. See firstDate.
+	date time.Time
 	// rehearsed says that the directory has committed something since. See dropStaleWords.
 	rehearsed bool
 	// decided says that a takeover has been committed for it.

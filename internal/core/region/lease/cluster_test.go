@@ -229,7 +229,7 @@ func (c *cluster) ask(r pb.Region, request func(*lease.Service, func(*pb.Error))
 
 func (c *cluster) takeOver(survivor pb.Region, word lease.Word) *pb.Error {
 	c.t.Helper()
-	return c.ask(survivor, func(s *lease.Service, done func(*pb.Error)) { s.TakeOver("ordered", word, done) })
+	return c.ask(survivor, func(s *lease.Service, done func(*pb.Error)) { s.TakeOver("ordered", word, time.Time{}, done) })
 }
 
 func (c *cluster) vouch(r pb.Region) {

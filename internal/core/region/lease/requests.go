@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"time"
+
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -30,7 +32,7 @@ const (
 )
 
 // TakeOver orders a takeover, at the directory's leader. done runs once the region is the survivor, or with the refusal.
-func (s *Service) TakeOver(reason string, word Word, done func(*pb.Error)) {
+func (s *Service) TakeOver(reason string, word Word, date time.Time, done func(*pb.Error)) {
 	l := s.leadership()
 	switch {
 	case l == nil:
@@ -41,7 +43,7 @@ func (s *Service) TakeOver(reason string, word Word, done func(*pb.Error)) {
 		done(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another failover is being decided; try again in a moment"))
 	default:
 		l.ordered = done
-		l.keeper.order = &order{reason: reason, word: word, given: s.m.Now()}
+		l.keeper.order = &order{reason: reason, word: word, given: s.m.Now(), date: date}
 		l.beat()
 	}
 }

@@ -1,12 +1,14 @@
 package lease
 
 import (
+	"time"
+
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // Skip describes a takeover that left out terms, because the other region may have written in them. Each shard raises
-// its epochs once for each term between its own and the new one. That is enough only if the directory counted from the
+// its epochs for each term between its own and the new one. That is enough only if the directory counted from the
 // shard's term or a later one, and it cannot know the term of a shard that has no leader:
 //
 //  1. The shards of both regions go through East's term 3. East's directory forgets it, and is back in term 1.
@@ -20,19 +22,38 @@ type Skip struct {
 	ID uint64
 	// From is the term that the directory counted from.
 	From uint64
-	// WasAbsent says that the survivor had been down. So it may have an earlier rival, and cannot be sure of passing that one's epochs.
+	// WasAbsent says that the survivor had been down. So it may have an earlier rival, and passes that one's epochs only if the dates of both orders were right.
 	WasAbsent bool
 }
 
-// skippedIfAbsent is how many terms a region leaves out if it had been down. See supposeDeposed. It is far
-// more than one rival can use, and far less than the step by which epochs rise after a power loss.
+// skippedIfAbsent is how many terms a region leaves out if it had been down, and its order has no date to go by. See supposeDeposed.
+// It is far more than one rival can use.
 const skippedIfAbsent = 100
+
+// Two regions that had both been down cannot tell which took over first: each sees the same either way. Only the orders can
+// say, so an order has a date, and such a region takes that for its term, in seconds since firstDate. The later rival then has the
+// higher term, and with it the higher epochs.
+//
+// A date only ever decides how far a term rises. A wrong one can let the earlier rival win, but never lets two regions write at once.
+const (
+	firstDate = 1_735_689_600 // the start of 2025, in Unix seconds
+	// lastDatedTerm is 25 years on. It keeps what all terms add to an epoch below one epoch bump (shard/raise.go).
+	lastDatedTerm = 25 * 365 * 24 * 60 * 60
+)
+
+// termsUntil counts the terms from a term to an order's date. There are none if that date is missing, or too early or too late to be of use.
+func termsUntil(date time.Time, from uint64) uint64 {
+	if term := date.Unix() - firstDate; term > int64(from) && term <= lastDatedTerm {
+		return uint64(term) - from
+	}
+	return 0
+}
 
 func skipOf(r *leasepb.FailoverTerm, region pb.Region) Skip {
 	if !r.IsSurvivor(region) || r.GetSkipped() == 0 {
 		return Skip{}
 	}
-	return Skip{ID: r.GetTakeoverId(), From: r.GetTerm() - r.GetSkipped() - 1, WasAbsent: r.GetSkipped() == skippedIfAbsent}
+	return Skip{ID: r.GetTakeoverId(), From: r.GetTerm() - r.GetSkipped() - 1, WasAbsent: r.GetDated() || r.GetSkipped() == skippedIfAbsent}
 }
 
 // Miscounts reports whether a shard in that term must not carry out the takeover.

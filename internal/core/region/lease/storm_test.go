@@ -147,7 +147,7 @@ func (s *storm) order(leader *node) {
 		return
 	}
 	if s.config.Witness != "" {
-		leader.machine.Post(func() { leader.lease.TakeOver("ordered", lease.NoWord, func(*pb.Error) {}) })
+		leader.machine.Post(func() { leader.lease.TakeOver("ordered", lease.NoWord, time.Time{}, func(*pb.Error) {}) })
 		return
 	}
 	if leader.lease.Standing().Term < s.ordered {
@@ -156,7 +156,7 @@ func (s *storm) order(leader *node) {
 	s.pause(s.region(leader.region.Other())...)
 	s.resume(s.region(leader.region)...)
 	answered := false
-	leader.lease.TakeOver("ordered", lease.RegionDown, func(*pb.Error) { answered = true })
+	leader.lease.TakeOver("ordered", lease.RegionDown, time.Time{}, func(*pb.Error) { answered = true })
 	s.within(10*time.Second, "the operator has an answer", func() bool { return answered })
 	s.wait(6 * time.Second)
 	s.ordered = max(s.ordered, leader.lease.Standing().Term)

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"fmt"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
@@ -85,9 +86,16 @@ func (k *keeper) decide(now machine.Instant, c *leasepb.LeaseRecord) {
 // passShards gives a failover term the next term. Shards take over only for a term above their own, and theirs may be above
 // the directory's: it may have come back from old disks, or never have heard of a takeover that they rejoined under.
 func (k *keeper) passShards(r *leasepb.FailoverTerm) {
+	skipped := r.Skipped
+	switch {
+	case r.Dated && k.share.shardsTerm <= r.Term:
+		skipped = 1 // The date has passed every earlier takeover. To run ahead of it would outrank the next rival too.
+	case r.Dated:
+		skipped = skippedIfAbsent
+	}
 	r.Term = max(r.Term, k.share.shardsTerm) + 1
 	r.TakeoverId = k.incarnation + r.Term // a directory repeats a term only in another incarnation
-	leaveOut(r, r.Skipped)
+	leaveOut(r, skipped)
 }
 
 // mustRetake reports whether a survivor needs a higher term, because a shard that it could not see as it decided is at or
@@ -112,18 +120,18 @@ func (k *keeper) mustRetake(now machine.Instant) bool {
 // which votes for an ordered takeover at once, while the lease still runs. That holds
 // even if it knows that it is deposed: it may have been reinstated unawares, and deposed again. One that is
 // absent may also have been taken over on a word, by a region whose lease had lapsed and which therefore left
-// a term out itself, perhaps more than once. Each term is worth an epoch, and a move may have taken one more, so it
-// leaves out many. Of two true rivals the later then wins, unless the earlier had been down too.
+// a term out itself, perhaps more than once, or by one that was absent too. So it leaves out every term up to
+// the order's date (see firstDate), or failing that many. Of two true rivals the later then wins.
 //
 // One that was vouched for after a restart, and has not met the other since, leaves out half as many. If the word was mistaken it passes
 // the takeover that it missed, and if it was true a later rival still passes it.
 func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.LeaseRecord) {
 	var missed uint64
-	switch {
+	switch untilDate := termsUntil(k.order.date, c.FailoverTerm.Term); {
 	case !k.share.present(now):
-		missed = skippedIfAbsent
+		missed, c.FailoverTerm.Dated = cmp.Or(untilDate, skippedIfAbsent), untilDate > 0
 	case c.GetEpochBumpOwed():
-		missed = skippedIfAbsent / 2
+		missed = min(cmp.Or(untilDate, skippedIfAbsent), skippedIfAbsent/2)
 	case now >= k.share.expires || !k.twoSites():
 		missed = 1
 	}

@@ -812,7 +812,7 @@ type Create struct {
 	Tenant       string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	Home         homeportv1.Region      `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
 	OtherDeposed bool                   `protobuf:"varint,3,opt,name=other_deposed,json=otherDeposed,proto3" json:"other_deposed,omitempty"`
-	AfterEpoch   uint32                 `protobuf:"varint,4,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	AfterEpoch   uint64                 `protobuf:"varint,4,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	// The credential that asked.
 	Actor string `protobuf:"bytes,5,opt,name=actor,proto3" json:"actor,omitempty"`
 	// Unless zero, the memory that the leader has for handing over a shard's tenants. Replicas must agree on it, even while their budgets differ.
@@ -874,7 +874,7 @@ func (x *Create) GetOtherDeposed() bool {
 	return false
 }
 
-func (x *Create) GetAfterEpoch() uint32 {
+func (x *Create) GetAfterEpoch() uint64 {
 	if x != nil {
 		return x.AfterEpoch
 	}
@@ -4572,7 +4572,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
 	"\rother_deposed\x18\x03 \x01(\bR\fotherDeposed\x12\x1f\n" +
-	"\vafter_epoch\x18\x04 \x01(\rR\n" +
+	"\vafter_epoch\x18\x04 \x01(\x04R\n" +
 	"afterEpoch\x12\x14\n" +
 	"\x05actor\x18\x05 \x01(\tR\x05actor\x12\x1d\n" +
 	"\n" +

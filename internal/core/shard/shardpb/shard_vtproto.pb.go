@@ -9424,7 +9424,7 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AfterEpoch |= uint32(b&0x7F) << shift
+				m.AfterEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -19233,7 +19233,7 @@ func (m *Create) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.AfterEpoch |= uint32(b&0x7F) << shift
+				m.AfterEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

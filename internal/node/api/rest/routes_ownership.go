@@ -99,13 +99,15 @@ type failover struct {
 	ConfirmDown    flag   `json:"confirm_down,omitempty" doc:"The operator's word that the region is down. Needed without the witness's vote."`
 	WitnessStopped flag   `json:"witness_stopped,omitempty" doc:"With confirm_down, the operator's word that the witness is dead, or was restarted after the region went down. Needed if the witness cannot record the order."`
 	DryRun         flag   `json:"dry_run,omitempty" doc:"Say what is at risk, and change nothing."`
+	UnixMs         int64  `json:"unix_ms,omitempty" doc:"When the order was given, which tells the later of two rival takeovers. By default, when the node receives it."`
 }
 
 func postFailover(in *input) *pb.Request {
 	var body failover
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{
-		From: in.region("from", body.From), ConfirmDown: bool(body.ConfirmDown), WitnessStopped: bool(body.WitnessStopped), DryRun: bool(body.DryRun)}}}
+		From: in.region("from", body.From), ConfirmDown: bool(body.ConfirmDown), WitnessStopped: bool(body.WitnessStopped), DryRun: bool(body.DryRun),
+		UnixMs: body.UnixMs}}}
 }
 
 func answerFailover(w http.ResponseWriter, _ *input, response *pb.Response) {

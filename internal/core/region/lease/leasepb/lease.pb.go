@@ -96,8 +96,10 @@ type FailoverTerm struct {
 	// Tells this takeover from one of the same term that the survivor's directory has forgotten.
 	TakeoverId uint64 `protobuf:"fixed64,9,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
 	// Set with reinstated: the attempt to which the survivor raised its lease record, and that record's incarnation.
-	NextAttempt   uint64 `protobuf:"varint,40,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
-	Incarnation   uint64 `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	NextAttempt uint64 `protobuf:"varint,40,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
+	Incarnation uint64 `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The survivor had been down, and left out every term up to the date of its order.
+	Dated         bool `protobuf:"varint,160,opt,name=dated,proto3" json:"dated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -207,6 +209,13 @@ func (x *FailoverTerm) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *FailoverTerm) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
 }
 
 // LeaseRecord is the one document in which a directory keeps its region's right to write. It is
@@ -1599,7 +1608,7 @@ var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescrip
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xfa\x02\n" +
+	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\x91\x03\n" +
 	"\fFailoverTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
 	"\bsurvivor\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\bsurvivor\x12\x16\n" +
@@ -1615,7 +1624,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vtakeover_id\x18\t \x01(\x06R\n" +
 	"takeoverId\x12!\n" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
-	"\vincarnation\x18) \x01(\x04R\vincarnation\"\xb0\x05\n" +
+	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
+	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\"\xb0\x05\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
