@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -127,5 +128,31 @@ func TestTheMarginsOfManyTakeoversAreNotTakenForAnEpochBump(t *testing.T) {
 	c.converge()
 	if second := c.must(east, put("acme", "c", "2", "")).GetCommit(); second.Epoch == first.Epoch && second.Seq == first.Seq {
 		t.Fatalf("two writes were acknowledged with epoch %d and seq %d", first.Epoch, first.Seq)
+	}
+}
+
+// A shard cannot count on a bump that was proposed before it started: it may have written under that one, and gone back again.
+func TestAPowerLossCostsOneEpochBumpAndAShardThatStartsLateAnother(t *testing.T) {
+	t.Parallel()
+	for bumps, lateBy := range map[uint64]time.Duration{1: 0, 2: 20 * time.Second} {
+		t.Run(lateBy.String(), func(t *testing.T) {
+			c := newClusterOf(t, 6, manualFailover)
+			tenant, machines := c.tenantApartFromTheDirectory(east)
+			c.create(tenant, east)
+			before := c.epochOfAWrite(east, tenant)
+			c.kill(east)
+			for _, n := range c.nodes[east] {
+				if !slices.Contains(machines, n) {
+					c.startNode(east, n, n.disk)
+				}
+			}
+			c.Run(lateBy)
+			for _, n := range machines {
+				c.startNode(east, n, n.disk)
+			}
+			c.converge()
+			c.Run(30 * time.Second)
+			equal(c, "the epoch at rest", c.epochOfAWrite(east, tenant), before+bumps*epochsPerBump)
+		})
 	}
 }

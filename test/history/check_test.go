@@ -59,6 +59,9 @@ func TestAllowed(t *testing.T) {
 			s.fault(LostDisks, "west")
 		},
 		"a record that is all that is left of a request": func(s *story) { s.filesRecord("5") },
+		"the record of a first attempt, whose retry after a takeover survived": func(s *story) {
+			s.filesAttemptAt(s.cut.Start + time.Second)
+		},
 		"an unanswered request that a restart could not tell from a lost write": func(s *story) {
 			s.hasListedLoss("another")
 			s.filesUnansweredRequest(&pb.LossWindow{Log: "west.0"})
@@ -259,6 +262,9 @@ var violations = []struct {
 	{ruleLedger, "the record of a write that survived is filed", func(s *story) {
 		s.filesRecord("5")
 		s.inBoth(func(e *ending) { e.ledger[len(e.ledger)-1].Ops = []*pb.StrandedOp{{Key: "a", Value: []byte("1")}} })
+	}},
+	{ruleLedger, "the record of a write that survived is filed, and its other attempt can only have repeated it", func(s *story) {
+		s.filesAttemptAt(s.now)
 	}},
 	{ruleResolution, "a request is replayed without force", func(s *story) {
 		s.filesRequest("5", pb.StrandedState_STRANDED_STATE_REPLAYED)

@@ -133,11 +133,18 @@ func (t *tenant) onlySurvived(calls []*Call) bool {
 		return false
 	}
 	key := calls[i].Request.GetCommit().IdempotencyKey
+	// An attempt under an earlier epoch may have been cut off, and its key with it. The retry was then a new write.
+	epoch := made(calls[i]).epoch
+	inThatEpoch := func(call *Call) bool {
+		return epoch == 1 || slices.ContainsFunc(t.writes, func(w *write) bool {
+			return w.epoch == epoch && w.firstAck() != nil && w.firstAck().End < call.Start
+		})
+	}
 	return !slices.ContainsFunc(calls, func(call *Call) bool {
 		if call.OK() {
 			return made(call) != made(calls[i])
 		}
-		return !call.NotApplied() && (key == "" || call.Request.GetCommit().IdempotencyKey != key)
+		return !call.NotApplied() && (key == "" || call.Request.GetCommit().IdempotencyKey != key || !inThatEpoch(call))
 	})
 }
 

@@ -161,6 +161,14 @@ func (s *story) filesRecord(value string) {
 	})
 }
 
+// filesAttemptAt is filesRecord for the record of a4, which was also sent to East at that time, and not answered there.
+func (s *story) filesAttemptAt(at time.Duration) {
+	attempt := s.commit(pb.East, "k4", s.a4.Request.GetCommit().Ops[0], unknown())
+	attempt.Start, attempt.End = at, at+time.Millisecond
+	s.filesRecord("5")
+	s.inBoth(func(e *ending) { e.ledger[len(e.ledger)-1].Ops = []*pb.StrandedOp{{Key: "a", Value: []byte("4")}} })
+}
+
 // filesUnansweredRequest is filesRequest for a write whose client was told no outcome, and lists a possible loss.
 func (s *story) filesUnansweredRequest(window *pb.LossWindow) {
 	s.commit(pb.West, "k5", put("c", "5"), unknown())

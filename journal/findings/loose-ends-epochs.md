@@ -1,0 +1,21 @@
+# Loose ends: epochs
+
+Doubts that were raised by reading the code, and what came of each.
+
+## Can one restart cost two epoch bumps?
+
+Yes, and it must. A power loss whose machines return together costs one. A shard whose machines return after the directory has proposed that bump asks for another.
+It cannot tell a late start from a start, some writes under the first bump, and a second return on the same old disks. A directory that changes its leader before the bump is agreed proposes again for a like reason.
+The second bump costs a client that names an epoch one more `stale_epoch`, and gives no wrong answer. `TestAPowerLossCostsOneEpochBumpAndAShardThatStartsLateAnother` has both counts, and shows that no third follows.
+
+## What happens near the highest epoch?
+
+An import could begin a tenant above no more than 2³² − 1. So after 4,295 bumps a backup could not have been restored into a new cluster, and since [a bump grew](../bugs/32-a-reseed-was-given-up-under-old-epochs.md) one would be enough.
+`after_epoch` now has 64 bits, and is refused above 2⁶³. That leaves any tenant room for 900,000 bumps, each of which takes a power loss of two machines: one an hour for a century.
+`TestATenantThatBeginsAtTheHighestEpochHasRoomToRise` begins one there. Terms have 40 bits, and an order's date can take one to 2³⁰ at most.
+
+## Can the checker call a rightly filed record a survivor's?
+
+It could. A record that is filed from a returning disk has no idempotency key, so the checker asks whether the calls with that content can have made only one write, which survived (`onlySurvived` in `test/history`).
+It took all attempts with one key for one write. But an unanswered attempt may have been cut off by a takeover or a loss, and its retry is then a second write. It now does so only for attempts that were sent once the survivor's epoch had begun.
+Its own tests have a story of each kind.
