@@ -109,6 +109,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 ### Holes in the protocol
 
 - [The right to write, mended](findings/right-to-write-mended.md): the holes that showed once a region was several processes
+- [Loose ends: epochs](findings/loose-ends-epochs.md): two bumps for one restart, the highest epoch, and a false alarm of the checker
 - [A late ask, and two vouches](findings/a-late-ask-and-two-vouches.md): two writers with no operator, and why neither the model nor the simulator had found them (*partly superseded*)
 - [Closing a large item](findings/closing-a-large-item.md): a replay that stalled its neighbours, and not for the reason that we guessed
 - [What a caller cannot see](findings/what-a-caller-cannot-see.md): tokens after old disks, losses that left the list, and misspelt headers
@@ -246,6 +247,7 @@ what that cost and which test shows it.
 - [90. A run of the outbox was lost, though each of its writes had a sound copy](bugs/90-a-run-was-lost-though-each-write-had-a-sound-copy.md)
 - [91. A replica that had the record of a stand-in denied its shard a quorum](bugs/91-a-replica-with-a-lost-record-denied-its-shard-a-quorum.md)
 - [92. A zeroed record was lost, though its command was intact](bugs/92-a-zeroed-record-was-lost-though-its-command-was-intact.md)
+- [86. Falsely vouched disks cut off a write that both regions had](bugs/86-falsely-vouched-disks-cut-off-a-both-write.md)
 
 ## Old words and new
 

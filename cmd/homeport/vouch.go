@@ -7,9 +7,10 @@ var vouchRisks = map[string]string{
 	"region": `You are saying that %[2]s has not taken over from %[1]s, and that %[1]s's disks are current.
 If %[2]s has, both regions will write the same tenants until they meet, and one side's writes will
 end in the ledger.`,
-	"disks": `You are saying that the disks of the nodes now up in %[1]s are current. Their shards will go on
-without the absent nodes. If one of those disks is an old copy, the writes that it shared only with an
-absent node will be lost. If %[1]s has taken over from %[2]s while %[2]s was re-seeding it, those shards
+	"disks": `You are saying that the disks of the nodes now up in %[1]s are current, and that none of those
+nodes also runs on another machine. Their shards will go on without the absent nodes.
+If one of those disks is an old copy, the writes that it shared only with an absent node will be
+lost. If %[1]s has taken over from %[2]s while %[2]s was re-seeding it, those shards
 will go on with what they had before, and report a loss window. If %[1]s restarted and has not caught up
 with %[2]s, it may then take over without what only %[2]s has, even writes that were acknowledged as both.`,
 }

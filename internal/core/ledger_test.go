@@ -174,9 +174,10 @@ func TestAnItemWithHugeDocumentsBlocksNothing(t *testing.T) {
 	equal(c, "the replay's current", string(c.must(east, resolve(items[1].Id, false)).GetResolved().Ops[0].Current), "1")
 }
 
-// East is falsely vouched for on empty disks and wins, so the tenant's creation is stranded after an epoch bump has raised it.
+// East takes over on disks that are older than the tenant, so the tenant's creation is stranded after an epoch bump has raised it.
 func TestAReplayedCreationPassesEpochsThatWereRaised(t *testing.T) {
 	c := newCluster(t, twoSites)
+	old := c.disks(east)
 	c.create("acme", west)
 	c.kill(east)
 	c.restartWith(west, c.disks(west))
@@ -184,9 +185,12 @@ func TestAReplayedCreationPassesEpochsThatWereRaised(t *testing.T) {
 	raised := c.epochOfAWrite(west, "acme")
 	equal(c, "that it was raised", raised > epochsPerBump, true)
 	c.kill(west)
-	c.restartWith(east, nil)
-	c.eventually("the vouch is taken", func() bool { return c.do(east, vouch("region")).GetDone() != nil })
+	c.restartWith(east, old)
+	c.Run(10 * time.Second)
+	c.must(east, vouch("disks"))
 	c.must(east, confirmDown(west))
+	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(east, "some shards do not take over") })
+	c.must(east, vouch("disks"))
 	c.Run(10 * time.Second)
 	c.start(west)
 	c.converge()

@@ -28,3 +28,6 @@ That is needless if one of the two stayed up and was current less than 10 s ago,
 
 **What that costs.** While one machine of a shard is missing, a restart of both other processes, or of one that takes over 10 s, counts as a power loss of the shard: an alarm, an epoch bump, and in a cut a `vouch region`.
 They wait 3 s for the third and not one, so that nodes which are started together do not pay this. `vouch disks` and `vouch-after` take effect no sooner than 10 s after a rebooted node has started. Reports have a new field, `in_touch`.
+
+**What the word must cover.** The former *process* must have stopped. If it still runs, and reaches the absent voter, those two are a majority that never stopped. The two that are vouched for see the same as if both were dead,
+so no design can keep one pair from writing without stopping the other. The runbook and the command now say so.

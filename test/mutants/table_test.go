@@ -519,6 +519,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp"},
 	},
 	{
+		"let falsely vouched disks win",
+		[]edit{{"shard/takeover.go", "a.PresumedCurrent = true", "a.PresumedCurrent = false"}},
+		catcher{"internal/core", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
+	},
+	{
+		"acknowledge a write for both regions before its delivery is recorded",
+		[]edit{{"frontdoor/router/write.go", "delivered && j.GetRequest().GetCommit() != nil", "false"}},
+		catcher{"internal/core", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
+	},
+	{
 		"take no notice of an order's date",
 		[]edit{{"region/lease/skip.go", "return uint64(term) - from", "return 0"}},
 		catcher{"internal/core", "TestTheLaterOfTwoRivalsThatHadBothBeenDownWins"},

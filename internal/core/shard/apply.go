@@ -243,6 +243,7 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		ap.recovery.noteBumped(c, body.BumpedIncarnation)
 	case *shardpb.Command_ForgottenTerm:
 		c.shardState.ForgottenTerm, c.restated = max(c.shardState.ForgottenTerm, body.ForgottenTerm), true
+	case *shardpb.Command_NoteDelivery:
 	case *shardpb.Command_UndoStep:
 		ap.recovery.undoStep(c, body.UndoStep)
 	case *shardpb.Command_MatchStep:

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -115,6 +116,20 @@ func (s *Shard) Delivered(offset uint64) {
 	if offset > s.ShardState().UndoFloor {
 		s.delivery = &shardpb.Delivery{Term: s.ShardState().Term, Offset: offset}
 	}
+}
+
+// RecordDelivery tells the replicas at once that the other region has an entry of that term. If that region should forget
+// the entry, and be vouched for, only this record shows that it must give way (yieldsTo in package ownership).
+func (s *Shard) RecordDelivery(term ownership.Term, offset uint64, done func(recorded bool)) {
+	recorded := func() bool { return s.ShardState().Term == uint64(term) && s.ShardState().UndoFloor >= offset }
+	if recorded() {
+		done(true)
+		return
+	}
+	if s.delivery.GetTerm() != uint64(term) || s.delivery.GetOffset() < offset {
+		s.delivery = &shardpb.Delivery{Term: uint64(term), Offset: offset}
+	}
+	s.Propose(&shardpb.Command{Body: &shardpb.Command_NoteDelivery{NoteDelivery: &shardpb.Step{}}}, func(Result) { done(recorded()) })
 }
 
 func (ul *undoLog) raiseUndoFloor(c *change, offset uint64) {

@@ -76,6 +76,7 @@ func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {
 		a.Waiting, a.Proved, c.restated = false, false, true // it goes on exactly where it stopped
 	default:
 		rc.confirm(c)
+		a.PresumedCurrent = true
 		a.NeedsEpochBump = false // none can be agreed without the other region
 	}
 }
@@ -105,6 +106,9 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	verdict := Judge(a, m)
 	if verdict != ownership.CarryOn {
 		rc.banks.dropStaged(c)
+	}
+	if verdict != ownership.CarryOn && verdict != ownership.Surrender {
+		a.PresumedCurrent = false // the peer shard has now been taken into account
 	}
 	switch verdict {
 	case ownership.CarryOn:
@@ -151,6 +155,7 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	var forgotten uint64
 	if t.OldRecords {
 		forgotten = epochsOfOldRecords
+		a.PresumedCurrent = false // the operator has given up whatever only the peer shard has
 	}
 	rc.takeOver(c, term, t.Reason, loss, forgotten)
 }

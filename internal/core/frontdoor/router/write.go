@@ -257,12 +257,19 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 		w.jobs.later(j, e)
 	case result.Offset != 0 && (j.GetRequest().GetCommit() == nil || j.GetRequest().GetCommit().Both):
 		by := w.m.Now().Add(limits.WriteWait + limits.TimeForSize(j.GetRequest().SizeVT()))
-		w.mirror.AwaitDelivery(s.ID, result.Term, result.Offset, by, func(delivered bool) {
-			if delivered {
+		answer := func(confirmed bool) {
+			if confirmed {
 				w.acknowledge(j, result)
 			} else {
 				w.jobs.refuse(j, pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "it is saved in %s, but %s has not confirmed it; repeat it, with the same idempotency key",
 					w.region.Name(), w.region.Other().Name()))
+			}
+		}
+		w.mirror.AwaitDelivery(s.ID, result.Term, result.Offset, by, func(delivered bool) {
+			if delivered && j.GetRequest().GetCommit() != nil {
+				s.RecordDelivery(result.Term, result.Offset, answer)
+			} else {
+				answer(delivered)
 			}
 		})
 	default:

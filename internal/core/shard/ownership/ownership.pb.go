@@ -441,9 +441,11 @@ type ShardState struct {
 	// It may have forgotten writes, and takes no more until its epochs have passed theirs.
 	NeedsEpochBump bool `protobuf:"varint,140,opt,name=needs_epoch_bump,json=needsEpochBump,proto3" json:"needs_epoch_bump,omitempty"`
 	// Set only in a summary: the second bank of keys is in use.
-	SecondBank    bool `protobuf:"varint,210,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SecondBank bool `protobuf:"varint,210,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
+	// It went on from unproved disks on an operator's word that they were current, and has given up nothing of its peer shard's since.
+	PresumedCurrent bool `protobuf:"varint,173,opt,name=presumed_current,json=presumedCurrent,proto3" json:"presumed_current,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardState) Reset() {
@@ -658,6 +660,13 @@ func (x *ShardState) GetSecondBank() bool {
 	return false
 }
 
+func (x *ShardState) GetPresumedCurrent() bool {
+	if x != nil {
+		return x.PresumedCurrent
+	}
+	return false
+}
+
 type Entrusted struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	OutboxOffset      uint64                 `protobuf:"varint,1,opt,name=outbox_offset,json=outboxOffset,proto3" json:"outbox_offset,omitempty"`
@@ -772,7 +781,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xc1\a\n" +
+	"incomplete\"\xed\a\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -806,7 +815,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x0eforgotten_term\x185 \x01(\x04R\rforgottenTerm\x12)\n" +
 	"\x10needs_epoch_bump\x18\x8c\x01 \x01(\bR\x0eneedsEpochBump\x12 \n" +
 	"\vsecond_bank\x18\xd2\x01 \x01(\bR\n" +
-	"secondBank\"\xd1\x01\n" +
+	"secondBank\x12*\n" +
+	"\x10presumed_current\x18\xad\x01 \x01(\bR\x0fpresumedCurrent\"\xd1\x01\n" +
 	"\tEntrusted\x12#\n" +
 	"\routbox_offset\x18\x01 \x01(\x04R\foutboxOffset\x12-\n" +
 	"\x12outbox_incarnation\x18\x02 \x01(\x06R\x11outboxIncarnation\x12!\n" +

@@ -144,6 +144,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.ForgottenTerm = m.ForgottenTerm
 	r.NeedsEpochBump = m.NeedsEpochBump
 	r.SecondBank = m.SecondBank
+	r.PresumedCurrent = m.PresumedCurrent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -473,6 +474,18 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.PresumedCurrent {
+		i--
+		if m.PresumedCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.NeedsEpochBump {
 		i--
@@ -937,6 +950,9 @@ func (m *ShardState) SizeVT() (n int) {
 		n += 3
 	}
 	if m.NeedsEpochBump {
+		n += 3
+	}
+	if m.PresumedCurrent {
 		n += 3
 	}
 	if m.SecondBank {
@@ -2102,6 +2118,26 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsEpochBump = bool(v != 0)
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresumedCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PresumedCurrent = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SecondBank", wireType)
@@ -3405,6 +3441,26 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsEpochBump = bool(v != 0)
+		case 173:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresumedCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PresumedCurrent = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SecondBank", wireType)

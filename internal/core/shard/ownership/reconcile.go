@@ -141,8 +141,12 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 // It gives way too if it has restarted, and the peer shard has raised its epochs for an epoch bump that these disks never
 // saw. They were lost with their takeover and have been put back, and the peer shard has gone on under higher epochs.
 // A peer shard that has rejoined this very takeover has not gone on without it: its raise has yet to arrive here.
+//
+// And it gives way if it was vouched for as current, and the peer shard shows that word false: these disks lack entries that both regions
+// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be.
 func (a *ShardState) yieldsTo(b *ShardState) bool {
-	putBack := a.Waiting && !b.rejoined(a) && b.Outbox.EpochBumps > a.Outbox.EpochBumps
+	forgot := !a.Outbox.Extends(b.Inbox) || b.Outbox.Common(a.Inbox) < b.UndoFloor
+	putBack := (a.Waiting && b.Outbox.EpochBumps > a.Outbox.EpochBumps || a.PresumedCurrent && forgot) && !b.rejoined(a)
 	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (b.trimmedPast(a) || putBack) && !a.trimmedPast(b)
 }
 

@@ -139,6 +139,7 @@ type Command struct {
 	//	*Command_SetAside
 	//	*Command_PeerRestart
 	//	*Command_BumpedIncarnation
+	//	*Command_NoteDelivery
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -454,6 +455,15 @@ func (x *Command) GetBumpedIncarnation() uint64 {
 	return 0
 }
 
+func (x *Command) GetNoteDelivery() *Step {
+	if x != nil {
+		if x, ok := x.Body.(*Command_NoteDelivery); ok {
+			return x.NoteDelivery
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -630,6 +640,11 @@ type Command_BumpedIncarnation struct {
 	BumpedIncarnation uint64 `protobuf:"fixed64,140,opt,name=bumped_incarnation,json=bumpedIncarnation,proto3,oneof"`
 }
 
+type Command_NoteDelivery struct {
+	// Does nothing but carry a delivery.
+	NoteDelivery *Step `protobuf:"bytes,173,opt,name=note_delivery,json=noteDelivery,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -683,6 +698,8 @@ func (*Command_SetAside) isCommand_Body() {}
 func (*Command_PeerRestart) isCommand_Body() {}
 
 func (*Command_BumpedIncarnation) isCommand_Body() {}
+
+func (*Command_NoteDelivery) isCommand_Body() {}
 
 // LostRecord names a record by the operation that replaces it, and by its checksum.
 type LostRecord struct {
@@ -4513,7 +4530,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xf3\r\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xb1\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -4548,7 +4565,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arestore\x18a \x01(\v2\x17.homeport.shard.RestoreH\x00R\arestore\x128\n" +
 	"\tset_aside\x18\x84\x02 \x01(\v2\x18.homeport.shard.SetAsideH\x00R\bsetAside\x12@\n" +
 	"\fpeer_restart\x18x \x01(\v2\x1b.homeport.shard.PeerRestartH\x00R\vpeerRestart\x120\n" +
-	"\x12bumped_incarnation\x18\x8c\x01 \x01(\x06H\x00R\x11bumpedIncarnation\x12*\n" +
+	"\x12bumped_incarnation\x18\x8c\x01 \x01(\x06H\x00R\x11bumpedIncarnation\x12<\n" +
+	"\rnote_delivery\x18\xad\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\fnoteDelivery\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
@@ -5028,73 +5046,74 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	19, // 19: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
 	20, // 20: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
 	9,  // 21: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	3,  // 22: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,  // 23: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	47, // 24: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	48, // 25: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	49, // 26: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	48, // 27: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	50, // 28: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	48, // 29: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	51, // 30: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	23, // 31: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	48, // 32: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	30, // 33: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	30, // 34: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	35, // 35: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	22, // 36: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	22, // 37: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	29, // 38: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,  // 39: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	52, // 40: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	27, // 41: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	28, // 42: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	29, // 43: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	53, // 44: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	30, // 45: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	37, // 46: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	24, // 47: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	30, // 48: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	0,  // 49: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	25, // 50: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	25, // 51: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	48, // 52: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	48, // 53: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	48, // 54: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	48, // 55: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	48, // 56: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	48, // 57: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	54, // 58: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	23, // 59: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	48, // 60: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	54, // 61: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	51, // 62: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	26, // 63: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	48, // 64: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	32, // 65: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	33, // 66: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	51, // 67: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	40, // 68: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	41, // 69: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	43, // 70: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	42, // 71: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	39, // 72: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	38, // 73: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	37, // 74: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	37, // 75: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	37, // 76: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	53, // 77: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	36, // 78: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 79: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	37, // 80: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	53, // 81: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	55, // 82: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	43, // 83: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	14, // 22: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	3,  // 23: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,  // 24: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	47, // 25: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	48, // 26: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	49, // 27: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	48, // 28: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	50, // 29: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	48, // 30: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	51, // 31: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	23, // 32: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	48, // 33: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	30, // 34: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	30, // 35: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	35, // 36: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	22, // 37: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	22, // 38: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	29, // 39: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,  // 40: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	52, // 41: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	27, // 42: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	28, // 43: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	29, // 44: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	53, // 45: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	30, // 46: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	37, // 47: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	24, // 48: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	30, // 49: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	0,  // 50: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	25, // 51: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	25, // 52: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	48, // 53: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	48, // 54: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	48, // 55: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	48, // 56: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	48, // 57: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	48, // 58: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	54, // 59: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	23, // 60: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	48, // 61: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	54, // 62: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	51, // 63: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	26, // 64: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	48, // 65: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	32, // 66: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	33, // 67: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	51, // 68: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	40, // 69: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	41, // 70: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	43, // 71: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	42, // 72: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	39, // 73: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	38, // 74: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	37, // 75: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	37, // 76: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	37, // 77: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	53, // 78: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	36, // 79: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 80: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	37, // 81: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	53, // 82: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	55, // 83: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	43, // 84: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	85, // [85:85] is the sub-list for method output_type
+	85, // [85:85] is the sub-list for method input_type
+	85, // [85:85] is the sub-list for extension type_name
+	85, // [85:85] is the sub-list for extension extendee
+	0,  // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -5130,6 +5149,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_SetAside)(nil),
 		(*Command_PeerRestart)(nil),
 		(*Command_BumpedIncarnation)(nil),
+		(*Command_NoteDelivery)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[29].OneofWrappers = []any{}

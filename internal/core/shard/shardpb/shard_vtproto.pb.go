@@ -325,6 +325,15 @@ func (m *Command_BumpedIncarnation) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_NoteDelivery) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_NoteDelivery)(nil)
+	}
+	r := new(Command_NoteDelivery)
+	r.NoteDelivery = m.NoteDelivery.CloneVT()
+	return r
+}
+
 func (m *LostRecord) CloneVT() *LostRecord {
 	if m == nil {
 		return (*LostRecord)(nil)
@@ -2387,6 +2396,33 @@ func (m *Command_BumpedIncarnation) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	dAtA[i] = 0x8
 	i--
 	dAtA[i] = 0xe1
+	return len(dAtA) - i, nil
+}
+func (m *Command_NoteDelivery) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_NoteDelivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.NoteDelivery != nil {
+		size, err := m.NoteDelivery.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xea
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xea
+	}
 	return len(dAtA) - i, nil
 }
 func (m *Command_SetAside) MarshalToVT(dAtA []byte) (int, error) {
@@ -6353,6 +6389,20 @@ func (m *Command_BumpedIncarnation) SizeVT() (n int) {
 	n += 10
 	return n
 }
+func (m *Command_NoteDelivery) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NoteDelivery != nil {
+		l = m.NoteDelivery.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_SetAside) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -9018,6 +9068,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Scope); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 173:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteDelivery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_NoteDelivery); ok {
+				if err := oneof.NoteDelivery.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Step{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_NoteDelivery{NoteDelivery: v}
 			}
 			iNdEx = postIndex
 		case 260:
@@ -18823,6 +18914,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Scope); err != nil {
 					return err
 				}
+			}
+			iNdEx = postIndex
+		case 173:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteDelivery", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_NoteDelivery); ok {
+				if err := oneof.NoteDelivery.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Step{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_NoteDelivery{NoteDelivery: v}
 			}
 			iNdEx = postIndex
 		case 260:

@@ -1,0 +1,65 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// East comes back on disks from before a write that both regions had. It is vouched for, falsely, and takes over while West is down.
+func TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad(t *testing.T) {
+	t.Parallel()
+	for _, tenant := range []string{"acme", "bolt"} { // East's and West's
+		for _, disks := range []string{"old", "empty"} {
+			t.Run(tenant+" on "+disks+" disks", func(t *testing.T) {
+				c := twoSitesWithATenantEach(t)
+				c.converge()
+				old := c.disks(east)
+				if disks == "empty" {
+					old = nil
+				}
+				write := put(tenant, "both", "1", "")
+				write.GetCommit().Both = true
+				both := c.must(c.tenant(east, tenant).Owner, write).GetCommit()
+				c.kill(west)
+				c.restartWith(east, old)
+				c.eventually("the vouch is taken", func() bool { return c.do(east, vouch("region")).GetDone() != nil })
+				c.must(east, confirmDown(west))
+				c.Run(10 * time.Second)
+				if disks == "empty" {
+					c.must(east, creation(tenant, east))
+				}
+				meanwhile := c.epochOfAWrite(east, tenant)
+
+				c.start(west)
+				c.converge()
+				c.must(east, get(tenant, "both", both.Token))
+				filed := func(item *pb.StrandedWrite) bool { return item.Epoch == meanwhile && len(item.Ops) > 0 }
+				equal(c, "that East's write is in the ledger", slices.ContainsFunc(c.ledger(east), filed), true)
+				equal(c, "that the epoch has risen", c.epochOfAWrite(east, tenant) > meanwhile, true)
+			})
+		}
+	}
+}
+
+// The same word is true, and West has a write for both regions that never crossed. East's writes must stay in force.
+func TestTrulyVouchedDisksDoNotGiveWay(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	c.converge()
+	c.sever()
+	write := put("bolt", "both", "1", "")
+	write.GetCommit().Both = true
+	equal(c, "that the write is acknowledged", c.do(west, write).GetCommit() != nil, false)
+	c.kill(west)
+	c.restartWith(east, c.disks(east))
+	c.eventually("the vouch is taken", func() bool { return c.do(east, vouch("region")).GetDone() != nil })
+	c.must(east, confirmDown(west))
+	c.epochOfAWrite(east, "bolt")
+	kept := c.must(east, put("bolt", "kept", "1", "")).GetCommit()
+	c.heal()
+	c.start(west)
+	c.converge()
+	c.must(west, get("bolt", "kept", kept.Token))
+}
