@@ -3,6 +3,7 @@ package core_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,7 +55,10 @@ func TestEveryProcessRestartsButOne(t *testing.T) {
 		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
 			c := newClusterOf(t, nodes)
 			c.servesAgain(c.blackout((*node).crash))
-			equal(c, "the losses", len(c.losses(west)), 0)
+			// One of East's two may have run elsewhere meanwhile, with the one that is missing. Nothing of the kind can be so in West.
+			for _, loss := range c.losses(west) {
+				equal(c, "that the possible loss in "+loss.Window.Log+" is East's", strings.HasPrefix(loss.Window.Log, "east"), true)
+			}
 		})
 	}
 }

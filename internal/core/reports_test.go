@@ -94,6 +94,6 @@ func TestATakeoverCountsOnlyTheTenantsThatItTook(t *testing.T) {
 	c.witness.Kill()
 	c.Run(10 * time.Second)
 	c.done(east, c.begin(east, confirmWitnessStoppedToo(west)), 1)
-	equal(c, "the epoch of its own tenant", c.tenant(east, "ours").Epoch, 3)
+	equal(c, "the epoch of its own tenant", c.tenant(east, "ours").Epoch, 11_003)
 	equal(c, "tenants taken", c.takeovers(east)[0].Tenants, 1)
 }

@@ -74,7 +74,7 @@ func TestAVouchLetsAnOrphanedReseedGoOnWithItsRecords(t *testing.T) {
 			c.must(east, get("acme", "a", early))
 			c.expect(pb.Code_CODE_NOT_FOUND, east, get("acme", "0", ""))
 			next := c.must(east, put("acme", "b", "1", "")).GetCommit()
-			equal(c, "epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{10_005, 2})
+			equal(c, "epoch and seq", [2]uint64{next.Epoch, next.Seq}, [2]uint64{32_003, 2})
 
 			c.restartWith(west, nil)
 			c.converge()

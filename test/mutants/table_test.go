@@ -755,7 +755,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a forgotten takeover win when its disks come back",
-		[]edit{{"shard/ownership/reconcile.go", "putBack := a.Waiting && ", "putBack := false && "}},
+		[]edit{{"shard/ownership/reconcile.go", "putBack := (a.Waiting && ", "putBack := (false && "}},
 		catcher{"internal/core", "TestAForgottenTakeoverThatComesBackGivesWay"},
 	},
 	{
