@@ -12,7 +12,7 @@ mtype:rule = {
 	suspect_successor, // two proved replicas that do without the third suspect a loss
 	stayed_up,         // unless one has stayed up
 	in_touch,          // and was current less than WAIT ago
-	new_disk_waits     // a new disk does without a voter only after WAIT
+	new_disk_waits     // a new disk takes writes without a voter only after WAIT
 }
 
 byte now, lastCurrent, movedAt;

@@ -218,7 +218,6 @@ func TestAWriteThatAnElectionOverruledIsNotFiled(t *testing.T) {
 	c.heal()
 	c.Run(5 * time.Second)
 	c.must(east, put("acme", "b", "1", ""))
-	c.Run(time.Second) // so that West has it, if it takes over
 	c.kill(east)
 	for _, n := range others {
 		c.putBack(n, n.disk)

@@ -31,7 +31,7 @@ import (
 //  3. Nothing that b or c has tells of the write.
 //
 // They see the same if b never moved, so they go on. But their Restart is Lossy, and the shard raises its epochs, unless c can rule
-// that story out. It can if it was current less than successorWait ago, since a new disk waits so long before it does without a voter.
+// that story out. It can if it was current less than successorWait ago, since a shard with a new disk takes no write for so long without that voter.
 
 // successorWait is longer than a process takes to restart, which beside a dead machine must not count as a possible loss.
 const successorWait = 10 * second
@@ -41,6 +41,33 @@ func (vf *verifier) inTouch() bool {
 	const drift = second / 4 // between two machines' clocks, over that time
 	last := vf.prover.lastCurrent
 	return vf.sound && last != 0 && vf.host.m.Now().Sub(last) < time.Duration(successorWait-drift)*tick
+}
+
+// newFor returns what is left of successorWait, unless every voter has been told of this disk.
+func (vf *verifier) newFor() ticks {
+	if h := vf.host; h.now < h.disks.newUntil && (!vf.compared || len(vf.unheard) > 0) {
+		return h.disks.newUntil - h.now
+	}
+	return 0
+}
+
+// hearNewFor takes that from another replica's report. No replica goes on with one whose report it has not had.
+func (vf *verifier) hearNewFor(node string, r *replicapb.Report) {
+	if delete(vf.newUntil, node); r.NewFor == 0 {
+		return
+	}
+	if vf.newUntil == nil {
+		vf.newUntil = map[string]ticks{}
+	}
+	vf.newUntil[node] = vf.host.now + ticks(min(r.NewFor, uint64(successorWait)))
+}
+
+// TooNew reports whether a voter is on a new disk, and a silent one may still count itself in touch. No write may be acknowledged meanwhile.
+func (g *Group) TooNew() bool {
+	vf, voters := &g.verifier, g.membership().GetVoters()
+	isNew := func(node string) bool { return g.host.now < vf.newUntil[node] }
+	silent := func(node string) bool { return node != g.host.name && !g.host.Up(node) }
+	return (vf.newFor() > 0 || slices.ContainsFunc(voters, isNew)) && slices.ContainsFunc(voters, silent)
 }
 
 // mayHaveSuccessor reports whether none of the others can say that this node has not run elsewhere meanwhile.
@@ -109,7 +136,7 @@ func (vf *verifier) quorumOf(nodes []string) (present []string, enough bool) {
 	for _, node := range nodes {
 		if node == vf.host.name || vf.answer(node) != nil {
 			present = append(present, node)
-		} else if vf.host.Up(node) || vf.host.now < vf.host.disks.newUntil && !proved(vf.report()) || !vf.vouched && !vf.host.Vouched() && !vf.canSpare(node, nodes) {
+		} else if vf.host.Up(node) || !vf.vouched && !vf.host.Vouched() && !vf.canSpare(node, nodes) {
 			enough = false
 		}
 	}

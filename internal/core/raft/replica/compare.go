@@ -47,6 +47,8 @@ type verifier struct {
 	intact bool // the watermark proved, as it opened, that it had forgotten nothing
 	// forkedSince is what the replica's reports say of its fork, if it has moved away. See rival.go.
 	forkedSince *uint32
+	// newUntil is when the other replicas' disks cease to be new. See TooNew.
+	newUntil map[string]ticks
 }
 
 // suspect takes the replica out of Raft until it has compared logs.

@@ -22,7 +22,7 @@ func (vf *verifier) report() *replicapb.Report {
 		Suspect: !vf.compared, Sound: vf.sound, Leading: vf.status.Leading, Intact: vf.intact && !vf.eraser.erasing,
 		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
 		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
-		Renamed: vf.renamed, InTouch: vf.inTouch(), ForkedSince: vf.forkedSince,
+		Renamed: vf.renamed, InTouch: vf.inTouch(), NewFor: uint64(vf.newFor()), ForkedSince: vf.forkedSince,
 	}
 }
 
@@ -90,6 +90,7 @@ func (h *Host) reportNoReplica(to *peer, question envelope) {
 
 func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 	vf.historian.followRecoveryGeneration(r.RecoveryGeneration)
+	vf.hearNewFor(from.name, r)
 	known := vf.reports[from.name]
 	if r.Echo == vf.nonce || known.GetEcho() != vf.nonce || known.GetNonce() != r.Nonce {
 		vf.reports[from.name] = r

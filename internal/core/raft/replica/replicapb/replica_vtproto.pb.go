@@ -248,6 +248,7 @@ func (m *Report) CloneVT() *Report {
 	r.PresumedIntact = m.PresumedIntact
 	r.Renamed = m.Renamed
 	r.InTouch = m.InTouch
+	r.NewFor = m.NewFor
 	r.Damaged = m.Damaged
 	r.Elected = m.Elected
 	r.MembershipAnnounced = m.MembershipAnnounced
@@ -1474,6 +1475,13 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NewFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewFor))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.InTouch {
 		i--
 		if m.InTouch {
@@ -1484,7 +1492,7 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa
 		i--
-		dAtA[i] = 0x80
+		dAtA[i] = 0xe8
 	}
 	if m.ForkedSince != nil {
 		i -= 4
@@ -3608,6 +3616,9 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.InTouch {
 		n += 3
+	}
+	if m.NewFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6290,7 +6301,7 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ForkedSince = &v
-		case 160:
+		case 173:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field InTouch", wireType)
 			}
@@ -6310,6 +6321,25 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InTouch = bool(v != 0)
+		case 174:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NewFor", wireType)
+			}
+			m.NewFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NewFor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
