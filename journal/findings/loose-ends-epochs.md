@@ -19,3 +19,8 @@ An import could begin a tenant above no more than 2³² − 1. So after 4,295 bu
 It could. A record that is filed from a returning disk has no idempotency key, so the checker asks whether the calls with that content can have made only one write, which survived (`onlySurvived` in `test/history`).
 It took all attempts with one key for one write. But an unanswered attempt may have been cut off by a takeover or a loss, and its retry is then a second write. It now does so only for attempts that were sent once the survivor's epoch had begun.
 Its own tests have a story of each kind.
+
+## Longer epochs stopped a damaged shard
+
+With the larger bump, `TestShardsThatAreDamagedInBothRegionsServeWhatTheyCan` failed. A few more bytes left a page of the index nearly empty, and the checkpoint filled it up from the next, which was the damaged one.
+No write needed that page, yet the shard stopped. A checkpoint now leaves a neighbour that it cannot read alone (`readable` in `segments/save.go`).

@@ -94,7 +94,7 @@ func (v *version) prefetch(h *handle) {
 func (c *checkpoint) revise(index int) {
 	p, changes := c.from.pages[index], c.changes.finish()
 	drops := c.dropsFrom(c.from.span(index))
-	rewrites := drops || c.underfull() || p.base == nil
+	rewrites := drops || p.base == nil || c.underfull() && c.readable(p)
 	if changes == nil && !rewrites {
 		c.keep(p)
 		return
@@ -126,6 +126,13 @@ func (c *checkpoint) revise(index int) {
 		c.keep(p)
 	}
 	c.rest()
+}
+
+// readable reports whether a page can fill up the one before it. That only saves room, so a damaged page must not fail the checkpoint for it.
+func (c *checkpoint) readable(p page) bool {
+	_, deltaErr := c.from.peek(p.delta, &c.deltaBuffer)
+	_, baseErr := c.from.peek(p.base, &c.baseBuffer)
+	return deltaErr == nil && baseErr == nil
 }
 
 // dropsFrom reports whether a dropped range reaches into a page. It is asked of the pages in order.
