@@ -8,6 +8,16 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// takeOverWithTheDisksThatAreLeft gives the true words for a region that is back on old disks while the other is down. It does not give way later.
+func (c *cluster) takeOverWithTheDisksThatAreLeft(survivor pb.Region) {
+	c.Helper()
+	c.Run(10 * time.Second)
+	c.must(survivor, vouch("disks"))
+	c.must(survivor, confirmDown(survivor.Other()))
+	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(survivor, "some shards do not take over") })
+	c.must(survivor, vouch("disks"))
+}
+
 // East comes back on disks from before a write that both regions had. It is vouched for, falsely, and takes over while West is down.
 func TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad(t *testing.T) {
 	t.Parallel()
