@@ -158,7 +158,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
 			"both regions may write the same tenants until they meet", here, other)
 	raise(standing.Skip.WasAbsent && !standing.LinkUp,
-		"%s had been down before it took over; if %s had taken over first, and the clocks that dated the two orders disagree, %[1]s may write under lower epochs than %[2]s did until they meet", here, other)
+		"%s had been down before it took over; if its disks are older than the last epoch bump, or %s had taken over first by an order with a later date, "+
+			"%[1]s may write under lower epochs than %[2]s did until they meet", here, other)
 	raise(standing.Vouched && !standing.RemoteDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
 	raise(standing.WordHeldUp, "%s is taking over on an operator's word, and its directory's disks have yet to record that; do not vouch for %s", here, other)
