@@ -28,8 +28,8 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestATenantWithAQuotaCannotFillTheDisksDuringACut"},
 	},
 	{
-		"door: answer a catch-up on credentials though the barrier failed",
-		[]edit{{"region/directory/credential_lease.go", "if err == nil && st.current() && (st.publishedAll()", "if (st.publishedAll()"}},
+		"door: answer a catch-up on credentials without a barrier",
+		[]edit{{"region/directory/credential_lease.go", "nonce uint64) {\n\tst.Barrier(func", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }(func"}},
 		catcher{"internal/core", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},
 	},
 	{
