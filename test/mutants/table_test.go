@@ -312,8 +312,18 @@ var mutants = []mutant{
 	},
 	{
 		"trim the log that a follower needs",
-		[]edit{{"raft/replica/retire.go", "through = min(through, from-1)", "_ = from"}},
+		[]edit{{"raft/replica/retire.go", "through = min(through, max(from-1, gap))", "_ = from"}},
 		catcher{"internal/core/raft/replica", "TestOneSnapshotIsEnoughUnderLoad"},
+	},
+	{
+		"keep a torn segment for a missing follower",
+		[]edit{{"raft/replica/retire.go", "max(from-1, gap)", "from-1"}},
+		catcher{"internal/core/raft/replica", "TestATornSegmentIsRetiredThoughAVoterIsMissing"},
+	},
+	{
+		"never believe that a replica has caught up since a tear",
+		[]edit{{"raft/replica/replay.go", "p.caughtUp || r.watch.first == nil", "p.caughtUp || r.gaps == 0"}},
+		catcher{"internal/core/raft/replica", "TestAStandingWordCoversAReplicaThatHasCaughtUpSinceATornWrite"},
 	},
 	{
 		"let the log outrun a snapshot",

@@ -59,7 +59,8 @@ type replayed struct {
 	// commit is from the last head before any gap. A later head may speak of entries that were lost in the gap, and
 	// that had replaced others which are still here.
 	commit uint64
-	// caughtUp is from that head too, unless a later one denies it.
+	// caughtUp is from the last head that follows no gap in its own segment, unless a later one denies it. A tear in an earlier
+	// segment had been seen by the process that wrote that head. Any other gap voids it (logStore.damaged).
 	caughtUp bool
 }
 
@@ -419,7 +420,7 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 	case recordHead:
 		p.head = &replicapb.Head{}
 		d.require(p.head.UnmarshalVT(d.rest) == nil)
-		p.caughtUp = p.head.CaughtUp && (p.caughtUp || r.gaps == 0)
+		p.caughtUp = p.head.CaughtUp && (p.caughtUp || r.watch.first == nil)
 		if p.state, p.head.State = cmp.Or(p.head.State, p.state), nil; r.gaps == 0 {
 			p.commit = p.head.Commit
 			for _, f := range p.fragments {

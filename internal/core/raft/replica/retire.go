@@ -19,8 +19,10 @@ func (h *Host) retireSegments() {
 	usual := h.logs.usualBytes()
 	surplus, due := h.logs.surplus(usual)
 	// A gap would keep every later start from proving that the disk is current. Other nodes may need the entries around
-	// it for their own gaps, until they have compared logs.
-	if gap := h.logs.lastGap; gap >= h.logs.segments[0].number && h.watermark.armed() {
+	// it for their own gaps, until they have compared logs. It is not kept for a follower: while one is missing, the proof is needed most.
+	var gap uint32
+	if h.logs.lastGap >= h.logs.segments[0].number && h.watermark.armed() {
+		gap = h.logs.lastGap
 		surplus, due = max(surplus, gap), true
 	}
 	if !due || h.retiring {
@@ -28,7 +30,7 @@ func (h *Host) retireSegments() {
 	}
 	through := surplus
 	if from, needed := h.retainedFrom(h.logs.newestBeyond(usual + h.retentionBudget())); needed {
-		through = min(through, from-1)
+		through = min(through, max(from-1, gap))
 	}
 	if through < h.logs.segments[0].number {
 		return

@@ -118,3 +118,29 @@ func TestAStandingWordDoesNotCoverTheLastWriteThatWasAcknowledged(t *testing.T) 
 	c.write(1)
 	c.settle()
 }
+
+// The log that is kept for the missing a must not keep the torn segment, with which b could never prove its disk current.
+func TestATornSegmentIsRetiredThoughAVoterIsMissing(t *testing.T) {
+	c, _, b, third := spoilAWriteOfB(t, false)
+	c.mayForget = true
+	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
+	c.Run(5 * time.Second)
+	c.vouchAfter = 0
+	c.killProcess(b, third)
+	c.start(b, third)
+	c.await("b and c to go on with no word", 10*time.Second, func() bool { return c.leader(0) != nil })
+}
+
+func TestAStandingWordCoversAReplicaThatHasCaughtUpSinceATornWrite(t *testing.T) {
+	c, a, b, _ := spoilAWriteOfB(t, false)
+	b.lists[0].group.log.noteForgotten()
+	c.start(a)
+	if !c.RunUntil(10*time.Second, b.host.watermark.armed) {
+		t.Fatal("b did not catch up")
+	}
+	c.kill(a, b)
+	if c.start(b); b.host.logs.lastGap == 0 {
+		t.Fatal("b was to find the gap again")
+	}
+	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil && b.lists[0].group.status.Ready })
+}
