@@ -3,8 +3,8 @@
 //
 // Promise: once West has taken the tenants over, the first founding holds no lease.
 //
-// Foundings that replace the named one on an operator's vouch, or while West's own directory waits, are left out: bug 26 in
-// journal/bugs says what they do not cover. The code is in internal/core/region/lease/founding.go.
+// Foundings that replace the named one on an operator's vouch are left out, and seats.pml has the question of
+// which machines are the same. The code is in internal/core/region/lease/founding.go.
 
 #include "rules.h"
 

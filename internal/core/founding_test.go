@@ -38,6 +38,12 @@ func (c *cluster) drainFounders() (founders, later []*node) {
 
 func (c *cluster) foundAgain() (founders, later []*node) {
 	founders, later = c.drainFounders()
+	c.foundBeside(founders, later)
+	return founders, later
+}
+
+// foundBeside starts the founders on empty disks, and cuts the later nodes off from all but the witness.
+func (c *cluster) foundBeside(founders, later []*node) {
 	isLater := func(p machine.Peer) bool {
 		return slices.ContainsFunc(later, func(n *node) bool { return n.peer == p })
 	}
@@ -51,7 +57,6 @@ func (c *cluster) foundAgain() (founders, later []*node) {
 			n.kill()
 		}
 	})
-	return founders, later
 }
 
 // writeThrough writes at each node in turn for a while, and demands that acme's epoch never falls. It returns the last node to succeed.

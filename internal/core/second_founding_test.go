@@ -70,9 +70,13 @@ func TestAReseedWaitsUntilTheWitnessHasHeardOfTheSecondFounding(t *testing.T) {
 
 // To West this looks like the loss of all East's disks. The first East must therefore not grant its own lease.
 func TestBetweenTwoSitesASecondFoundingAtTheKnownAddressesMakesNoSecondWriter(t *testing.T) {
-	c, _, later := foundedTwiceUnseen(t, twoSites)
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.cut()
+	founders, later := c.readdressFounders()
+	c.foundBeside(founders, later)
 	var epoch uint64
-	c.writeThrough(30*time.Second, &epoch, later[0], c.nodes[west][0])
+	equal(c, "the last writer", c.writeThrough(30*time.Second, &epoch, later[0], c.nodes[west][0]), c.nodes[west][0])
 }
 
 // A survivor grants its own lease too, even with a witness. It moves while West is down.

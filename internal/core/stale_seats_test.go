@@ -5,15 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // East moves with the link up, so it grants its own lease. West's old disks still name the founders' addresses.
 func TestOldDisksDoNotTakeASecondFoundingForTheFirst(t *testing.T) {
-	knownissue.Expect(t, 26, "east-3 acknowledged a write under epoch .*, after one under")
 	c := newClusterOf(t, 6, twoSites)
 	c.create("acme", east)
 	c.Run(5 * time.Second)
@@ -25,13 +24,85 @@ func TestOldDisksDoNotTakeASecondFoundingForTheFirst(t *testing.T) {
 	}
 	c.startWestBeside(later)
 	var epoch uint64
-	c.writeThrough(40*time.Second, &epoch, later[0], c.nodes[west][0])
+	equal(c, "the last writer", c.writeThrough(40*time.Second, &epoch, later[0], c.nodes[west][0]), later[0])
 }
 
-// West's directory comes back on disks from before a takeover, and the tenant's shard does not. That shard then re-seeds a second founding
+// West cannot tell this from the story above, so it waits to be told that East's earlier directory is down.
+func TestARegionThatLostPowerReseedsOneThatLostItsDisksOnAWord(t *testing.T) {
+	for name, configure := range map[string]func(*core.Config){"two sites": twoSites, "a witness": manualFailover} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, configure)
+			c.create("acme", east)
+			c.kill(west)
+			c.restartWith(east, nil)
+			c.start(west)
+			c.Run(20 * time.Second)
+			equal(c, "that West names the way out", c.hasAlarm(west, "has been founded again"), true)
+			c.expect(pb.Code_CODE_CONFLICT, west, failover(east))
+			if c.witness == nil {
+				c.must(west, confirmDown(east))
+			} else {
+				c.expect(pb.Code_CODE_CONFLICT, west, confirmDown(east))
+				c.bootWitnessAgain()
+				c.must(west, confirmWitnessStoppedToo(east))
+			}
+			c.converge()
+			c.must(west, put("acme", "x", "1", ""))
+		})
+	}
+}
+
+// The new directory sits on the founders, and the old one did not. Its machines have joined the new one, so it has ended.
+func TestARegionThatHadMovedAndLosesEveryDiskIsReseededUnasked(t *testing.T) {
+	c := newClusterOf(t, 6, twoSites)
+	c.create("acme", east)
+	c.drainFounders()
+	c.restartWith(east, nil)
+	c.awaitOwner("acme", west)
+	c.converge()
+}
+
+// West records one move, and its answers are lost. A second move then keeps a quorum at the seats that East knows to be recorded,
+// but not at those that West has. So East must stop granting its own lease.
+func TestAMoveWhoseAnswerWasLostCountsAsRecorded(t *testing.T) {
+	c := newClusterOf(t, 6, twoSites)
+	c.create("acme", east)
+	c.Run(5 * time.Second)
+	order := func(n *node, change string) {
+		c.must(east, &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: n.name, Change: change}}})
+	}
+	known := nodesHolding(c, east, replica.DirectoryGroup)
+	var recorded []string
+	c.dropFrom(west, func(topic machine.Topic, body []byte) bool {
+		answer := grantEnvelope(topic, body).GetRegionAnswer()
+		if answer != nil {
+			recorded = answer.GetKnownSeats()
+		}
+		return answer != nil
+	})
+	order(known[0], "drain")
+	c.Run(20 * time.Second)
+	equal(c, "that West has recorded the move", slices.Contains(recorded, known[0].peer.Address), false)
+
+	// The new seat goes back to the first address, and a second seat changes address.
+	c.cut()
+	stands := nodesHolding(c, east, replica.DirectoryGroup)
+	newcomer := stands[slices.IndexFunc(stands, func(n *node) bool { return !slices.Contains(known, n) })]
+	known[0].kill()
+	newcomer.crash()
+	newcomer.peer.Address = known[0].peer.Address
+	c.startNode(east, newcomer, newcomer.disk)
+	c.Run(10 * time.Second)
+	known[1].crash()
+	known[1].peer.Address = "later:1"
+	c.startNode(east, known[1], known[1].disk)
+	c.Run(15 * time.Second)
+	equal(c, "that East grants its own lease", known[2].core.Vitals().HoldsLease, false)
+}
+
+// West's directory comes back on disks from before a takeover, and the tenant's shard does not. That shard must not re-seed a second founding
 // which no directory has met, while the witness serves the first.
 func TestADirectoryThatMissedATakeoverLetsNoReseedPassTheWitness(t *testing.T) {
-	knownissue.Expect(t, 26, "both regions write")
 	c := newClusterOf(t, 6, manualFailover)
 	seats := nodesHolding(c, west, replica.DirectoryGroup)
 	tenant := tenantApartFrom(c, west, seats)
@@ -69,9 +140,8 @@ func TestADirectoryThatMissedATakeoverLetsNoReseedPassTheWitness(t *testing.T) {
 	}
 }
 
-// The drains are ordered with the link up. They go on in the cut, and take the directory off the seats that West knows.
+// The drains are ordered with the link up. The second would take the directory off the seats that West knows, so it waits for the heal.
 func TestACutDuringADrainStopsNoWrites(t *testing.T) {
-	knownissue.Expect(t, 26, "East takes no writes in the cut: fenced")
 	c := newClusterOf(t, 6, twoSites)
 	c.create("acme", east)
 	c.Run(5 * time.Second)
@@ -84,4 +154,6 @@ func TestACutDuringADrainStopsNoWrites(t *testing.T) {
 	if err := c.doAt(seats[2], put("acme", "x", "1", "")).GetError(); err != nil {
 		c.Fatalf("East takes no writes in the cut: %v", err)
 	}
+	c.heal()
+	c.eventually("the drains end", func() bool { return len(seats[0].core.Vitals().Replicas)+len(seats[1].core.Vitals().Replicas) == 0 })
 }

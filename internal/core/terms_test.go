@@ -98,7 +98,7 @@ func newWithUnreportedTerm(t *testing.T) (c *cluster, forgotten lease.Skip) {
 	c.awaitOwner("bolt", east)
 	c.Run(2 * time.Second)
 	forgotten = c.nodes[east][0].core.Vitals().Standing.Skip
-	c.restartWith(east, nil)
+	c.restartUnconfirmed()
 	c.eventually("East's shards are re-seeded", func() bool {
 		return !slices.ContainsFunc(c.status(west).Shards, func(s *pb.ShardStatus) bool { return s.TenantsOwned < s.Tenants || !s.Settled })
 	})
@@ -130,6 +130,15 @@ func newWithUnreportedTerm(t *testing.T) (c *cluster, forgotten lease.Skip) {
 	equal(c, "the directory's term", c.nodes[east][0].core.Vitals().Standing.Term, 1)
 	equal(c, "a shard's term", c.status(west).Shards[0].Term, 3)
 	return c, forgotten
+}
+
+// restartUnconfirmed starts East on empty disks. West's directory hears of the new founding, as a re-seed needs. East's own asks
+// are lost, so its directory is not confirmed, and records nothing of the shards' term.
+func (c *cluster) restartUnconfirmed() {
+	c.kill(east)
+	c.Run(time.Second)
+	c.dropFrom(east, func(topic machine.Topic, body []byte) bool { return grantEnvelope(topic, body).GetAsk() != nil })
+	c.restartWith(east, nil)
 }
 
 // grantEnvelope decodes a message about leases between sites. It returns nil for any other.
@@ -216,6 +225,8 @@ func TestASurvivorTakesOverAgainTheShardsThatItHadSurrendered(t *testing.T) {
 	before := c.demandHigherEpochs(east, nil)
 	c.Run(2 * time.Second)
 	c.restartWith(east, old)
+	// West's directory must hear of East's restart before its shards take over. East's still gets no answer.
+	c.dropFrom(west, func(topic machine.Topic, body []byte) bool { return grantEnvelope(topic, body).GetRegionAnswer() != nil })
 	c.eventually("West has both tenants", func() bool {
 		return c.tenant(east, "acme").GetOwner() == west && c.tenant(east, "bolt").GetOwner() == west
 	})
@@ -400,7 +411,7 @@ func TestALaterRivalPassesOneWhichTookOverTwice(t *testing.T) {
 	c.withholdHellos(ofAcme)
 	c.must(east, confirmWitnessStoppedToo(west))
 	c.Run(9 * time.Second)
-	c.restartWith(east, nil)
+	c.restartUnconfirmed()
 	c.eventually("East's shards are re-seeded", func() bool {
 		return !slices.ContainsFunc(c.status(west).Shards, func(s *pb.ShardStatus) bool { return s.TenantsOwned < s.Tenants || !s.Settled })
 	})

@@ -6,8 +6,22 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
+
+// readdressFounders restarts East's first three nodes in turn, each with its own disk at another address. Unlike a drain, that
+// moves the directory whether or not West hears of it. It returns empty machines at the former addresses, and the nodes.
+func (c *cluster) readdressFounders() (former, moved []*node) {
+	for _, n := range c.nodes[east][:3] {
+		former = append(former, &node{name: n.name, peer: n.peer, machine: n.machine, disk: memfs.NewCrashable()})
+		n.crash()
+		n.peer.Address = "later-" + n.peer.Address
+		c.startNode(east, n, n.disk)
+		c.Run(8 * time.Second)
+	}
+	return former, c.nodes[east][:3]
+}
 
 func TestARegionThatHasMovedUnseenWaitsForTheLinkOrAWord(t *testing.T) {
 	for name, end := range map[string]func(*cluster, *node){
@@ -15,10 +29,10 @@ func TestARegionThatHasMovedUnseenWaitsForTheLinkOrAWord(t *testing.T) {
 		"a word":   func(c *cluster, n *node) { c.doAt(n, vouch("region")) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newClusterOf(t, 6, twoSites)
+			c := newCluster(t, twoSites)
 			c.create("acme", east)
 			c.cut()
-			_, later := c.drainFounders()
+			_, later := c.readdressFounders()
 			c.Run(5 * time.Second)
 			equal(c, "that East tells of the move", later[0].core.Vitals().Standing.MovedUnseen, true)
 			equal(c, "that it holds a lease", later[0].core.Vitals().HoldsLease, false)

@@ -28,6 +28,16 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestARegionThatHasMovedUnseenWaitsForTheLinkOrAWord"},
 	},
 	{
+		"identity: trust the seats on disks that may be old",
+		[]edit{{"region/lease/founding.go", "return !k.confirmedDown()", "return false"}},
+		catcher{"internal/core", "TestOldDisksDoNotTakeASecondFoundingForTheFirst"},
+	},
+	{
+		"identity: forget the seats that were told of without an answer",
+		[]edit{{"region/lease/seats.go", " || hasQuorumBeyond(seats, k.leaseRecord.GetToldSeats())", ""}},
+		catcher{"internal/core", "TestAMoveWhoseAnswerWasLostCountsAsRecorded"},
+	},
+	{
 		"identity: re-seed while the last founding's lease may run",
 		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
 		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},

@@ -192,7 +192,10 @@ func (r *run) await(what string, try func() error) bool {
 }
 
 func (r *run) awaitRest(after string) bool {
-	return r.await("rest after "+after, func() error { return history.AtRest(r.clients.ask) })
+	return r.await("rest after "+after, func() error {
+		r.confirmLostFoundings()
+		return history.AtRest(r.clients.ask)
+	})
 }
 
 // form starts every process, a little apart, and creates the tenants.

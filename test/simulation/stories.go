@@ -319,3 +319,19 @@ func (f *fault) tearInBlackout() {
 	})
 	f.revive(f.victim)
 }
+
+// confirmLostFoundings follows the runbook for a region that has restarted on unproved disks, and meets one that has lost all its own.
+// The word is true, since no earlier founding runs once the faults are over. No other wait for a second founding gets an operator.
+func (r *run) confirmLostFoundings() {
+	for _, region := range []pb.Region{pb.East, pb.West} {
+		waits := func(p *process) bool { return p.core.Vitals().Standing.Waiting && p.core.Vitals().Standing.Stranger }
+		if !slices.ContainsFunc(r.running(region), waits) || r.truth.disksLost[region.Other()] == 0 {
+			continue
+		}
+		if r.witness != nil {
+			r.kill(r.witness, true)
+			r.start(r.witness)
+		}
+		r.log.Warn("ORDER", "call", r.clients.record(r.clients.ask(region, failoverWithoutWitness(region.Other()))))
+	}
+}

@@ -141,7 +141,7 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 		"see `homeport vouch disks` and then `homeport failover --confirm-down`", here, other)
 	raise(!standing.Waiting && shards["waiting"] > 0 && standing.Deposed == r.region.Other() && !standing.LinkUp,
 		"if the disks of the shards that wait may be old, do not vouch for the region %s; if %s is down, see `homeport failover --confirm-down`", here, other)
-	raise(standing.Stranger, "%[2]s has been founded again on other machines, and %[1]s ignores those until it has taken over from the earlier ones; "+
+	raise(standing.Stranger, "%[2]s has been founded again, and %[1]s ignores that while the earlier machines may still be running; "+
 		"if it has only moved and lost power, see `homeport vouch`; otherwise start the earlier ones, or if they are down and no witness votes, see `homeport failover --confirm-down`", here, other)
 	raise(standing.Disowned, "%[2]s knows another directory of %[1]s than this one, and gives this one no lease; "+
 		"do not vouch for %[1]s unless that directory's machines are stopped for good", here, other)

@@ -143,9 +143,9 @@ func (st *controller) step(g *group, target []string, repairing bool, busy map[s
 }
 
 // SetMaySit gives the test of whether the directory can move to some addresses without costing the region its lease.
-func (s *Service) SetMaySit(maySit func(addresses []string) bool) { s.maySit = maySit }
+func (s *Service) SetMaySit(maySit func(addresses []string, drain bool) bool) { s.maySit = maySit }
 
-// mayReseat reports whether the directory may go to these nodes now. Only the drain of a running node may cost the lease.
+// mayReseat reports whether the directory may go to these nodes now.
 func (st *controller) mayReseat(leaving, nodes []string) bool {
 	drained := func(name string) bool {
 		return st.up(name) && findMember(st.clusterMap(), name).GetDuty() != directorypb.Duty_DUTY_SERVING
@@ -154,7 +154,7 @@ func (st *controller) mayReseat(leaving, nodes []string) bool {
 	for _, name := range nodes {
 		addresses = append(addresses, findMember(st.clusterMap(), name).GetPeer())
 	}
-	return slices.ContainsFunc(leaving, drained) || st.maySit(addresses)
+	return st.maySit(addresses, slices.ContainsFunc(leaving, drained))
 }
 
 // leaver returns the node, if any, that should leave the group next: one that is lost, then one that

@@ -77,7 +77,7 @@ type Service struct {
 	voidUntil machine.Instant
 	alone     func() (alone, vouched bool)
 
-	maySit func(addresses []string) bool
+	maySit func(addresses []string, drain bool) bool
 }
 
 // New returns a service that knows what the node knew when it last ran. It does nothing until Start.
@@ -99,7 +99,7 @@ func New(m machine.Machine, c Config) *Service {
 	s.agent = agent{Service: s, ticket: s.random()}
 	s.bootstrapper = bootstrapper{Service: s, answers: map[string]*directorypb.Tell{}}
 	s.alone = func() (bool, bool) { return true, true }
-	s.maySit = func([]string) bool { return true }
+	s.maySit = func([]string, bool) bool { return true }
 	s.view.Store(&view{nearMap: &clusterMap{}, remoteMap: &clusterMap{}})
 	saved := s.saved.load()
 	s.near.publish(amended(&clusterMap{}, saved.Near), s.random())
@@ -168,6 +168,20 @@ func (s *Service) VoterAddresses() (addresses []string) {
 	}
 	slices.Sort(addresses)
 	return addresses
+}
+
+// Vacated returns those of the addresses at which a node reports to this controller, and has no replica of any directory.
+func (s *Service) Vacated(addresses []string) (vacated []string) {
+	if s.controller == nil || len(addresses) == 0 {
+		return nil
+	}
+	isDirectory := func(r *directorypb.Replica) bool { return r.Group == uint32(replica.DirectoryGroup) }
+	s.controller.eachContact(func(c *contact) {
+		if s.controller.reporting(c.name) != nil && slices.Contains(addresses, c.peer.Address) && !slices.ContainsFunc(c.holdings.Replicas, isDirectory) {
+			vacated = append(vacated, c.peer.Address)
+		}
+	})
+	return vacated
 }
 
 // Restart returns the last applied restart in which the directory may have lost entries.

@@ -73,7 +73,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
 		k.confirm(c)
 		if k.movedUnseen() {
-			c.KnownSeats, k.echoedSeats = k.seats, nil
+			c.KnownSeats, c.ToldSeats = k.seats, nil
 		}
 		// Only a survivor may do without the witness. Any other region would look dead to the witness and to
 		// the other region, which would take over while this one went on granting its own lease.
@@ -85,7 +85,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case k.mustPropose() && now.Sub(k.awake) >= listen:
 		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextEpochBumps()})
 		return &amendment{leaseRecord: c, what: "proposed an epoch bump, since a takeover or a write may have been forgotten", proposes: true}
-	case k.waiting() && k.order != nil && k.refusesUnconfirmed(k.order.word) == nil:
+	case k.waiting() && k.order != nil && k.disksVouched && k.refusesUnconfirmed(now, k.order.word) == nil:
 		return k.takeOverUnconfirmed(now, c)
 	case k.waiting():
 		return k.endWait(now, c)
@@ -152,6 +152,11 @@ func (k *keeper) confirm(c *leasepb.LeaseRecord) {
 		c.KnownSeats = k.seats
 	}
 	if k.waiting() {
+		if slices.Equal(k.echoedSeats, k.seats) {
+			c.KnownSeats, c.ToldSeats = k.seats, nil
+		} else if len(c.GetToldSeats()) == 0 {
+			c.ToldSeats = k.seats // a directory that waits tells of the seats that it has
+		}
 		c.Incarnation = k.incarnation
 		c.Voted, c.Vouched, c.Alone, c.Lingering = false, false, false, false
 	}
@@ -189,8 +194,7 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	case k.isSurvivor() && !c.GetVoted() && k.elected():
 		c.Voted, c.Alone = true, false
 		return &amendment{leaseRecord: c, what: "the witness now holds this region's vote"}
-	case len(k.echoedSeats) > 0 && !slices.Equal(k.echoedSeats, c.GetKnownSeats()):
-		c.KnownSeats = k.echoedSeats
+	case k.amendSeats(c):
 		return &amendment{leaseRecord: c}
 	case c.GetLingering() && now >= k.outstanding:
 		c.Lingering = false

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"slices"
-	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
@@ -18,8 +17,8 @@ import (
 // directory, and its seats, which are the addresses of its voters. Any other founding is disowned: it is neither confirmed
 // nor granted a lease, and its own grants do not count. It can come to replace the named one in two ways.
 //
-//   - It has most of the same seats, as after a power loss, or all of them if its disks are empty. The old directory then has
-//     no quorum left, and so gets no more leases.
+//   - It has most of the same seats, as after a power loss. If its disks are empty, the machines at all those seats must have
+//     joined it. The old directory then has no quorum left, and so gets no more leases.
 //   - Otherwise it is a stranger, and the old one may live on out of sight. That one is first taken over like any region that
 //     has fallen silent, and its lease is waited out. The failover term then fences its shards for good.
 //
@@ -35,6 +34,9 @@ const rememberedFoundings = 16
 type foundings struct {
 	// seats are this directory's own.
 	seats []string
+	// vacated are those of formerSeats at which this directory has members that hold no directory. formerSeats are
+	// those of the founding that the other region last said it deals with, in place of this one.
+	vacated, formerSeats []string
 	// echoedSeats are those that the other region has recorded, as of its latest answer.
 	echoedSeats []string
 	// answerer is the other region's founding, as in its latest answer that differed from the lease record. That was to an ask made
@@ -61,7 +63,11 @@ func (k *keeper) dealsWith(incarnation uint64) bool {
 }
 
 func (k *keeper) ownFounding() *leasepb.Founding {
-	return &leasepb.Founding{Incarnation: k.incarnation, Seats: k.seats, Empty: k.leaseRecord.GetIncarnation() == 0}
+	f := &leasepb.Founding{Incarnation: k.incarnation, Seats: k.seatsToTell(), Empty: k.leaseRecord.GetIncarnation() == 0}
+	if f.Empty {
+		f.Vacated = k.vacated
+	}
+	return f
 }
 
 // observeFounding runs before the keeper takes another lease record.
@@ -91,7 +97,7 @@ func (k *keeper) predecessorsOver(now machine.Instant) bool {
 // counts notes what an answer says of foundings, and reports whether the two regions deal with each other.
 func (k *keeper) counts(asked machine.Instant, a *leasepb.RegionAnswer) bool {
 	if k.remoteStamp = a.GetStamp(); a.GetDisowns() {
-		k.disownedUntil = max(k.disownedUntil, asked.Add(contactTimeout))
+		k.disownedUntil, k.formerSeats = max(k.disownedUntil, asked.Add(contactTimeout)), a.GetKnownSeats()
 	}
 	k.hearFounding(asked, a.GetFounding(), a.GetWaiting())
 	return !a.GetDisowns() && k.dealsWith(a.GetFounding().GetIncarnation())
@@ -157,7 +163,21 @@ func (k *keeper) isStranger() bool {
 	if slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) {
 		return true
 	}
+	if k.answerer.GetEmpty() && k.waiting() && k.leaseRecord.GetIncarnation() != 0 {
+		return !k.confirmedDown()
+	}
 	return !displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && k.answererWaits
+}
+
+// confirmedDown reports whether an operator has just said that the other region's earlier directory is down. It then grants itself
+// no lease when it returns (uptime.go). A directory that waits needs that word before it deals with a founding on empty disks,
+// since the seats that it has recorded may be old:
+//
+//  1. East moves its directory, and West records that. So East goes on granting its own lease.
+//  2. West comes back on disks from before the move, and cannot reach East's new machines.
+//  3. East's former machines start on empty disks. They have all the seats that West now knows of.
+func (k *keeper) confirmedDown() bool {
+	return k.order != nil && k.order.rehearsed && (k.order.word == WitnessStoppedToo || k.order.word == RegionDown && k.twoSites())
 }
 
 // strangerAnswers reports whether a stranger has lately answered in the other region's name.
@@ -189,10 +209,9 @@ func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb
 	return b
 }
 
-// Founding returns this region's directory's incarnation and seats, as far as this node has heard. Safe from any goroutine.
-func (s *Service) Founding() (incarnation uint64, seats []string) {
-	f := s.published.Load().share.bulletin.GetFounding()
-	return f.GetIncarnation(), f.GetSeats()
+// Founding returns this region's directory's incarnation, as far as this node has heard. Safe from any goroutine.
+func (s *Service) Founding() uint64 {
+	return s.published.Load().share.bulletin.GetFounding().GetIncarnation()
 }
 
 // Disowns reports whether an incarnation is known not to speak for the other region. Safe from any goroutine.
@@ -200,15 +219,9 @@ func (s *Service) Disowns(incarnation uint64) bool {
 	return slices.Contains(s.published.Load().share.bulletin.GetDisowned(), incarnation)
 }
 
-// PredecessorsExpired reports whether no founding of the other region can hold a lease but this one, which has been heard of for so long.
-// The directories must have met, or the witness would go on renewing the last one's lease. If there is no witness, or this directory
-// has missed a takeover, the last one may be granting its own, and having its seats is all that can be asked. Safe from any goroutine.
-func (s *Service) PredecessorsExpired(incarnation uint64, seats []string, heardFor time.Duration) bool {
-	share := s.published.Load().share
-	b := share.bulletin
-	if named := b.GetRemoteFounding(); named.GetIncarnation() != incarnation {
-		unfenced := b.GetSettings().TwoSites() || share.shardsTerm > share.failoverTerm.GetTerm()
-		return unfenced && hasAllSeats(seats, named) && heardFor >= Longest.WaitOut()
-	}
-	return incarnation != 0 && !b.GetPredecessorLingers()
+// PredecessorsExpired reports whether no founding of the other region can hold a lease but this one. The directories must have met:
+// until then the witness goes on renewing the last one's lease, and this directory may yet meet that one instead. Safe from any goroutine.
+func (s *Service) PredecessorsExpired(incarnation uint64) bool {
+	b := s.published.Load().share.bulletin
+	return incarnation != 0 && b.GetRemoteFounding().GetIncarnation() == incarnation && !b.GetPredecessorLingers()
 }

@@ -151,7 +151,10 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	k.share.learnShardsTerm(ask.GetLeaseRecord().GetShardsTerm())
 	best := k.share.failoverTerm
 	if !k.dealsWith(ask.GetFounding().GetIncarnation()) {
-		return &leasepb.RegionAnswer{Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(), Waiting: k.waiting(), Disowns: true}
+		return &leasepb.RegionAnswer{
+			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(), Waiting: k.waiting(),
+			Disowns: true, KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
+		}
 	}
 	// An asker that has missed a failover term would take the lease for the term it knows, and acknowledge
 	// writes that were stranded since.

@@ -91,7 +91,7 @@ func (l *leadership) afterBarrier(f func()) {
 // otherwise take grants from a boot of the witness that has been replaced too.
 func (l *leadership) beat() {
 	s, asked := l.s, l.s.m.Now()
-	l.keeper.seats = s.directory.VoterAddresses()
+	l.keeper.seats, l.keeper.vacated = s.directory.VoterAddresses(), s.directory.Vacated(l.keeper.formerSeats)
 	l.keeper.proposed, l.keeper.allProposed = s.proposals.of(s.directory.Near(), asked)
 	l.afterBarrier(func() {
 		now := s.m.Now()

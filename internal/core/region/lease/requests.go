@@ -37,8 +37,8 @@ func (s *Service) TakeOver(reason string, word Word, date time.Time, done func(*
 	switch {
 	case l == nil:
 		done(notLeading())
-	case l.keeper.refusesUnconfirmed(word) != nil:
-		done(l.keeper.refusesUnconfirmed(word))
+	case l.keeper.refusesUnconfirmed(s.m.Now(), word) != nil:
+		done(l.keeper.refusesUnconfirmed(s.m.Now(), word))
 	case l.ordered != nil:
 		done(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another failover is being decided; try again in a moment"))
 	default:
@@ -102,6 +102,7 @@ func (l *leadership) answerOrder() {
 	case k.order == nil:
 	case k.orderFulfilled(l.s.m.Now()):
 		l.endOrder(nil)
+	case k.waiting(): // for a founding on empty disks, which the order has let in, to confirm it
 	case l.swapping || k.order.word == WitnessStoppedToo || k.overridden(l.s.m.Now()) || k.mayYetRenew(l.s.m.Now()):
 	case k.twoSites():
 		l.endOrder(needsConfirmDown(k.region, "there is no witness to vote"))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // The other region takes a founding at the seats that it has recorded for the end of the one before (founding.go). This
@@ -15,14 +16,54 @@ import (
 //
 // So the lease record keeps the seats that the other region has recorded, and a directory that could have a quorum without
 // them grants itself no lease. The witness may still do so, since a re-seed waits for the witness.
+//
+// The link may fail after the other region has recorded a move, and before it has said so. So new seats go into the lease record
+// before they are told of, and count beside the known ones until the answer comes. No further seats are told of meanwhile.
 
 // movedUnseen reports whether this directory could outlive a founding at the seats that the other region knows.
-func (k *keeper) movedUnseen() bool { return hasQuorumBeyond(k.seats, k.leaseRecord.GetKnownSeats()) }
+func (k *keeper) movedUnseen() bool { return k.isUnseen(k.seats) }
 
-// maySit reports whether the directory could move to these seats and still grant its own lease. Call it at the directory's leader.
-func (s *Service) maySit(seats []string) bool {
+func (k *keeper) isUnseen(seats []string) bool {
+	return hasQuorumBeyond(seats, k.leaseRecord.GetKnownSeats()) || hasQuorumBeyond(seats, k.leaseRecord.GetToldSeats())
+}
+
+// seatsToTell returns the seats that the other region is to record.
+func (k *keeper) seatsToTell() []string {
+	switch c := k.leaseRecord; {
+	case k.waiting() || len(c.GetKnownSeats()) == 0:
+		return k.seats
+	case len(c.GetToldSeats()) > 0:
+		return c.GetToldSeats()
+	default:
+		return c.GetKnownSeats()
+	}
+}
+
+// amendSeats takes the next step of telling the other region of a move, and reports whether there was one.
+func (k *keeper) amendSeats(c *leasepb.LeaseRecord) bool {
+	switch {
+	case len(c.GetToldSeats()) > 0:
+		if !slices.Equal(k.echoedSeats, c.GetToldSeats()) {
+			return false
+		}
+		c.KnownSeats, c.ToldSeats = c.GetToldSeats(), nil
+	case len(k.seats) > 0 && !slices.Equal(k.seats, c.GetKnownSeats()):
+		c.ToldSeats = k.seats
+	default:
+		return false
+	}
+	return true
+}
+
+// maySit reports whether the directory could move to these seats and keep its lease in a cut. A drain may count on the witness
+// for that, while it answers. Call it at the directory's leader.
+func (s *Service) maySit(seats []string, drain bool) bool {
 	l := s.leadership()
-	return l != nil && !hasQuorumBeyond(seats, l.keeper.leaseRecord.GetKnownSeats())
+	return l != nil && (!l.keeper.isUnseen(seats) || drain && l.keeper.witnessRenews(s.m.Now()))
+}
+
+func (k *keeper) witnessRenews(now machine.Instant) bool {
+	return !k.twoSites() && k.witness.GetGranted() && k.witnessUp(now)
 }
 
 func hasQuorumBeyond(seats, known []string) bool {
@@ -30,16 +71,12 @@ func hasQuorumBeyond(seats, known []string) bool {
 }
 
 // displaces reports whether a founding's seats show that another has ended. That one may have exchanged a seat unseen,
-// so empty disks must be at all of them.
+// so empty disks must be at all of them, though the new directory need not sit there.
 func displaces(f, named *leasepb.Founding) bool {
 	if f.GetEmpty() {
-		return hasAllSeats(f.GetSeats(), named)
+		return len(named.GetSeats()) > 0 && countBeyond(named.GetSeats(), slices.Concat(f.GetSeats(), f.GetVacated())) == 0
 	}
 	return 2*countBeyond(named.GetSeats(), f.GetSeats()) < len(named.GetSeats())
-}
-
-func hasAllSeats(seats []string, of *leasepb.Founding) bool {
-	return len(of.GetSeats()) > 0 && countBeyond(of.GetSeats(), seats) == 0
 }
 
 func countBeyond(seats, others []string) int {

@@ -23,13 +23,14 @@ func (s *Service) VouchDisks() {
 	}
 }
 
-// refusesUnconfirmed returns why a directory that waits cannot take over on that word, or nil.
-func (k *keeper) refusesUnconfirmed(word Word) *pb.Error {
+// refusesUnconfirmed returns why a directory that waits cannot take over on that word, or nil. If the other region has been founded
+// again on empty disks, the word lets that confirm this directory (see confirmedDown), so nobody need vouch for the disks.
+func (k *keeper) refusesUnconfirmed(now machine.Instant, word Word) *pb.Error {
 	here, there := k.region.Name(), k.region.Other().Name()
 	switch {
 	case !k.waiting():
 		return nil
-	case !k.disksVouched:
+	case !k.disksVouched && !(k.answerer.GetEmpty() && k.strangerAnswers(now)):
 		return pb.Errorf(pb.Code_CODE_CONFLICT, "%s restarted and nobody has confirmed its disks; start %s if you can. "+
 			"If these disks are current, or are all that is left, vouch for the disks first", here, there)
 	case word == NoWord:

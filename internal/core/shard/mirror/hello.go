@@ -28,14 +28,10 @@ func (s *stream) greet() {
 }
 
 func (s *stream) hello(isReply bool) *mirrorpb.Hello {
-	founding, seats := s.mirror.lease.Founding()
-	if s.shard.ShardState().Phase != ownership.Phase_PHASE_SURRENDERED {
-		seats = nil
-	}
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.shard.ShardState().PeerIncarnation, IsReply: isReply, Expected: s.expected(),
 		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
-		CannotSeed: s.shard.CannotSeed(), Founding: founding, Seats: seats,
+		CannotSeed: s.shard.CannotSeed(), Founding: s.mirror.lease.Founding(),
 		Losses: shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
 	}
 }
@@ -61,10 +57,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	s.hearInboxKey(peerShard.InboxKey)
 	s.recordRestart(peerShard)
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
-	if h.Founding != s.peerFounding {
-		s.peerFounding, s.peerFoundingSince = h.Founding, s.heard
-	}
-	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding, h.Seats, s.heard.Sub(s.peerFoundingSince))
+	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding)
 	if shard.Judge(a, reconcile) != ownership.CarryOn && !s.reconciling {
 		s.reconciling = true
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: reconcile}}, func(shard.Result) { s.reconciling = false })

@@ -29,11 +29,8 @@ type stream struct {
 	heard, greeted       machine.Instant
 	peerShardRaftTerm    uint64
 	peerShardIncarnation uint64
-	// peerFounding is the directory that the peer shard has said it follows, ever since peerFoundingSince.
-	peerFounding      uint64
-	peerFoundingSince machine.Instant
-	peerShardEnd      uint64
-	peerShardInboxKey uint64
+	peerShardEnd         uint64
+	peerShardInboxKey    uint64
 	// introduced says that a hello has gone by the lane that data takes. A peer shard ignores a stranger's data.
 	introduced bool
 	// agreed says that the peer shard's last word was that it is open, in this term, with an inbox that this outbox can continue.

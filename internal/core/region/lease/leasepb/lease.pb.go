@@ -252,7 +252,9 @@ type LeaseRecord struct {
 	// The last of them may still hold a lease.
 	PredecessorLingers bool `protobuf:"varint,53,opt,name=predecessor_lingers,json=predecessorLingers,proto3" json:"predecessor_lingers,omitempty"`
 	// This directory's own seats, as the other region was last known to have recorded them. See seats.go.
-	KnownSeats    []string `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
+	KnownSeats []string `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
+	// The seats that it is telling the other region of, which may therefore have recorded them. Empty if they are the known ones.
+	ToldSeats     []string `protobuf:"bytes,55,rep,name=told_seats,json=toldSeats,proto3" json:"told_seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,13 @@ func (x *LeaseRecord) GetKnownSeats() []string {
 	return nil
 }
 
+func (x *LeaseRecord) GetToldSeats() []string {
+	if x != nil {
+		return x.ToldSeats
+	}
+	return nil
+}
+
 // Founding tells one directory of a region from any other that has the region's name.
 type Founding struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -413,7 +422,9 @@ type Founding struct {
 	// The addresses of its voters, sorted.
 	Seats []string `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
 	// It was founded on empty disks, and has yet to be confirmed.
-	Empty         bool `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`
+	Empty bool `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`
+	// While it is empty: those seats of the founding before it at which it has members that hold no directory.
+	Vacated       []string `protobuf:"bytes,4,rep,name=vacated,proto3" json:"vacated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +478,13 @@ func (x *Founding) GetEmpty() bool {
 		return x.Empty
 	}
 	return false
+}
+
+func (x *Founding) GetVacated() []string {
+	if x != nil {
+		return x.Vacated
+	}
+	return nil
 }
 
 // Settings are those that bear on the right to write.
@@ -973,7 +991,7 @@ type RegionAnswer struct {
 	// The answerer deals with another founding than the asker's. It tells only of its own, and of the failover term.
 	Disowns bool   `protobuf:"varint,52,opt,name=disowns,proto3" json:"disowns,omitempty"`
 	Stamp   *Stamp `protobuf:"bytes,53,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// The asker's seats, as in the answerer's lease record.
+	// The seats that the answerer's lease record has for the asker's region.
 	KnownSeats    []string  `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
 	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1625,7 +1643,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"takeoverId\x12!\n" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
-	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\"\xb0\x05\n" +
+	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\"\xcf\x05\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1646,11 +1664,14 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12/\n" +
 	"\x13predecessor_lingers\x185 \x01(\bR\x12predecessorLingers\x12\x1f\n" +
 	"\vknown_seats\x186 \x03(\tR\n" +
-	"knownSeats\"X\n" +
+	"knownSeats\x12\x1d\n" +
+	"\n" +
+	"told_seats\x187 \x03(\tR\ttoldSeats\"r\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
-	"\x05empty\x18\x03 \x01(\bR\x05empty\"k\n" +
+	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x18\n" +
+	"\avacated\x18\x04 \x03(\tR\avacated\"k\n" +
 	"\bSettings\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12'\n" +
 	"\x0fmanual_failover\x18\x02 \x01(\bR\x0emanualFailover\x12\x1c\n" +

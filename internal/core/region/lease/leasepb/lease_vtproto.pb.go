@@ -79,6 +79,11 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 		copy(tmpContainer, rhs)
 		r.KnownSeats = tmpContainer
 	}
+	if rhs := m.ToldSeats; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ToldSeats = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -101,6 +106,11 @@ func (m *Founding) CloneVT() *Founding {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Seats = tmpContainer
+	}
+	if rhs := m.Vacated; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Vacated = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -588,6 +598,17 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ToldSeats) > 0 {
+		for iNdEx := len(m.ToldSeats) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ToldSeats[iNdEx])
+			copy(dAtA[i:], m.ToldSeats[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ToldSeats[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if len(m.KnownSeats) > 0 {
 		for iNdEx := len(m.KnownSeats) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.KnownSeats[iNdEx])
@@ -775,6 +796,15 @@ func (m *Founding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Vacated) > 0 {
+		for iNdEx := len(m.Vacated) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Vacated[iNdEx])
+			copy(dAtA[i:], m.Vacated[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Vacated[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.Empty {
 		i--
@@ -2110,6 +2140,12 @@ func (m *LeaseRecord) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.ToldSeats) > 0 {
+		for _, s := range m.ToldSeats {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2131,6 +2167,12 @@ func (m *Founding) SizeVT() (n int) {
 	}
 	if m.Empty {
 		n += 2
+	}
+	if len(m.Vacated) > 0 {
+		for _, s := range m.Vacated {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3355,6 +3397,38 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KnownSeats = append(m.KnownSeats, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 55:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToldSeats", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ToldSeats = append(m.ToldSeats, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3468,6 +3542,38 @@ func (m *Founding) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Empty = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Vacated", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Vacated = append(m.Vacated, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

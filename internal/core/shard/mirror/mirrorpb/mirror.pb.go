@@ -218,9 +218,7 @@ type Hello struct {
 	// The sender has damage that would stop a snapshot.
 	CannotSeed bool `protobuf:"varint,60,opt,name=cannot_seed,json=cannotSeed,proto3" json:"cannot_seed,omitempty"`
 	// The incarnation of the directory that the sender follows, or zero if it has yet to hear from one.
-	Founding uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
-	// That directory's seats, if the sender has surrendered. See lease/founding.go.
-	Seats         []string `protobuf:"bytes,71,rep,name=seats,proto3" json:"seats,omitempty"`
+	Founding      uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,13 +328,6 @@ func (x *Hello) GetFounding() uint64 {
 		return x.Founding
 	}
 	return 0
-}
-
-func (x *Hello) GetSeats() []string {
-	if x != nil {
-		return x.Seats
-	}
-	return nil
 }
 
 // Beat is a shard's heartbeat, acknowledgement and data.
@@ -1169,7 +1160,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xbd\x03\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xad\x03\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x12?\n" +
@@ -1183,8 +1174,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x1f\n" +
 	"\vcannot_seed\x18< \x01(\bR\n" +
 	"cannotSeed\x12\x1a\n" +
-	"\bfounding\x18F \x01(\x06R\bfounding\x12\x14\n" +
-	"\x05seats\x18G \x03(\tR\x05seats\"\xd0\x03\n" +
+	"\bfounding\x18F \x01(\x06R\bfoundingJ\x04\bG\x10H\"\xd0\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
