@@ -9,7 +9,6 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // A shard of West has its takeover in its log and cannot commit it. It is out of reach of the directory's leader, which takes it
@@ -45,7 +44,6 @@ func TestATakeoverThatAShardHasYetToCommitIsNotForgotten(t *testing.T) {
 
 // The witness was dead, so West's takeover left out terms. One of its shards has lost two machines, and East's copy of that is sound.
 func TestASurvivorsDeadShardDoesNotFenceTheSoundCopyAfterTermsWereLeftOut(t *testing.T) {
-	knownissue.Expect(t, 57, "East is whole, and still answers a write with fenced")
 	c := newClusterOf(t, 6, manualFailover)
 	tenant := tenantApartFrom(c, west, nodesHolding(c, west, replica.DirectoryGroup))
 	c.create(tenant, east)
@@ -66,6 +64,31 @@ func TestASurvivorsDeadShardDoesNotFenceTheSoundCopyAfterTermsWereLeftOut(t *tes
 	if e := c.do(east, put(tenant, "a", "1", "")).GetError(); e != nil {
 		t.Fatalf("East is whole, and still answers a write with %v\nA failover was answered %v", e, over)
 	}
+}
+
+// East's shards have no leaders, and are in a forgotten term that is as high as the takeover's. West is reinstated without their check.
+func TestAShardThatNeverCheckedATakeoverWritesNothingUntilItMeetsItsPeerShard(t *testing.T) {
+	c, _ := newWithUnreportedTerm(t)
+	c.freeze(west)
+	c.witness.Kill()
+	c.Run(6 * time.Second)
+	c.must(east, confirmWitnessStoppedToo(west))
+	c.demandDecided(east, 3)
+	c.Run(6 * time.Second)
+	c.bootWitnessAgain()
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicRaft })
+	c.thaw(west)
+	c.eventually("West is reinstated", func() bool { return !c.nodes[east][0].core.Vitals().Standing.Deposed.Valid() })
+
+	c.sever()
+	c.Run(20 * time.Second)
+	equal(c, "that East holds a lease", c.nodes[east][0].core.Vitals().HoldsLease, true)
+	c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "1", ""))
+	c.heal()
+	c.Run(20 * time.Second)
+	c.must(east, put("acme", "a", "1", ""))
+	c.must(west, put("bolt", "a", "1", ""))
+	c.converge()
 }
 
 // West's shard took over and wrote before it lost two machines, and East's never heard of that. East is reinstated, and then takes over.

@@ -12,9 +12,9 @@ Of two shards that have both formed from nothing and given up, East's takes over
 **A hole in the first fix** gave two writers. A shard that the directory's leader could not reach counted as leaderless, though it had a leader with the takeover in its log, uncommitted. East's shard heard it
 in the old term, and went on. A leader with a takeover out now dates none of its heartbeats, and the peer shard forgets a takeover only on one that is dated after the wait.
 
-**Still open.** A takeover that left out terms still waits for every shard, because a shard that has not checked it could write under epochs that the other region has passed. Starting the
-missing machines, on empty disks if need be, ends that wait. `TestASurvivorsDeadShardDoesNotFenceTheSoundCopyAfterTermsWereLeftOut` shows it, and is marked as a known issue.
+**A takeover that left out terms** must be checked by each shard, which could otherwise write under epochs that the other region has passed. At first it therefore still waited for every shard.
+Now the reinstatement records that some shard was passed over. Each of the survivor's shards that has not carried out that very takeover then stays fenced, whatever its term, until it has met its peer shard (`PassedOver` in `lease/skip.go`).
 
 **Tests.** `internal/core/no_writer_test.go` and `missed_takeover_test.go`.
 
-**Cost.** A shard that misses its region's takeover in this way keeps its owners, and the takeover's operation ends as `failed`.
+**Cost.** A shard that misses its region's takeover in this way keeps its owners, and the takeover's operation ends as `failed`. The failover term has one more field.

@@ -38,6 +38,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAMoveWhoseAnswerWasLostCountsAsRecorded"},
 	},
 	{
+		"identity: let a shard write that never checked a takeover which is over",
+		[]edit{{"region/lease/skip.go", "return s.Unchecked != 0 &&", "return false &&"}},
+		catcher{"internal/core", "TestAShardThatNeverCheckedATakeoverWritesNothingUntilItMeetsItsPeerShard"},
+	},
+	{
 		"identity: re-seed while the last founding's lease may run",
 		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
 		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},

@@ -99,7 +99,8 @@ type fence struct {
 // leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
 func (f *fence) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
 	a := s.ShardState()
-	return f.lease.Holds(max(ownership.Term(a.Term).Tolerates(f.region), a.ForgottenTerm)) && !standing.Skip.Fences(a.TakeoverId)
+	return f.lease.Holds(max(ownership.Term(a.Term).Tolerates(f.region), a.ForgottenTerm)) && !standing.Skip.Fences(a.TakeoverId) &&
+		!standing.PassedOver(a.TakeoverId, a.ForgottenTerm)
 }
 
 func (f *fence) errFenced() *pb.Error {

@@ -201,7 +201,7 @@ func (l *leadership) outranks(s *pb.ShardStatus, standing lease.Standing) bool {
 // is silent stays deposed, or it would be taken over again at once.
 //
 // A shard that has no leader here is not awaited for ever, since its peer shard may be the only sound copy, and a deposed region cannot take
-// over. That peer shard stays fenced by its own term: see mirror/upkeep.go. A takeover that left out terms must be checked by every shard.
+// over. That peer shard stays fenced by its own term: see mirror/upkeep.go. If the takeover left out terms, so does the shard here: see lease.Standing.PassedOver.
 func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus) {
 	unsettled := func(s *pb.ShardStatus) bool {
 		lostTie := s.GetTerm() == standing.Term && s.GetRuler() == pb.West && l.region == pb.East // it is yet to take over
@@ -212,10 +212,11 @@ func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus
 		return
 	}
 	l.reinstatable = cmp.Or(l.reinstatable, l.m.Now())
-	if slices.Contains(shards, nil) && (l.m.Now().Sub(l.reinstatable) < leaderlessWait || standing.Skip != lease.Skip{}) {
+	leaderless := slices.Contains(shards, nil)
+	if leaderless && l.m.Now().Sub(l.reinstatable) < leaderlessWait {
 		return
 	}
-	l.lease.Reinstate(standing.Term)
+	l.lease.Reinstate(standing.Term, leaderless)
 	if l.reinstated != standing.Term {
 		l.reinstated = standing.Term
 		l.directory.Audit(self, "reinstatement", fmt.Sprintf("%s has rejoined in term %d", l.region.Other().Name(), standing.Term))

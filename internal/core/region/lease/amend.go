@@ -14,8 +14,9 @@ type wishes struct {
 	vouch bool
 	// disksVouched says that an operator has spoken for the region's disks. See unconfirmed.go.
 	disksVouched bool
-	// settled is a term under which every shard has settled.
-	settled uint64
+	// settled is a term under which every shard has settled, except those that had no leader, if leaderless is set.
+	settled    uint64
+	leaderless bool
 	// outranked is a term in which some shard cannot take over, and outrankedSince is when that was first reported.
 	outranked      uint64
 	outrankedSince machine.Instant
@@ -100,6 +101,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return &amendment{leaseRecord: c, what: "agreed an epoch bump for a shard that may have forgotten writes"}
 	case k.isSurvivor() && k.settled == c.GetFailoverTerm().GetTerm():
 		c.FailoverTerm.Reinstated, c.Voted, c.Alone = true, false, false
+		c.FailoverTerm.Unchecked = k.leaderless && c.GetFailoverTerm().GetSkipped() > 0
 		c.Attempt++
 		c.FailoverTerm.NextAttempt, c.FailoverTerm.Incarnation = c.GetAttempt(), c.GetIncarnation()
 		return &amendment{leaseRecord: c, what: "reinstated the other region"}

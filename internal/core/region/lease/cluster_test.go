@@ -250,7 +250,7 @@ func (c *cluster) reinstate() {
 		if n := c.leader(r); n != nil {
 			n.machine.Post(func() {
 				if standing := n.lease.Standing(); standing.OldLeaseExpired && standing.LinkUp {
-					n.lease.Reinstate(standing.Term)
+					n.lease.Reinstate(standing.Term, false)
 				}
 			})
 		}

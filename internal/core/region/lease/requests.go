@@ -66,10 +66,10 @@ func (s *Service) Vouch(done func(*pb.Error)) {
 }
 
 // Reinstate says that every shard has settled under the term. If this region is still the survivor in that
-// term, the other may have leases again. It does nothing except at the directory's leader.
-func (s *Service) Reinstate(term uint64) {
+// term, the other may have leases again. leaderless says that some shards were passed over. It does nothing except at the directory's leader.
+func (s *Service) Reinstate(term uint64, leaderless bool) {
 	if l := s.leadership(); l != nil {
-		l.keeper.settled = term
+		l.keeper.settled, l.keeper.leaderless = term, leaderless
 		l.advance()
 	}
 }

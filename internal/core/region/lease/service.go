@@ -106,7 +106,7 @@ func (s *Service) Standing() Standing {
 		Absent: bulletin.GetAbsent(), EpochBumps: failoverTerm.GetEpochBumps(), EpochBumpOwed: bulletin.GetEpochBumpOwed(), Skip: skipOf(failoverTerm, v.share.region),
 		LinkUp: v.link.up(s.m.Now()), RemoteDirectoryUp: bulletin.GetRemoteUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
 		WitnessUnsettled: settings.GetUnsettled(), WordHeldUp: bulletin.GetWordHeldUp(), Stranger: bulletin.GetStranger(), Disowned: bulletin.GetIsDisowned(),
-		MovedUnseen: bulletin.GetMovedUnseen(),
+		MovedUnseen: bulletin.GetMovedUnseen(), Unchecked: uncheckedOf(failoverTerm, v.share.region),
 	}
 }
 

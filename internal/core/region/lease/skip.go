@@ -61,3 +61,17 @@ func (s Skip) Miscounts(term uint64) bool { return s != Skip{} && term > s.From 
 
 // Fences reports whether a shard must not write, given the last takeover that it carried out.
 func (s Skip) Fences(takeoverID uint64) bool { return s != Skip{} && takeoverID != s.ID }
+
+func uncheckedOf(r *leasepb.FailoverTerm, region pb.Region) uint64 {
+	if r.GetSurvivor() != region || !r.GetUnchecked() {
+		return 0
+	}
+	return r.GetTakeoverId()
+}
+
+// PassedOver reports whether a shard must not write, since the other region was reinstated before it had checked the takeover. Its term may be
+// as high as the takeover's, so that alone would not fence it. It waits until it has found with its peer shard that neither has
+// been through the takeover, and has recorded the term as forgotten (mirror/upkeep.go).
+func (s Standing) PassedOver(takeoverID, forgottenTerm uint64) bool {
+	return s.Unchecked != 0 && takeoverID != s.Unchecked && forgottenTerm < s.Term
+}

@@ -23,6 +23,8 @@ type Standing struct {
 	EpochBumpOwed bool
 	// Skip is zero unless this region is the survivor by a takeover that left out terms.
 	Skip Skip
+	// Unchecked is the ID of such a takeover that is over, if some shard of this region had no leader to check it. Otherwise it is zero.
+	Unchecked uint64
 	// Deposed is the region that was taken over and is not yet reinstated, if any.
 	Deposed pb.Region
 	// OldLeaseExpired says that this region is the survivor, that its directory is confirmed, and that the

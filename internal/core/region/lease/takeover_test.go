@@ -238,7 +238,7 @@ func TestAVoteOnOldDisksIsNotTrusted(t *testing.T) {
 
 		// Only the witness hears of the reinstatement, and releases the vote.
 		c.isolate(pb.East)
-		c.leader(pb.West).lease.Reinstate(2)
+		c.leader(pb.West).lease.Reinstate(2, false)
 		c.wait(time.Second)
 		restore()
 		c.heal()

@@ -150,7 +150,8 @@ func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
 // noteLeftOut keeps leftOutSince.
 func (s *stream) noteLeftOut(standing lease.Standing) {
 	a, holder := s.shard.ShardState(), s.mirror.lease
-	if standing.Deposed.Valid() || !holder.Holds(standing.Term) || holder.Holds(max(ownership.Term(a.Term).Tolerates(a.Region), a.ForgottenTerm)) {
+	covered := holder.Holds(max(ownership.Term(a.Term).Tolerates(a.Region), a.ForgottenTerm)) && !standing.PassedOver(a.TakeoverId, a.ForgottenTerm)
+	if standing.Deposed.Valid() || !holder.Holds(standing.Term) || covered {
 		s.leftOutSince = 0
 	} else if s.leftOutSince == 0 {
 		s.leftOutSince = s.m.Now()

@@ -99,7 +99,9 @@ type FailoverTerm struct {
 	NextAttempt uint64 `protobuf:"varint,40,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
 	Incarnation uint64 `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The survivor had been down, and left out every term up to the date of its order.
-	Dated         bool `protobuf:"varint,160,opt,name=dated,proto3" json:"dated,omitempty"`
+	Dated bool `protobuf:"varint,160,opt,name=dated,proto3" json:"dated,omitempty"`
+	// Set with reinstated: terms were left out, and some shard of the survivor had no leader to check that. See skip.go.
+	Unchecked     bool `protobuf:"varint,42,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *FailoverTerm) GetIncarnation() uint64 {
 func (x *FailoverTerm) GetDated() bool {
 	if x != nil {
 		return x.Dated
+	}
+	return false
+}
+
+func (x *FailoverTerm) GetUnchecked() bool {
+	if x != nil {
+		return x.Unchecked
 	}
 	return false
 }
@@ -1626,7 +1635,7 @@ var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescrip
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\x91\x03\n" +
+	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xaf\x03\n" +
 	"\fFailoverTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
 	"\bsurvivor\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\bsurvivor\x12\x16\n" +
@@ -1643,7 +1652,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"takeoverId\x12!\n" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
-	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\"\xcf\x05\n" +
+	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xcf\x05\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +

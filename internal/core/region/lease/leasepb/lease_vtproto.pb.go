@@ -38,6 +38,7 @@ func (m *FailoverTerm) CloneVT() *FailoverTerm {
 	r.NextAttempt = m.NextAttempt
 	r.Incarnation = m.Incarnation
 	r.Dated = m.Dated
+	r.Unchecked = m.Unchecked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -492,6 +493,18 @@ func (m *FailoverTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Unchecked {
+		i--
+		if m.Unchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
@@ -2069,6 +2082,9 @@ func (m *FailoverTerm) SizeVT() (n int) {
 	if m.Incarnation != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
 	}
+	if m.Unchecked {
+		n += 3
+	}
 	if m.Dated {
 		n += 3
 	}
@@ -2883,6 +2899,26 @@ func (m *FailoverTerm) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unchecked = bool(v != 0)
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dated", wireType)
