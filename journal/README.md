@@ -249,6 +249,7 @@ what that cost and which test shows it.
 - [92. A zeroed record was lost, though its command was intact](bugs/92-a-zeroed-record-was-lost-though-its-command-was-intact.md)
 - [86. Falsely vouched disks cut off a write that both regions had](bugs/86-falsely-vouched-disks-cut-off-a-both-write.md)
 - [93. An old torn write kept a shard waiting for a missing machine](bugs/93-an-old-tear-kept-a-shard-waiting.md)
+- [79. Rivals whose directories could not talk took over in turn without end](bugs/79-rivals-took-over-in-turn.md)
 
 ## Old words and new
 

@@ -42,5 +42,5 @@ The stories are in `internal/core/terms_test.go`, and each failed first.
 
 - A term that no charter has recorded yet is still unknown while its shards have no leader. It takes a shard's leader well under a second to report it.
   An epoch could then still fall, so [each shard now checks the count](a-shard-checks-the-count.md), and the reports only save a second takeover.
-- If rivals' shards can talk while their directories cannot, each may take over again in turn until the directories meet. That needs a false word, and what is stranded goes to the ledger. We have argued this and not seen it.
+- If rivals' shards can talk while their directories cannot, each could take over again in turn until the directories met. That was [bug 79](../bugs/79-rivals-took-over-in-turn.md).
 - `model/terms.pml` checks these rules, on true words only.

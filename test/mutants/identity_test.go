@@ -43,6 +43,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAShardThatNeverCheckedATakeoverWritesNothingUntilItMeetsItsPeerShard"},
 	},
 	{
+		"identity: take over again from a rival whose nodes hold a lease",
+		[]edit{{"region/lease/takeover.go", ", k.link.leased, k.link.leasedElsewhere", ""}},
+		catcher{"internal/core", "TestRivalsWhoseDirectoriesCannotTalkDoNotTakeOverInTurn"},
+	},
+	{
 		"identity: re-seed while the last founding's lease may run",
 		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
 		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},

@@ -19,10 +19,16 @@ type link struct {
 	probed machine.Instant
 	// tried counts the nodes tried since, so that each round tries others. The first few may be the very ones that have stalled.
 	tried int
+	// leased is when the latest probe was sent whose answerer held a lease, and leasedElsewhere is when a neighbour last told of one.
+	leased, leasedElsewhere machine.Instant
 }
 
 func (l *link) up(now machine.Instant) bool {
 	return l.probed != 0 && now.Sub(l.probed) < limits.LinkTimeout
+}
+
+func (l *link) remoteHoldsLease(now machine.Instant) bool {
+	return l.leased != 0 && now.Sub(l.leased) < limits.LinkTimeout
 }
 
 // targets returns whom the node of that rank in its region should probe.
@@ -45,7 +51,10 @@ func (l *link) targets(now machine.Instant, rank int, remote *directory.Topology
 	return peers
 }
 
-func (l *link) answered(from machine.Peer, probed machine.Instant) {
+func (l *link) answered(from machine.Peer, probed machine.Instant, holdsLease bool) {
+	if holdsLease {
+		l.leased = max(l.leased, probed)
+	}
 	if probed > l.probed {
 		l.partner, l.probed, l.tried = from, probed, 0
 	}

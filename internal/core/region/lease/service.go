@@ -182,6 +182,7 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 func (s *Service) askShare(peer machine.Peer) {
 	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm}
 	ask.Settings, ask.WantedEpochBumps = s.config.settings(), s.view.share.wantedEpochBumps
+	ask.RemoteHoldsLease = s.view.link.remoteHoldsLease(s.m.Now())
 	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
 }
 
@@ -193,6 +194,9 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 		share.learn(body.ShareAsk.GetFailoverTerm())
 		share.learnShardsTerm(body.ShareAsk.GetShardsTerm())
 		share.wantedEpochBumps = max(share.wantedEpochBumps, body.ShareAsk.GetWantedEpochBumps())
+		if body.ShareAsk.GetRemoteHoldsLease() {
+			s.view.link.leasedElsewhere = s.m.Now()
+		}
 		s.proposals[from.Name] = proposal{body.ShareAsk.GetSettings(), s.m.Now()}
 		offer := share.offer(s.m.Now(), body.ShareAsk)
 		if s.leadership() != nil {
@@ -212,12 +216,12 @@ func (s *Service) receiveRemote(from machine.Sender, e *leasepb.Envelope) {
 	defer s.publish()
 	switch body := e.GetBody().(type) {
 	case *leasepb.Envelope_Ping:
-		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: body.Ping}})
+		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: body.Ping}, HoldsLease: s.m.Now() < s.view.share.expires})
 	case *leasepb.Envelope_Pong:
 		if from.Site == machine.Witness {
 			s.witnessUnanswered = 0
 		} else if s.stamped(body.Pong) {
-			s.view.link.answered(from.Peer, machine.Instant(body.Pong.GetInstant()))
+			s.view.link.answered(from.Peer, machine.Instant(body.Pong.GetInstant()), e.GetHoldsLease())
 		}
 	default:
 		if l := s.leadership(); l != nil {

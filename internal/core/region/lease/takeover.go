@@ -103,10 +103,11 @@ func (k *keeper) passShards(r *leasepb.FailoverTerm) {
 // by the failover term's term, so one of them could then acknowledge a write that the shard had stranded.
 //
 // The shard may also have its term from a rival that is alive, and has won. So the survivor needs its lease, and the
-// other region must stay silent from the report on, for as long as for any takeover. A shard that only refuses
+// other region must stay silent from the report on, for as long as for any takeover. Any of its nodes that holds a lease breaks
+// that silence, or rivals whose shards meet while their directories cannot would take over in turn without end. A shard that only refuses
 // the count is below this failover term, so it tells of no winner, and would otherwise wait for as long as the other region answers.
 func (k *keeper) mustRetake(now machine.Instant) bool {
-	silent := now.Sub(max(k.awake, k.remoteHeard, k.outrankedSince))
+	silent := now.Sub(max(k.awake, k.remoteHeard, k.outrankedSince, k.link.leased, k.link.leasedElsewhere))
 	term := k.leaseRecord.GetFailoverTerm().GetTerm()
 	return k.isSurvivor() && k.share.present(now) && now < k.share.expires &&
 		(k.miscounted == term || k.outranked == term && k.remoteLength.Lost(silent, now.Sub(k.link.probed)))

@@ -689,7 +689,9 @@ type Envelope struct {
 	//	*Envelope_Nudge
 	//	*Envelope_Ping
 	//	*Envelope_Pong
-	Body          isEnvelope_Body `protobuf_oneof:"body"`
+	Body isEnvelope_Body `protobuf_oneof:"body"`
+	// With a node's pong: it holds a lease.
+	HoldsLease    bool `protobuf:"varint,9,opt,name=holds_lease,json=holdsLease,proto3" json:"holds_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -801,6 +803,13 @@ func (x *Envelope) GetPong() *Stamp {
 		}
 	}
 	return nil
+}
+
+func (x *Envelope) GetHoldsLease() bool {
+	if x != nil {
+		return x.HoldsLease
+	}
+	return false
 }
 
 type isEnvelope_Body interface {
@@ -1275,6 +1284,8 @@ type ShareAsk struct {
 	ShardsTerm uint64 `protobuf:"varint,3,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
 	// The highest count of epoch bumps that the node knows any shard to have asked for.
 	WantedEpochBumps uint64 `protobuf:"varint,140,opt,name=wanted_epoch_bumps,json=wantedEpochBumps,proto3" json:"wanted_epoch_bumps,omitempty"`
+	// A node of the other region has just told this one that it holds a lease.
+	RemoteHoldsLease bool `protobuf:"varint,4,opt,name=remote_holds_lease,json=remoteHoldsLease,proto3" json:"remote_holds_lease,omitempty"`
 	// The node's own.
 	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1337,6 +1348,13 @@ func (x *ShareAsk) GetWantedEpochBumps() uint64 {
 		return x.WantedEpochBumps
 	}
 	return 0
+}
+
+func (x *ShareAsk) GetRemoteHoldsLease() bool {
+	if x != nil {
+		return x.RemoteHoldsLease
+	}
+	return false
 }
 
 func (x *ShareAsk) GetSettings() *Settings {
@@ -1692,7 +1710,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06agreed\x18\x03 \x01(\x04R\x06agreed\":\n" +
 	"\x05Stamp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x18\n" +
-	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xb9\x03\n" +
+	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xda\x03\n" +
 	"\bEnvelope\x12'\n" +
 	"\x03ask\x18\x01 \x01(\v2\x13.homeport.lease.AskH\x00R\x03ask\x12C\n" +
 	"\rregion_answer\x18\x02 \x01(\v2\x1c.homeport.lease.RegionAnswerH\x00R\fregionAnswer\x12F\n" +
@@ -1701,7 +1719,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05share\x18\x05 \x01(\v2\x15.homeport.lease.ShareH\x00R\x05share\x12-\n" +
 	"\x05nudge\x18\x06 \x01(\v2\x15.homeport.lease.StampH\x00R\x05nudge\x12+\n" +
 	"\x04ping\x18\a \x01(\v2\x15.homeport.lease.StampH\x00R\x04ping\x12+\n" +
-	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pongB\x06\n" +
+	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pong\x12\x1f\n" +
+	"\vholds_lease\x18\t \x01(\bR\n" +
+	"holdsLeaseB\x06\n" +
 	"\x04body\"\xbc\x03\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12>\n" +
@@ -1747,13 +1767,14 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01\x12\"\n" +
 	"\freplacements\x182 \x01(\x04R\freplacementsB\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_other_backlog\"\x80\x02\n" +
+	"\x0e_other_backlog\"\xae\x02\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1f\n" +
 	"\vshards_term\x18\x03 \x01(\x04R\n" +
 	"shardsTerm\x12-\n" +
-	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x124\n" +
+	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12,\n" +
+	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xff\x02\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +

@@ -185,6 +185,7 @@ func (m *Envelope) CloneVT() *Envelope {
 		return (*Envelope)(nil)
 	}
 	r := new(Envelope)
+	r.HoldsLease = m.HoldsLease
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isEnvelope_Body }).CloneVT()
 	}
@@ -376,6 +377,7 @@ func (m *ShareAsk) CloneVT() *ShareAsk {
 	r.FailoverTerm = m.FailoverTerm.CloneVT()
 	r.ShardsTerm = m.ShardsTerm
 	r.WantedEpochBumps = m.WantedEpochBumps
+	r.RemoteHoldsLease = m.RemoteHoldsLease
 	r.Settings = m.Settings.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1036,6 +1038,16 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.HoldsLease {
+		i--
+		if m.HoldsLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	return len(dAtA) - i, nil
 }
@@ -1700,6 +1712,16 @@ func (m *ShareAsk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.RemoteHoldsLease {
+		i--
+		if m.RemoteHoldsLease {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ShardsTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardsTerm))
 		i--
@@ -2258,6 +2280,9 @@ func (m *Envelope) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.HoldsLease {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2542,6 +2567,9 @@ func (m *ShareAsk) SizeVT() (n int) {
 	}
 	if m.ShardsTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardsTerm))
+	}
+	if m.RemoteHoldsLease {
+		n += 2
 	}
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
@@ -4309,6 +4337,26 @@ func (m *Envelope) UnmarshalVT(dAtA []byte) error {
 				m.Body = &Envelope_Pong{Pong: v}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsLease = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5534,6 +5582,26 @@ func (m *ShareAsk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteHoldsLease", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemoteHoldsLease = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
