@@ -80,6 +80,9 @@ func (m *Machine) Dead() bool { return m.dead }
 // Pause holds everything back until Resume. The clock runs on.
 func (m *Machine) Pause() { m.paused = true }
 
+// LoseTime makes the clock of a paused machine miss that much of the pause, as when a hypervisor stops it.
+func (m *Machine) LoseTime(d time.Duration) { m.origin = m.origin.Add(-d) }
+
 // Resume lets what was held back run, in order.
 func (m *Machine) Resume() {
 	held := m.held

@@ -169,13 +169,13 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: k.concedes(),
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
 		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
-		Settings: k.leaseRecord.GetSettings(),
+		Settings: k.leaseRecord.GetSettings(), InEffectFor: int64(k.inEffectFor(now)),
 		Founding: k.ownFounding(), Waiting: k.waiting(), KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
 	}
 }
 
 // hearRegion takes the other region's answer to an ask of this boot.
-func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
+func (k *keeper) hearRegion(now machine.Instant, a *leasepb.RegionAnswer) {
 	k.share.learn(a.GetFailoverTerm())
 	asked := machine.Instant(a.GetAsked().GetInstant())
 	if asked < k.began {
@@ -184,6 +184,7 @@ func (k *keeper) hearRegion(a *leasepb.RegionAnswer) {
 	if !k.counts(asked, a) {
 		return
 	}
+	k.noteOverlap(now, a)
 	if asked >= k.remoteHeard {
 		k.remoteSettings, k.echoedSeats = a.GetSettings(), a.GetKnownSeats()
 	}
@@ -247,6 +248,7 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		LinkCut:         k.linkCut(now),
 		EpochBumpOwed:   k.leaseRecord.GetEpochBumpOwed(),
 		Settings:        k.leaseRecord.GetSettings(),
+		Overlapped:      now < k.share.overlapUntil,
 		WordHeldUp:      k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,
 	})
 }

@@ -69,7 +69,11 @@ func (l *leadership) refresh() {
 	}
 	l.version = version
 	l.keeper.observe(now, leaseRecord, s.directory.Restart().Nonce)
-	s.view.share.bulletin, s.view.share.bulletinAsked = l.keeper.bulletin(now), now
+	bulletin := l.keeper.bulletin(now)
+	if bulletin.GetOverlapped() && !s.view.share.bulletin.GetOverlapped() {
+		s.m.Log().Warn("this region held a lease after it had been taken over: its clocks had stopped, or an operator's word was false")
+	}
+	s.view.share.bulletin, s.view.share.bulletinAsked = bulletin, now
 }
 
 // afterBarrier runs f once a quorum read has shown that the keeper's lease record is the latest.
@@ -150,7 +154,7 @@ func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
 		})
 	case fromRemote && s.stamped(e.GetRegionAnswer().GetAsked()):
 		l.noteRemote(from.Peer, e.GetRegionAnswer().GetFounding().GetIncarnation())
-		k.hearRegion(e.GetRegionAnswer())
+		k.hearRegion(s.m.Now(), e.GetRegionAnswer())
 	case from.Site == machine.Witness && s.stamped(e.GetWitnessAnswer().GetAsked()):
 		k.hearWitness(s.m.Now(), e.GetWitnessAnswer())
 	}

@@ -106,7 +106,7 @@ func (s *Service) Standing() Standing {
 		Absent: bulletin.GetAbsent(), EpochBumps: failoverTerm.GetEpochBumps(), EpochBumpOwed: bulletin.GetEpochBumpOwed(), Skip: skipOf(failoverTerm, v.share.region),
 		LinkUp: v.link.up(s.m.Now()), RemoteDirectoryUp: bulletin.GetRemoteUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
 		WitnessUnsettled: settings.GetUnsettled(), WordHeldUp: bulletin.GetWordHeldUp(), Stranger: bulletin.GetStranger(), Disowned: bulletin.GetIsDisowned(),
-		MovedUnseen: bulletin.GetMovedUnseen(), Unchecked: uncheckedOf(failoverTerm, v.share.region),
+		MovedUnseen: bulletin.GetMovedUnseen(), Overlapped: bulletin.GetOverlapped(), Unchecked: uncheckedOf(failoverTerm, v.share.region),
 	}
 }
 
@@ -114,7 +114,11 @@ func (s *Service) Standing() Standing {
 func (s *Service) Lapses() uint64 { return s.lapses }
 
 func (s *Service) publish() {
-	v, now := s.view, s.m.Now()
+	now := s.m.Now()
+	if now < s.view.share.expires {
+		s.view.share.heldAt = now
+	}
+	v := s.view
 	if was := s.published.Swap(&v); was != nil && was.share.expires != 0 && was.share.expires <= now && now < v.share.expires {
 		s.lapses++
 		s.m.Log().Warn("the lease had lapsed, and is renewed", "after", now.Sub(was.share.expires))

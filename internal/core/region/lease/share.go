@@ -17,6 +17,8 @@ type share struct {
 	// lastDeposedTerm is the last term in which the region was deposed. It never falls.
 	lastDeposedTerm uint64
 	expires         machine.Instant
+	// heldAt is when the node last had a lease, and overlapUntil is how long it tells that that was too late. See overlap.go.
+	heldAt, overlapUntil machine.Instant
 	// shardsTerm is the highest that any shard is known to have. It never falls either.
 	shardsTerm uint64
 	// continuousUptime is until when the region is known not to have been down. See uptime.go.

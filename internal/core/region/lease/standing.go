@@ -55,6 +55,8 @@ type Standing struct {
 	Stranger, Disowned bool
 	// MovedUnseen says that the directory has left the machines that the other region knows, and so grants itself no lease.
 	MovedUnseen bool
+	// Overlapped says that the region has lately found that it held a lease after the other had taken over.
+	Overlapped bool
 }
 
 // Holder is a node's share of its region's lease. It is safe from any goroutine.

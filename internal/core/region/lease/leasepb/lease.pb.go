@@ -1010,8 +1010,10 @@ type RegionAnswer struct {
 	Disowns bool   `protobuf:"varint,52,opt,name=disowns,proto3" json:"disowns,omitempty"`
 	Stamp   *Stamp `protobuf:"bytes,53,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The seats that the answerer's lease record has for the asker's region.
-	KnownSeats    []string  `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
-	Settings      *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
+	KnownSeats []string  `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
+	Settings   *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Nanoseconds for which the answerer's takeover has been in effect, or less. It decides nothing.
+	InEffectFor   int64 `protobuf:"varint,7,opt,name=in_effect_for,json=inEffectFor,proto3" json:"in_effect_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1135,6 +1137,13 @@ func (x *RegionAnswer) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *RegionAnswer) GetInEffectFor() int64 {
+	if x != nil {
+		return x.InEffectFor
+	}
+	return 0
 }
 
 type WitnessAnswer struct {
@@ -1495,7 +1504,9 @@ type Bulletin struct {
 	Stranger   bool `protobuf:"varint,53,opt,name=stranger,proto3" json:"stranger,omitempty"`
 	IsDisowned bool `protobuf:"varint,54,opt,name=is_disowned,json=isDisowned,proto3" json:"is_disowned,omitempty"`
 	// This directory has left the seats that the other region knows.
-	MovedUnseen   bool `protobuf:"varint,56,opt,name=moved_unseen,json=movedUnseen,proto3" json:"moved_unseen,omitempty"`
+	MovedUnseen bool `protobuf:"varint,56,opt,name=moved_unseen,json=movedUnseen,proto3" json:"moved_unseen,omitempty"`
+	// This region has lately found that it held a lease after the other had taken over.
+	Overlapped    bool `protobuf:"varint,57,opt,name=overlapped,proto3" json:"overlapped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1649,6 +1660,13 @@ func (x *Bulletin) GetMovedUnseen() bool {
 	return false
 }
 
+func (x *Bulletin) GetOverlapped() bool {
+	if x != nil {
+		return x.Overlapped
+	}
+	return false
+}
+
 var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
@@ -1737,7 +1755,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vremote_echo\x183 \x01(\v2\x15.homeport.lease.StampR\n" +
 	"remoteEchoB\n" +
 	"\n" +
-	"\b_backlog\"\x9b\x04\n" +
+	"\b_backlog\"\xbf\x04\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1752,7 +1770,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05stamp\x185 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12\x1f\n" +
 	"\vknown_seats\x186 \x03(\tR\n" +
 	"knownSeats\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xd4\x03\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
+	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\"\xd4\x03\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1786,7 +1805,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x14proposed_epoch_bumps\x18\x8c\x01 \x01(\x04R\x12proposedEpochBumps\x12\"\n" +
 	"\fproposal_age\x18\x8d\x01 \x01(\x03R\vproposalAgeB\f\n" +
 	"\n" +
-	"_vouch_age\"\xff\x04\n" +
+	"_vouch_age\"\x9f\x05\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -1807,7 +1826,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\bstranger\x185 \x01(\bR\bstranger\x12\x1f\n" +
 	"\vis_disowned\x186 \x01(\bR\n" +
 	"isDisowned\x12!\n" +
-	"\fmoved_unseen\x188 \x01(\bR\vmovedUnseen*s\n" +
+	"\fmoved_unseen\x188 \x01(\bR\vmovedUnseen\x12\x1e\n" +
+	"\n" +
+	"overlapped\x189 \x01(\bR\n" +
+	"overlapped*s\n" +
 	"\vVoteRequest\x12\x15\n" +
 	"\x11VOTE_REQUEST_NONE\x10\x00\x12\x17\n" +
 	"\x13VOTE_REQUEST_SILENT\x10\x01\x12\x18\n" +

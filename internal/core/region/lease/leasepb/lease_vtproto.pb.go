@@ -318,6 +318,7 @@ func (m *RegionAnswer) CloneVT() *RegionAnswer {
 	r.Disowns = m.Disowns
 	r.Stamp = m.Stamp.CloneVT()
 	r.Settings = m.Settings.CloneVT()
+	r.InEffectFor = m.InEffectFor
 	if rhs := m.KnownSeats; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -438,6 +439,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.Stranger = m.Stranger
 	r.IsDisowned = m.IsDisowned
 	r.MovedUnseen = m.MovedUnseen
+	r.Overlapped = m.Overlapped
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1473,6 +1475,11 @@ func (m *RegionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.InEffectFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InEffectFor))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Reservation != nil {
 		size, err := m.Reservation.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1883,6 +1890,18 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.Overlapped {
+		i--
+		if m.Overlapped {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.MovedUnseen {
 		i--
@@ -2471,6 +2490,9 @@ func (m *RegionAnswer) SizeVT() (n int) {
 		l = m.Reservation.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.InEffectFor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InEffectFor))
+	}
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2674,6 +2696,9 @@ func (m *Bulletin) SizeVT() (n int) {
 		n += 3
 	}
 	if m.MovedUnseen {
+		n += 3
+	}
+	if m.Overlapped {
 		n += 3
 	}
 	if m.EpochBumpOwed {
@@ -4905,6 +4930,25 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InEffectFor", wireType)
+			}
+			m.InEffectFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InEffectFor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
@@ -6363,6 +6407,26 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MovedUnseen = bool(v != 0)
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Overlapped", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Overlapped = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumpOwed", wireType)

@@ -1,0 +1,31 @@
+package lease
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A region whose clocks all stop during a pause wakes with its lease, though it may have been taken over. Only a round trip to
+// another site for each write could prevent that. But it can be seen afterwards: the survivor says for how long its takeover has
+// been in effect, and by the deposed region's own clock it held a lease since then. A false word leaves the same trace.
+
+// overlapShown is how long the status tells of that.
+const overlapShown = time.Hour
+
+// inEffectFor returns how long ago the other region's leases were surely over, if this region has taken over from it.
+func (k *keeper) inEffectFor(now machine.Instant) time.Duration {
+	if !k.current() || !k.isSurvivor() {
+		return 0
+	}
+	return max(now.Sub(k.outstanding), 0)
+}
+
+// noteOverlap runs on each answer of the other region's that counts.
+func (k *keeper) noteOverlap(now machine.Instant, a *leasepb.RegionAnswer) {
+	inEffect := time.Duration(a.GetInEffectFor())
+	if inEffect > 0 && k.share.failoverTerm.Deposed() == k.region && k.share.heldAt != 0 && now.Sub(k.share.heldAt) < discount(inEffect) {
+		k.share.overlapUntil = now.Add(overlapShown)
+	}
+}

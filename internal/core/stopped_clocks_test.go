@@ -1,0 +1,36 @@
+package core_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// East is paused and taken over, and wakes out of reach. If its clocks stood still it has its lease, and must say so afterwards.
+func TestARegionWhoseClocksStoppedTellsThatItWroteTooLate(t *testing.T) {
+	const pause = 15 * time.Second
+	for _, stopped := range []bool{false, true} {
+		t.Run(fmt.Sprint("the clocks stop: ", stopped), func(t *testing.T) {
+			c := newCluster(t)
+			c.create("acme", east)
+			c.freeze(east)
+			c.Blocked = func(from, to machine.Peer) bool { return (from.Site == machine.East) != (to.Site == machine.East) }
+			c.Run(pause)
+			c.must(west, put("acme", "x", "1", ""))
+			for _, n := range c.nodes[east] {
+				if stopped {
+					n.machine.LoseTime(pause)
+				}
+			}
+			c.thaw(east)
+			equal(c, "that East writes", c.do(east, put("acme", "x", "2", "")).GetCommit() != nil, stopped)
+			c.Run(10 * time.Second)
+			c.heal()
+			c.converge()
+			equal(c, "that East warns", c.hasAlarm(east, "clocks had stopped"), stopped)
+			equal(c, "that its write is in the ledger", len(c.ledger(west)) == 1, stopped)
+		})
+	}
+}
