@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
@@ -473,6 +474,26 @@ func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
 	c.heal()
 	c.settle()
 	c.wantLossy(2)
+}
+
+func TestOnlyALaterRestartIDListsTheForkOfAReplicaThatHasMovedAway(t *testing.T) {
+	_, a, _, _ := armed(t, 0)
+	g := a.lists[0].group
+	g.log.head.Forked = true
+	for _, step := range []struct {
+		leader string
+		ids    []uint32
+		listed bool
+	}{
+		{"the first to answer", []uint32{1, 2}, false},
+		{"one from before the last Restart", []uint32{1}, false},
+		{"one of another history", []uint32{7}, false},
+		{"the same, after a further Restart", []uint32{7, 8}, true},
+	} {
+		if listed := g.historian.forkIsListed(&replicapb.Report{Lineage: step.ids}); listed != step.listed {
+			t.Fatalf("after the report of %s, that the fork is listed is %v", step.leader, listed)
+		}
+	}
 }
 
 // The watermark is the only evidence that the disk is old, so it must not be cleared before the log says so too.

@@ -39,12 +39,13 @@ func (hs *historian) reportFork() {
 }
 
 // forkIsListed is reportFork for a replica that has moved away, and so sends no Raft message. Its reports ask the leader for a Lossy
-// Restart, and it stays until the leader's show one.
+// Restart, and it stays until the leader's show one. Only such a Restart leaves a restart ID. But a leader that has been
+// replaced may answer too, so an ID counts only if it follows the one that the request named.
 func (hs *historian) forkIsListed(leader *replicapb.Report) bool {
 	vf, restartID := &hs.verifier, lastRestartID(leader.Lineage)
 	switch {
 	case !hs.log.head.Forked:
-	case vf.forkedSince == nil:
+	case vf.forkedSince == nil || !holdsRestartID(leader, *vf.forkedSince):
 		vf.forkedSince = &restartID
 	case *vf.forkedSince != restartID:
 		vf.forkedSince, hs.log.head.Forked = nil, false
