@@ -145,6 +145,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What the models found](findings/what-the-models-found.md): seven small models, and a mutant for each rule
 - [Bugs found by simulation](findings/bugs-found-by-simulation.md): each with its seed, and those not mended
 - [Doubts from reading](findings/doubts-from-reading.md): six suspicions about restarts and words, the bugs behind them, and two seeds that never recovered
+- [Loose ends of the lease](findings/loose-ends-lease.md): what no rule on foundings can know, a witness that restarts beside a dead region, and a doubt about restart IDs
 - [Bugs found on real processes](findings/bugs-found-by-fault-tests.md): and what the tests themselves got wrong
 - [Planted bugs](findings/planted-bugs.md): whether the tests can fail, and the nine that they first missed
 - [Loose ends of the gateway, of guards and of reads in a cut](findings/loose-ends-checks.md): what was known only by reading, and is no bug or cannot be mended

@@ -27,13 +27,36 @@ func TestOldDisksDoNotTakeASecondFoundingForTheFirst(t *testing.T) {
 	equal(c, "the last writer", c.writeThrough(40*time.Second, &epoch, later[0], c.nodes[west][0]), later[0])
 }
 
-// West cannot tell this from the story above, so it waits to be told that East's earlier directory is down.
+// The same with a witness, where only a survivor grants its own lease. The witness has heard of the move.
+func TestOldDisksDoNotTakeASecondFoundingForTheSurvivor(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover)
+	c.create("acme", east)
+	c.Run(5 * time.Second)
+	old := c.disks(west)
+	founders, later := c.drainFounders()
+	c.kill(west)
+	equal(c, "that East takes over", c.doAt(later[0], failover(west)).GetError() == nil, true)
+	c.Run(10 * time.Second)
+	c.foundBeside(founders, later)
+	for i, n := range c.nodes[west] {
+		n.disk = old[i]
+	}
+	c.startWestBeside(later)
+	var epoch uint64
+	equal(c, "the last writer", c.writeThrough(40*time.Second, &epoch, later[0], founders[0], c.nodes[west][0]), later[0])
+	equal(c, "that West tells of a second founding", c.nodes[west][0].core.Vitals().Standing.Stranger, true)
+}
+
+// West cannot tell this from the stories above, so it waits to be told that East's earlier directory is down.
 func TestARegionThatLostPowerReseedsOneThatLostItsDisksOnAWord(t *testing.T) {
-	for name, configure := range map[string]func(*core.Config){"two sites": twoSites, "a witness": manualFailover} {
+	for name, configure := range map[string]func(*core.Config){"two sites": twoSites, "a witness that has restarted": manualFailover} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, configure)
 			c.create("acme", east)
 			c.kill(west)
+			if c.witness != nil {
+				c.bootWitnessAgain() // or else it could say where East's directory was
+			}
 			c.restartWith(east, nil)
 			c.start(west)
 			c.Run(20 * time.Second)

@@ -226,7 +226,9 @@ func TestASurvivorTakesOverAgainTheShardsThatItHadSurrendered(t *testing.T) {
 	c.Run(2 * time.Second)
 	c.restartWith(east, old)
 	// West's directory must hear of East's restart before its shards take over. East's still gets no answer.
-	c.dropFrom(west, func(topic machine.Topic, body []byte) bool { return grantEnvelope(topic, body).GetRegionAnswer() != nil })
+	c.dropFrom(west, func(topic machine.Topic, body []byte) bool {
+		return grantEnvelope(topic, body).GetRegionAnswer() != nil
+	})
 	c.eventually("West has both tenants", func() bool {
 		return c.tenant(east, "acme").GetOwner() == west && c.tenant(east, "bolt").GetOwner() == west
 	})

@@ -9,15 +9,15 @@ A new incarnation replaces the named one by itself only if the seats show that t
 
 - After a power loss it has most of them.
 - On empty disks it has all of them, since one may have been exchanged unseen. It need not sit there: it is enough that each of those machines has joined it, and holds no other directory.
-- A directory that waits to be confirmed does not trust its own record for that, because its disks may be from before a move. It deals with a founding on empty disks only on `failover --confirm-down`.
+- A directory that waits to be confirmed does not trust its own record for that, because its disks may be from before a move. It also asks the witness for every seat that it has heard of. If there is none, or that has not been registered with both regions since it started, only `failover --confirm-down` lets a founding on empty disks in.
 
 Any other is a *stranger*. It waits until the named one has been taken over like any silent region, with the witness's vote or an operator's word. The witness reads which were replaced, and does not answer those.
 A shard takes over for a re-seed only once its directory names the peer shard's founding, the witness has read that, and the leases of earlier foundings have run out.
 
 The other region cannot tell a loss of disks from a move that it has not heard of, so the region that moves must keep its seats true (`lease/seats.go`):
 
-- It keeps the seats that the other region has recorded, and those that it has told of without an answer. A directory that could have a quorum without either grants itself no lease. The witness may still serve it.
-- It makes no such move by itself, nor to replace a dead machine. A drain makes one only while the witness renews the lease, and otherwise waits. A change of address cannot be held back.
+- It keeps the seats that the other region has recorded, those that it has told of without an answer, and those that the witness has noted. A directory that could have a quorum without any one of these sets grants itself no lease. The witness may still serve it.
+- It makes no move that the other region has not heard of, and that would cost it its lease, by itself, nor to replace a dead machine. A drain makes one only while the witness renews the lease, and otherwise waits. A change of address cannot be held back.
 
 **Tests.** `founding_test.go`, `second_founding_test.go`, `unseen_move_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
 
@@ -25,10 +25,10 @@ The other region cannot tell a loss of disks from a move that it has not heard o
 
 - A re-seed begins up to 4 s later if the region held a lease just before. It waits for the witness, if there is one, and for both directories.
 - A stranger waits 6 s and the named founding is then taken over, even with `manual-failover` if the stranger's disks are empty or it was itself replaced. Between two sites that needs `failover --confirm-down`.
-- If one region loses all its disks and the other restarts on unproved disks before they meet, an operator must give that word too. The simulator's operator gives it in that state alone.
+- If one region loses all its disks and the other restarts on unproved disks before they meet, with no witness that ran throughout, an operator must give that word too. The operators of the simulator and of the lease's random faults give it in that state alone.
 - A region that has moved its directory unseen and then lost power is a stranger. With `manual-failover`, between two sites, or if both regions lost power, it waits for `vouch region` or a failover.
 - Out of contact, a second dead machine of the directory is not replaced, and without a witness a second is not drained.
-- The lease record, a founding and the other region's answer have more fields.
+- The lease record, a founding and the answers have more fields.
 
 **What the rules do not cover.** [The arguments](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) say why: a false `vouch` for a second founding, and a whole second cluster, made of old or empty disks in both regions, that runs apart from the first East.
 

@@ -29,8 +29,13 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: trust the seats on disks that may be old",
-		[]edit{{"region/lease/founding.go", "return !k.confirmedDown()", "return false"}},
+		[]edit{{"region/lease/founding.go", "return !witnessed && !k.confirmedDown()", "return witnessed && false"}},
 		catcher{"internal/core", "TestOldDisksDoNotTakeASecondFoundingForTheFirst"},
+	},
+	{
+		"identity: take any answer of the witness for proof of the seats",
+		[]edit{{"region/lease/founding.go", "hasEmptied(k.answerer, k.witnessedSeats())", "len(k.witnessedSeats()) > 0"}},
+		catcher{"internal/core", "TestOldDisksDoNotTakeASecondFoundingForTheSurvivor"},
 	},
 	{
 		"identity: forget the seats that were told of without an answer",

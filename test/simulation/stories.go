@@ -328,6 +328,9 @@ func (r *run) confirmLostFoundings() {
 		if !slices.ContainsFunc(r.running(region), waits) || r.truth.disksLost[region.Other()] == 0 {
 			continue
 		}
+		if r.world.Run(5 * time.Second); !slices.ContainsFunc(r.running(region), waits) {
+			continue // the witness has told it the seats
+		}
 		if r.witness != nil {
 			r.kill(r.witness, true)
 			r.start(r.witness)

@@ -163,7 +163,7 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(standing.Vouched && !standing.RemoteDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
 	raise(standing.Overlapped, "%[1]s still held a lease after %[2]s had taken over, so both may have acknowledged writes to the same tenants; "+
-		"its clocks had stopped during a pause, or an operator's word was false. Its writes of that time are in the ledger; see `homeport stranded`", here, other)
+		"its clocks had stopped during a pause, or a `--confirm-down` or `vouch` was false. Its writes of that time are in the ledger; see `homeport stranded`", here, other)
 	raise(standing.WordHeldUp, "%s is taking over on an operator's word, and its directory's disks have yet to record that; do not vouch for %s", here, other)
 	raise(standing.WitnessUnsettled, "the settings of %s and %s have yet to agree on whether there is a witness, so a cut would stop both; "+
 		"give every node of both the same", here, other)

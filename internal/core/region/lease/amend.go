@@ -74,7 +74,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
 		k.confirm(c)
 		if k.movedUnseen() {
-			c.KnownSeats, c.ToldSeats = k.seats, nil
+			c.KnownSeats, c.ToldSeats, c.WitnessSeats = k.seats, nil, k.seats
 		}
 		// Only a survivor may do without the witness. Any other region would look dead to the witness and to
 		// the other region, which would take over while this one went on granting its own lease.
@@ -184,6 +184,9 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 		return &amendment{leaseRecord: c, what: "noted that the shards are in a later term"}
 	case w != nil && w.Replaces != nil && w.GetReplaces() == c.GetWitness():
 		c.Witness = w.GetStamp().GetBootId()
+		if len(w.GetSeats()) > 0 {
+			c.WitnessSeats = w.GetSeats()
+		}
 		return &amendment{leaseRecord: c, what: "registered a new boot of the witness"}
 	case k.registered() && w.GetAttempt() > c.GetAttempt():
 		c.Attempt = w.GetAttempt() + 1

@@ -164,14 +164,15 @@ func (k *keeper) isStranger() bool {
 		return true
 	}
 	if k.answerer.GetEmpty() && k.waiting() && k.leaseRecord.GetIncarnation() != 0 {
-		return !k.confirmedDown()
+		witnessed := displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && hasEmptied(k.answerer, k.witnessedSeats())
+		return !witnessed && !k.confirmedDown()
 	}
 	return !displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && k.answererWaits
 }
 
 // confirmedDown reports whether an operator has just said that the other region's earlier directory is down. It then grants itself
-// no lease when it returns (uptime.go). A directory that waits needs that word before it deals with a founding on empty disks,
-// since the seats that it has recorded may be old:
+// no lease when it returns (uptime.go). Unless the witness can tell it the seats, a directory that waits needs that word before it
+// deals with a founding on empty disks, since the seats that it has recorded may be old:
 //
 //  1. East moves its directory, and West records that. So East goes on granting its own lease.
 //  2. West comes back on disks from before the move, and cannot reach East's new machines.

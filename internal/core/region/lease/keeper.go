@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -153,7 +154,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	if !k.dealsWith(ask.GetFounding().GetIncarnation()) {
 		return &leasepb.RegionAnswer{
 			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(), Waiting: k.waiting(),
-			Disowns: true, KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
+			Disowns: true, KnownSeats: slices.Concat(k.leaseRecord.GetRemoteFounding().GetSeats(), k.witnessedSeats()),
 		}
 	}
 	// An asker that has missed a failover term would take the lease for the term it knows, and acknowledge

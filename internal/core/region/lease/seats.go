@@ -19,12 +19,25 @@ import (
 //
 // The link may fail after the other region has recorded a move, and before it has said so. So new seats go into the lease record
 // before they are told of, and count beside the known ones until the answer comes. No further seats are told of meanwhile.
+//
+// A region whose disks may be old cannot trust the seats that it has recorded, and asks the witness for all that that has heard of.
+// So a survivor also grants itself no lease if it could have a quorum without the seats that the witness has noted.
 
 // movedUnseen reports whether this directory could outlive a founding at the seats that the other region knows.
-func (k *keeper) movedUnseen() bool { return k.isUnseen(k.seats) }
+func (k *keeper) movedUnseen() bool {
+	return k.isUnseen(k.seats) || !k.twoSites() && hasQuorumBeyond(k.seats, k.leaseRecord.GetWitnessSeats())
+}
 
 func (k *keeper) isUnseen(seats []string) bool {
 	return hasQuorumBeyond(seats, k.leaseRecord.GetKnownSeats()) || hasQuorumBeyond(seats, k.leaseRecord.GetToldSeats())
+}
+
+// witnessedSeats returns all that the witness has heard the other region's directory to have, or nil if it cannot say.
+func (k *keeper) witnessedSeats() []string {
+	if !k.waiting() || k.config.Witness == "" || k.twoSites() {
+		return nil
+	}
+	return k.witness.GetOtherSeats()
 }
 
 // seatsToTell returns the seats that the other region is to record.
@@ -41,7 +54,9 @@ func (k *keeper) seatsToTell() []string {
 
 // amendSeats takes the next step of telling the other region of a move, and reports whether there was one.
 func (k *keeper) amendSeats(c *leasepb.LeaseRecord) bool {
-	switch {
+	switch noted := k.witness.GetSeats(); {
+	case k.registered() && len(noted) > 0 && !slices.Equal(noted, c.GetWitnessSeats()):
+		c.WitnessSeats = noted
 	case len(c.GetToldSeats()) > 0:
 		if !slices.Equal(k.echoedSeats, c.GetToldSeats()) {
 			return false
@@ -74,9 +89,13 @@ func hasQuorumBeyond(seats, known []string) bool {
 // so empty disks must be at all of them, though the new directory need not sit there.
 func displaces(f, named *leasepb.Founding) bool {
 	if f.GetEmpty() {
-		return len(named.GetSeats()) > 0 && countBeyond(named.GetSeats(), slices.Concat(f.GetSeats(), f.GetVacated())) == 0
+		return hasEmptied(f, named.GetSeats())
 	}
 	return 2*countBeyond(named.GetSeats(), f.GetSeats()) < len(named.GetSeats())
+}
+
+func hasEmptied(f *leasepb.Founding, seats []string) bool {
+	return len(seats) > 0 && countBeyond(seats, slices.Concat(f.GetSeats(), f.GetVacated())) == 0
 }
 
 func countBeyond(seats, others []string) int {

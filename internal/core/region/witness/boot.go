@@ -47,6 +47,21 @@ type side struct {
 	// disowns are the incarnations of the other region's directory that this one has replaced, as of so many replacements.
 	disowns      []uint64
 	replacements uint64
+	// seats are all that the region's directories have told this boot of, sorted. See lease/seats.go.
+	seats []string
+}
+
+// mostSeats bounds those.
+const mostSeats = 256
+
+// noteSeats returns the seats, if it has noted them.
+func (s *side) noteSeats(seats []string) []string {
+	all := slices.Compact(slices.Sorted(slices.Values(slices.Concat(s.seats, seats))))
+	if len(all) > mostSeats {
+		return nil
+	}
+	s.seats = all
+	return seats
 }
 
 func newBoot(random uint64) *boot { return &boot{id: random | 1} }
@@ -114,7 +129,10 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 			a.Replaces = s.replaces
 		}
 		a.Voted = s.voted // no late ask can release it now
-		a.Replacements = s.replacements
+		a.Replacements, a.Seats = s.replacements, s.noteSeats(ask.GetFounding().GetSeats())
+	}
+	if ask.GetWaiting() && l.active() {
+		a.OtherSeats = other.seats
 	}
 	s.backlog, a.OtherBacklog = ask.Backlog, other.backlog
 	a.FailoverTerm, a.Active, a.Attempt = l.failoverTerm, l.active(), s.attempt

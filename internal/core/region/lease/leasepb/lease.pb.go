@@ -263,7 +263,9 @@ type LeaseRecord struct {
 	// This directory's own seats, as the other region was last known to have recorded them. See seats.go.
 	KnownSeats []string `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
 	// The seats that it is telling the other region of, which may therefore have recorded them. Empty if they are the known ones.
-	ToldSeats     []string `protobuf:"bytes,55,rep,name=told_seats,json=toldSeats,proto3" json:"told_seats,omitempty"`
+	ToldSeats []string `protobuf:"bytes,55,rep,name=told_seats,json=toldSeats,proto3" json:"told_seats,omitempty"`
+	// The last of its seats that the witness was known to have heard of.
+	WitnessSeats  []string `protobuf:"bytes,56,rep,name=witness_seats,json=witnessSeats,proto3" json:"witness_seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *LeaseRecord) GetKnownSeats() []string {
 func (x *LeaseRecord) GetToldSeats() []string {
 	if x != nil {
 		return x.ToldSeats
+	}
+	return nil
+}
+
+func (x *LeaseRecord) GetWitnessSeats() []string {
+	if x != nil {
+		return x.WitnessSeats
 	}
 	return nil
 }
@@ -1166,7 +1175,10 @@ type WitnessAnswer struct {
 	// From the other region's latest ask.
 	OtherBacklog *uint64 `protobuf:"varint,30,opt,name=other_backlog,json=otherBacklog,proto3,oneof" json:"other_backlog,omitempty"`
 	// As in the latest of the asker's lease records that the witness has read. It tells of none unless it believes the ask.
-	Replacements  uint64 `protobuf:"varint,50,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	Replacements uint64 `protobuf:"varint,50,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	// The seats in the ask, if the witness has noted them. And, if it is active, all that it has noted of the other region.
+	Seats         []string `protobuf:"bytes,51,rep,name=seats,proto3" json:"seats,omitempty"`
+	OtherSeats    []string `protobuf:"bytes,52,rep,name=other_seats,json=otherSeats,proto3" json:"other_seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1283,6 +1295,20 @@ func (x *WitnessAnswer) GetReplacements() uint64 {
 		return x.Replacements
 	}
 	return 0
+}
+
+func (x *WitnessAnswer) GetSeats() []string {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+func (x *WitnessAnswer) GetOtherSeats() []string {
+	if x != nil {
+		return x.OtherSeats
+	}
+	return nil
 }
 
 type ShareAsk struct {
@@ -1689,7 +1715,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xcf\x05\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xf4\x05\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1712,7 +1738,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vknown_seats\x186 \x03(\tR\n" +
 	"knownSeats\x12\x1d\n" +
 	"\n" +
-	"told_seats\x187 \x03(\tR\ttoldSeats\"r\n" +
+	"told_seats\x187 \x03(\tR\ttoldSeats\x12#\n" +
+	"\rwitness_seats\x188 \x03(\tR\fwitnessSeats\"r\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
@@ -1771,7 +1798,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vknown_seats\x186 \x03(\tR\n" +
 	"knownSeats\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
-	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\"\xd4\x03\n" +
+	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\"\x8b\x04\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1784,7 +1811,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05quiet\x18\t \x01(\x03R\x05quiet\x12 \n" +
 	"\voutstanding\x18\v \x01(\x03R\voutstanding\x12(\n" +
 	"\rother_backlog\x18\x1e \x01(\x04H\x01R\fotherBacklog\x88\x01\x01\x12\"\n" +
-	"\freplacements\x182 \x01(\x04R\freplacementsB\v\n" +
+	"\freplacements\x182 \x01(\x04R\freplacements\x12\x14\n" +
+	"\x05seats\x183 \x03(\tR\x05seats\x12\x1f\n" +
+	"\vother_seats\x184 \x03(\tR\n" +
+	"otherSeatsB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlog\"\xae\x02\n" +
 	"\bShareAsk\x12+\n" +
