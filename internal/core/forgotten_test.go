@@ -298,6 +298,7 @@ func TestATenantThatBeganAtAHighEpochIsRaisedToo(t *testing.T) {
 	forgotten := c.takeOverUnseen()
 	c.restartWith(west, nil)
 	c.start(east)
+	c.confirmLostFounding(west)
 	c.demandHigherEpochs(east, forgotten)
 }
 
@@ -339,6 +340,7 @@ func TestATenantIsCreatedAboveOneOfItsNameThatWasForgottenWithATakeover(t *testi
 	forgotten := c.createAndWrite(west, "cogs")
 	c.restartWith(west, nil)
 	c.start(east)
+	c.confirmLostFounding(west)
 	c.converge()
 	equal(c, "that the epoch has risen", c.createAndWrite(east, "cogs") > forgotten, true)
 }

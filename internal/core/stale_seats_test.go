@@ -75,6 +75,13 @@ func TestARegionThatLostPowerReseedsOneThatLostItsDisksOnAWord(t *testing.T) {
 	}
 }
 
+// confirmLostFounding gives that word between two sites, once the other region asks for it.
+func (c *cluster) confirmLostFounding(lost pb.Region) {
+	c.Helper()
+	c.eventually("the second founding is told of", func() bool { return c.nodes[lost.Other()][0].core.Vitals().Standing.Stranger })
+	c.must(lost.Other(), confirmDown(lost))
+}
+
 // The new directory sits on the founders, and the old one did not. Its machines have joined the new one, so it has ended.
 func TestARegionThatHadMovedAndLosesEveryDiskIsReseededUnasked(t *testing.T) {
 	c := newClusterOf(t, 6, twoSites)
