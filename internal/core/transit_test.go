@@ -1,15 +1,17 @@
 package core_test
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func TestAMoveSentJustAfterACutChangesNothing(t *testing.T) {
@@ -62,9 +64,8 @@ func (n *node) hasMoved() (moved bool) {
 	return moved
 }
 
-// Both regions still reach the witness, which could say whether the move has happened.
+// Both regions still reach the witness, which passes the move on.
 func TestATenantThatACutCaughtInTransitGetsAWriter(t *testing.T) {
-	knownissue.Expect(t, 72, "neither region takes a write")
 	c, tenants := newShops(t, 1)
 	c.cutAsTenantsAreGivenUp(east, tenants...)
 	c.Run(time.Minute)
@@ -72,6 +73,48 @@ func TestATenantThatACutCaughtInTransitGetsAWriter(t *testing.T) {
 	if c.do(east, write.CloneVT()).GetCommit() == nil && c.do(west, write).GetCommit() == nil {
 		t.Error("a minute into the cut, neither region takes a write")
 	}
+}
+
+// The move is behind many writes. Nothing that follows the move crosses.
+func TestTheWitnessPassesOnTheLogUpToAMoveAndCannotReadOrChangeIt(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.Shards, config.MemoryBytes = 1, 64<<20 })
+	c.create("acme", east)
+	c.create("bolt", east)
+	c.dropFrom(east, func(topic machine.Topic, body []byte) bool { return topic == machine.TopicMirror })
+	for i := range 30 {
+		c.must(east, put("acme", fmt.Sprint("secret-", i), noise(i, 10<<10), ""))
+	}
+	o := c.begin(east, move(west, "acme"))
+	c.eventually("East gives acme up", func() bool { return c.tenant(east, "acme").GetOwner() == west })
+	c.sever()
+	c.must(east, put("bolt", "later", "1", ""))
+
+	parcels, spoil := 0, true
+	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+		if topic == machine.TopicParcel && from.Site == machine.Witness {
+			equal(c, "that the witness can read a key", bytes.Contains(body, []byte("secret-")), false)
+			if parcels++; spoil {
+				body[len(body)/2] ^= 1
+			}
+		}
+	}
+	c.Run(20 * time.Second)
+	equal(c, "that parcels were passed on", parcels > 0, true)
+	equal(c, "the tenants in transit, while those are changed", c.status(east).TenantsInTransit, 1)
+	c.expect(pb.Code_CODE_NOT_FOUND, west, get("acme", "secret-0", ""))
+
+	spoil = false
+	c.awaitOwner("acme", west)
+	c.must(west, get("acme", "secret-29", ""))
+	c.must(west, put("acme", "a", "1", ""))
+	c.expect(pb.Code_CODE_OWNER_UNREACHABLE, east, put("acme", "a", "2", ""))
+	c.expect(pb.Code_CODE_NOT_FOUND, west, get("bolt", "later", ""))
+	c.Run(time.Second)
+	equal(c, "the tenants in transit", c.status(east).TenantsInTransit, 0)
+	c.heal()
+	c.done(east, o, 1)
+	c.converge()
+	equal(c, "the writes in the ledger", len(c.ledger(east)), 0)
 }
 
 func TestTheStatusNamesTenantsThatACutCaughtInTransit(t *testing.T) {

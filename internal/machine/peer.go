@@ -65,6 +65,7 @@ const (
 	TopicRemotePage  Topic = 21 // the large answers to those
 	TopicRepair      Topic = 30 // values that a replica cannot read, from either region
 	TopicGap         Topic = 31 // entries that a replica's log has lost to damage
+	TopicParcel      Topic = 25 // sealed moves, which the witness passes on during a cut
 	TopicLeaseRaft   Topic = 24 // as TopicRaft, for the directory, on which the lease depends
 )
 
@@ -95,7 +96,7 @@ func (t Topic) Lane() Lane {
 		return LaneReads
 	case TopicRemotePage:
 		return LanePages
-	case TopicSnapshot, TopicSeed, TopicRemoteBody, TopicTopology, TopicRepair, TopicGap:
+	case TopicSnapshot, TopicSeed, TopicRemoteBody, TopicTopology, TopicRepair, TopicGap, TopicParcel:
 		return LaneBulk
 	default:
 		return LaneControl
@@ -107,6 +108,8 @@ func (t Topic) Allowed(from, to Site) bool {
 	switch t {
 	case TopicGrant:
 		return true
+	case TopicParcel:
+		return (from == Witness) != (to == Witness)
 	case TopicRepair:
 		return from != Witness && to != Witness
 	case TopicTopology, TopicMirror, TopicMirrorBeat, TopicRemoteWrite, TopicRemoteBody, TopicRemoteView, TopicRemoteRead, TopicRemotePage, TopicSeed:

@@ -1,11 +1,19 @@
 # 72. A cut leaves a tenant that is being moved with no writer
 
-Still open.
-
 **How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), a cut began while a move was on the link. Forty tenants had no writer until the heal. Nothing was lost, no answer was wrong, and the status named them.
 
-**Cause.** The old owner stops at the move's entry, and the new owner starts when that entry arrives. Between two sites no design avoids the gap. With a witness, which both regions still reach, one could: the witness would record either that the tenant arrived or that it was taken back.
+**Cause.** The old owner stops at the move's entry, and the new owner starts when that entry arrives. Between two sites no design avoids the gap. With a witness, both regions still have a way to reach each other, and it was not used.
 
-**Fix.** None has been tried. A heal or a failover [ends the wait](../../docs/runbooks/tenants-in-transit.md).
+**Fix.** Once its peer shard has been silent for 10 s, the old owner sends its log up to the move by way of the witness (`mirror/parcel.go`). The witness decides nothing and keeps nothing.
+Each parcel is a batch that the link itself might have delivered late, and the inbox judges it as any other, so no rule of ownership has changed. A receipt only tells the sender what to send next.
+Parcels are sealed with a key that the receiving node gave out over the link, so a witness still cannot read or forge a write.
 
-**Test.** `TestATenantThatACutCaughtInTransitGetsAWriter`, in `internal/core`, is expected to fail.
+**What was rejected.** The witness could record either that the tenant arrived or that it was taken back. But it may restart at any moment. It would then have to learn its own decision again from the shards, and every move would wait for it.
+And "arrived" is of no use without the entries before the move, which hold the tenant's last writes.
+
+**What still waits.** A parcel goes between the two leaders that last met. If either shard changes leader during the cut, which takes a second fault, the tenants wait for [a heal or a failover](../../docs/runbooks/tenants-in-transit.md), as they do between two sites.
+
+**Tests.** `TestATenantThatACutCaughtInTransitGetsAWriter` and `TestTheWitnessPassesOnTheLogUpToAMoveAndCannotReadOrChangeIt` in `internal/core`, and `TestTheWitnessFinishesAMoveThatACutCaught` in `test/faults`.
+`TestATimeoutNeverForcesAMove` demanded that the tenant have no writer beside a witness. It now makes the same demands of two sites.
+
+**Cost.** Sealed writes pass through the third site in that case. There is one more topic on the wire, and a hello carries a key.

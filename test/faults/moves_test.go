@@ -111,8 +111,17 @@ func (r *run) interruptedMove() {
 	r.status(east, "names tenants in transit", func(s *pb.StatusResponse) bool { return slices.Contains(s.TenantsInTransitNames, eastShop) })
 }
 
-func TestATimeoutNeverForcesAMove(t *testing.T) {
+func TestTheWitnessFinishesAMoveThatACutCaught(t *testing.T) {
 	r := start(t, local.Options{})
+	r.interruptedMove()
+	r.writesAll(west, eastShop)
+	r.refusedByAll(east, r.newWrite(eastShop))
+	r.finishUnharmed()
+	r.owner(east, eastShop, west, west)
+}
+
+func TestATimeoutNeverForcesAMove(t *testing.T) {
+	r := start(t, twoSites)
 	r.interruptedMove()
 	r.owner(east, eastShop, west, west)
 	outlastLease()

@@ -53,6 +53,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestRivalsWhoseDirectoriesCannotTalkDoNotTakeOverInTurn"},
 	},
 	{
+		"identity: pass on more of the log than leads up to a move",
+		[]edit{{"shard/mirror/parcel.go", "last+1-first)", "last+1000-first)"}},
+		catcher{"internal/core", "TestTheWitnessPassesOnTheLogUpToAMoveAndCannotReadOrChangeIt"},
+	},
+	{
 		"identity: re-seed while the last founding's lease may run",
 		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
 		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},

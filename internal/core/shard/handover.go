@@ -162,6 +162,16 @@ func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
 	return tenants, names[:min(len(names), limits.NamedTenants)]
 }
 
+// LastMove returns the offset of the last entry of this term that handed tenants over, or zero.
+func (s *Shard) LastMove() (offset uint64) {
+	for _, order := range s.state.Orders {
+		if order.GivenUp > 0 && order.Term == s.ShardState().Term {
+			offset = max(offset, order.Offset)
+		}
+	}
+	return offset
+}
+
 func (w *handoverWriter) plan(c *change, m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {
 	tenants := c.rowsOf(slices.Compact(slices.Sorted(slices.Values(m.Tenants)))...)
 	if m.Failback {

@@ -28,6 +28,7 @@ var topicNames = [...]string{
 	machine.TopicRemoteRead:  "far_read",
 	machine.TopicRemotePage:  "far_page",
 	machine.TopicLeaseRaft:   "lease_raft",
+	machine.TopicParcel:      "parcel",
 }
 
 // known folds the topics of later versions into one, to bound the labels.

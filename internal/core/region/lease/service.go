@@ -144,7 +144,7 @@ func (s *Service) probe() {
 		s.send(peer, ping)
 	}
 	// The witness hears only the directory's leader. If that has fallen silent in a cut, nothing else shows that the region runs.
-	witness := s.agreedSettings(&s.view).WitnessFor(s.config.Witness)
+	witness := s.WitnessAddress()
 	unrenewed := s.view.share.expires.Sub(now) < s.config.Length.lasts()/2 && s.rank() < callers
 	if witness == "" || !unrenewed && !s.holdsDirectory() {
 		s.witnessUnanswered = 0
@@ -152,6 +152,11 @@ func (s *Service) probe() {
 		s.witnessUnanswered++
 		s.send(machine.Peer{Site: machine.Witness, Address: witness}, ping)
 	}
+}
+
+// WitnessAddress returns where the witness is, or "" if the region has none. Call it on the loop.
+func (s *Service) WitnessAddress() string {
+	return s.agreedSettings(&s.view).WitnessFor(s.config.Witness)
 }
 
 func (s *Service) holdsDirectory() bool {

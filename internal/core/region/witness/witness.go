@@ -1,5 +1,5 @@
 // Package witness is the third opinion that tells a cut from a death. It holds no data, needs no
-// disk, and only ever answers: each directory's leader asks it for a lease a few times a second.
+// disk, and only answers or passes on: each directory's leader asks it for a lease a few times a second.
 //
 // Invariants:
 //
@@ -30,11 +30,18 @@ type Witness struct {
 func New(m machine.Machine) *Witness {
 	w := &Witness{m: m, boot: newBoot(m.Random())}
 	machine.Receive(m, machine.TopicGrant, w.receive)
+	machine.Receive(m, machine.TopicParcel, w.passOn)
 	return w
 }
 
 // Ready reports whether the witness can grant. It is safe from any goroutine.
 func (w *Witness) Ready() bool { return w.ready.Load() }
+
+// passOn forwards a parcel, which it can neither read nor forge, and keeps nothing of it.
+func (w *Witness) passOn(from machine.Sender, p *leasepb.Parcel) {
+	to := machine.Peer{Site: machine.Site(from.Site.Region().Other()), Address: p.GetAddress()}
+	w.m.Send(to, machine.TopicParcel, codec.Encode(&leasepb.Parcel{Address: from.Address, Sealed: p.GetSealed()}))
+}
 
 func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	region, ask := from.Site.Region(), e.GetAsk()

@@ -73,6 +73,7 @@ type Mirror struct {
 	draining       bool      // it waits for a turn of spare capacity
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant
+	parcelKey   []byte
 	bodies      bodies
 	forecast    forecast
 	remote      *call.Line[mirrorpb.RemoteWrite, mirrorpb.RemoteAnswer, *mirrorpb.RemoteWrite, *mirrorpb.RemoteAnswer]
@@ -92,6 +93,8 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 	mr.bodies = bodies{m: m, byID: map[uint64]storedBody{}, memory: quota.NewMemory(storedBodyBytes)}
 	mr.uploads = call.NewLine(m, machine.TopicRemoteBody, mr.bodies.store)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
+	mr.parcelKey = randomBytes(m, parcelKeyBytes)
+	machine.Receive(m, machine.TopicParcel, mr.receiveParcel)
 	m.Handle(machine.TopicMirror, mr.receive)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)
 	machine.Every(m, heartbeatPeriod, func() {
@@ -178,7 +181,7 @@ func (mr *Mirror) Report(sh *shard.Shard) *pb.ShardStatus {
 		report.MissingEvents = s.missing()
 		report.Settled, report.StrandedComplete = s.settled(), report.StrandedComplete && !s.mayLackItems()
 		if !s.flowing() {
-			report.TenantsInTransit, report.TenantsInTransitNames = sh.InTransit(s.delivered)
+			report.TenantsInTransit, report.TenantsInTransitNames = sh.InTransit(s.arrived())
 		}
 	}
 	return report

@@ -48,6 +48,7 @@ type stream struct {
 	standIns
 	lossSharing
 	stall
+	parcels
 }
 
 // posture is the part of a shard state whose change starts everything afresh.
@@ -83,6 +84,7 @@ func (s *stream) end() {
 func (s *stream) drop() {
 	s.dropHeld()
 	s.resetSender()
+	s.receipted = 0
 	s.closeSnapshot()
 }
 
@@ -147,6 +149,7 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	s.probeOutbox()
 	s.watchStall(standing.LinkUp)
 	s.watchFlights()
+	s.postMove()
 	s.feed()
 	s.mirror.lease.ShardAt(ownership.Term(s.shard.ShardState().Term).Number())
 	s.tend(standing)

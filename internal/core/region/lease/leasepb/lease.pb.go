@@ -1693,6 +1693,61 @@ func (x *Bulletin) GetOverlapped() bool {
 	return false
 }
 
+// Parcel goes from a node to one of the other region, by way of the witness. See mirror/parcel.go.
+type Parcel struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// On the way to the witness, the receiver's address. From there on, the sender's.
+	Address string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// Only the receiver can open it.
+	Sealed        []byte `protobuf:"bytes,2,opt,name=sealed,proto3" json:"sealed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Parcel) Reset() {
+	*x = Parcel{}
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parcel) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parcel) ProtoMessage() {}
+
+func (x *Parcel) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
+func (*Parcel) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Parcel) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Parcel) GetSealed() []byte {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
 var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
@@ -1859,7 +1914,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fmoved_unseen\x188 \x01(\bR\vmovedUnseen\x12\x1e\n" +
 	"\n" +
 	"overlapped\x189 \x01(\bR\n" +
-	"overlapped*s\n" +
+	"overlapped\":\n" +
+	"\x06Parcel\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +
 	"\vVoteRequest\x12\x15\n" +
 	"\x11VOTE_REQUEST_NONE\x10\x00\x12\x17\n" +
 	"\x13VOTE_REQUEST_SILENT\x10\x01\x12\x18\n" +
@@ -1879,7 +1937,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(VoteRequest)(0),       // 0: homeport.lease.VoteRequest
 	(*FailoverTerm)(nil),   // 1: homeport.lease.FailoverTerm
@@ -1895,10 +1953,11 @@ var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(*ShareAsk)(nil),       // 11: homeport.lease.ShareAsk
 	(*Share)(nil),          // 12: homeport.lease.Share
 	(*Bulletin)(nil),       // 13: homeport.lease.Bulletin
-	(homeportv1.Region)(0), // 14: homeport.v1.Region
+	(*Parcel)(nil),         // 14: homeport.lease.Parcel
+	(homeportv1.Region)(0), // 15: homeport.v1.Region
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
-	14, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
+	15, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
 	1,  // 1: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
 	5,  // 2: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
 	4,  // 3: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
@@ -1966,7 +2025,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_lease_proto_rawDesc), len(file_internal_core_region_lease_leasepb_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -218,7 +218,9 @@ type Hello struct {
 	// The sender has damage that would stop a snapshot.
 	CannotSeed bool `protobuf:"varint,60,opt,name=cannot_seed,json=cannotSeed,proto3" json:"cannot_seed,omitempty"`
 	// The incarnation of the directory that the sender follows, or zero if it has yet to hear from one.
-	Founding      uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
+	// Seals the parcels that are for the sender's node.
+	ParcelKey     []byte `protobuf:"bytes,72,opt,name=parcel_key,json=parcelKey,proto3" json:"parcel_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,108 @@ func (x *Hello) GetFounding() uint64 {
 	return 0
 }
 
+func (x *Hello) GetParcelKey() []byte {
+	if x != nil {
+		return x.ParcelKey
+	}
+	return nil
+}
+
+// ParcelContents is a batch that leads up to a move, or else the receipt for one.
+type ParcelContents struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Batch *shardpb.Batch         `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
+	// With a batch, as in Hello.
+	Founding  uint64 `protobuf:"fixed64,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	ParcelKey []byte `protobuf:"bytes,4,opt,name=parcel_key,json=parcelKey,proto3" json:"parcel_key,omitempty"`
+	// In a receipt, as in Beat.
+	Term             uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	InboxEnd         uint64 `protobuf:"varint,6,opt,name=inbox_end,json=inboxEnd,proto3" json:"inbox_end,omitempty"`
+	InboxIncarnation uint64 `protobuf:"fixed64,7,opt,name=inbox_incarnation,json=inboxIncarnation,proto3" json:"inbox_incarnation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ParcelContents) Reset() {
+	*x = ParcelContents{}
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParcelContents) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParcelContents) ProtoMessage() {}
+
+func (x *ParcelContents) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParcelContents.ProtoReflect.Descriptor instead.
+func (*ParcelContents) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ParcelContents) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ParcelContents) GetBatch() *shardpb.Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *ParcelContents) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
+func (x *ParcelContents) GetParcelKey() []byte {
+	if x != nil {
+		return x.ParcelKey
+	}
+	return nil
+}
+
+func (x *ParcelContents) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ParcelContents) GetInboxEnd() uint64 {
+	if x != nil {
+		return x.InboxEnd
+	}
+	return 0
+}
+
+func (x *ParcelContents) GetInboxIncarnation() uint64 {
+	if x != nil {
+		return x.InboxIncarnation
+	}
+	return 0
+}
+
 // Beat is a shard's heartbeat, acknowledgement and data.
 type Beat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -362,7 +466,7 @@ type Beat struct {
 
 func (x *Beat) Reset() {
 	*x = Beat{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +478,7 @@ func (x *Beat) String() string {
 func (*Beat) ProtoMessage() {}
 
 func (x *Beat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[3]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +491,7 @@ func (x *Beat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beat.ProtoReflect.Descriptor instead.
 func (*Beat) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Beat) GetShard() uint32 {
@@ -507,7 +611,7 @@ type LagProbe struct {
 
 func (x *LagProbe) Reset() {
 	*x = LagProbe{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +623,7 @@ func (x *LagProbe) String() string {
 func (*LagProbe) ProtoMessage() {}
 
 func (x *LagProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[4]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +636,7 @@ func (x *LagProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagProbe.ProtoReflect.Descriptor instead.
 func (*LagProbe) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LagProbe) GetIncarnation() uint64 {
@@ -565,7 +669,7 @@ type LagProbesQuestion struct {
 
 func (x *LagProbesQuestion) Reset() {
 	*x = LagProbesQuestion{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +681,7 @@ func (x *LagProbesQuestion) String() string {
 func (*LagProbesQuestion) ProtoMessage() {}
 
 func (x *LagProbesQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[5]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +694,7 @@ func (x *LagProbesQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagProbesQuestion.ProtoReflect.Descriptor instead.
 func (*LagProbesQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{6}
 }
 
 type LagProbesAnswer struct {
@@ -604,7 +708,7 @@ type LagProbesAnswer struct {
 
 func (x *LagProbesAnswer) Reset() {
 	*x = LagProbesAnswer{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +720,7 @@ func (x *LagProbesAnswer) String() string {
 func (*LagProbesAnswer) ProtoMessage() {}
 
 func (x *LagProbesAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[6]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +733,7 @@ func (x *LagProbesAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagProbesAnswer.ProtoReflect.Descriptor instead.
 func (*LagProbesAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LagProbesAnswer) GetClock() int64 {
@@ -658,7 +762,7 @@ type ShardLagProbes struct {
 
 func (x *ShardLagProbes) Reset() {
 	*x = ShardLagProbes{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +774,7 @@ func (x *ShardLagProbes) String() string {
 func (*ShardLagProbes) ProtoMessage() {}
 
 func (x *ShardLagProbes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[7]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +787,7 @@ func (x *ShardLagProbes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLagProbes.ProtoReflect.Descriptor instead.
 func (*ShardLagProbes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardLagProbes) GetShard() uint32 {
@@ -718,7 +822,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[8]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +834,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[8]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +847,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Gap) GetAttempt() uint64 {
@@ -778,7 +882,7 @@ type RemoteWrite struct {
 
 func (x *RemoteWrite) Reset() {
 	*x = RemoteWrite{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +894,7 @@ func (x *RemoteWrite) String() string {
 func (*RemoteWrite) ProtoMessage() {}
 
 func (x *RemoteWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[9]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +907,7 @@ func (x *RemoteWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoteWrite.ProtoReflect.Descriptor instead.
 func (*RemoteWrite) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RemoteWrite) GetRequest() *homeportv1.Request {
@@ -860,7 +964,7 @@ type RemoteBody struct {
 
 func (x *RemoteBody) Reset() {
 	*x = RemoteBody{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +976,7 @@ func (x *RemoteBody) String() string {
 func (*RemoteBody) ProtoMessage() {}
 
 func (x *RemoteBody) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[10]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +989,7 @@ func (x *RemoteBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoteBody.ProtoReflect.Descriptor instead.
 func (*RemoteBody) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RemoteBody) GetId() uint64 {
@@ -918,7 +1022,7 @@ type RemoteBodyAck struct {
 
 func (x *RemoteBodyAck) Reset() {
 	*x = RemoteBodyAck{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1034,7 @@ func (x *RemoteBodyAck) String() string {
 func (*RemoteBodyAck) ProtoMessage() {}
 
 func (x *RemoteBodyAck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[11]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1047,7 @@ func (x *RemoteBodyAck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoteBodyAck.ProtoReflect.Descriptor instead.
 func (*RemoteBodyAck) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RemoteBodyAck) GetStored() bool {
@@ -965,7 +1069,7 @@ type RemoteAnswer struct {
 
 func (x *RemoteAnswer) Reset() {
 	*x = RemoteAnswer{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1081,7 @@ func (x *RemoteAnswer) String() string {
 func (*RemoteAnswer) ProtoMessage() {}
 
 func (x *RemoteAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[12]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1094,7 @@ func (x *RemoteAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoteAnswer.ProtoReflect.Descriptor instead.
 func (*RemoteAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RemoteAnswer) GetResponse() *homeportv1.Response {
@@ -1023,7 +1127,7 @@ type SeedQuestion struct {
 
 func (x *SeedQuestion) Reset() {
 	*x = SeedQuestion{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[13]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1139,7 @@ func (x *SeedQuestion) String() string {
 func (*SeedQuestion) ProtoMessage() {}
 
 func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[13]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1152,7 @@ func (x *SeedQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedQuestion.ProtoReflect.Descriptor instead.
 func (*SeedQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SeedQuestion) GetShard() uint32 {
@@ -1096,7 +1200,7 @@ type SeedAnswer struct {
 
 func (x *SeedAnswer) Reset() {
 	*x = SeedAnswer{}
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[14]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1108,7 +1212,7 @@ func (x *SeedAnswer) String() string {
 func (*SeedAnswer) ProtoMessage() {}
 
 func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[14]
+	mi := &file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1121,7 +1225,7 @@ func (x *SeedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedAnswer.ProtoReflect.Descriptor instead.
 func (*SeedAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SeedAnswer) GetRefused() bool {
@@ -1160,7 +1264,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xad\x03\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xcc\x03\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x12?\n" +
@@ -1174,7 +1278,18 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x1f\n" +
 	"\vcannot_seed\x18< \x01(\bR\n" +
 	"cannotSeed\x12\x1a\n" +
-	"\bfounding\x18F \x01(\x06R\bfoundingJ\x04\bG\x10H\"\xd0\x03\n" +
+	"\bfounding\x18F \x01(\x06R\bfounding\x12\x1d\n" +
+	"\n" +
+	"parcel_key\x18H \x01(\fR\tparcelKeyJ\x04\bG\x10H\"\xec\x01\n" +
+	"\x0eParcelContents\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
+	"\x05batch\x18\x02 \x01(\v2\x15.homeport.shard.BatchR\x05batch\x12\x1a\n" +
+	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x1d\n" +
+	"\n" +
+	"parcel_key\x18\x04 \x01(\fR\tparcelKey\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tinbox_end\x18\x06 \x01(\x04R\binboxEnd\x12+\n" +
+	"\x11inbox_incarnation\x18\a \x01(\x06R\x10inboxIncarnation\"\xd0\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -1249,54 +1364,56 @@ func file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP() []byte 
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescData
 }
 
-var file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_core_shard_mirror_mirrorpb_mirror_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_goTypes = []any{
 	(*Envelope)(nil),             // 0: homeport.mirror.Envelope
 	(*Referral)(nil),             // 1: homeport.mirror.Referral
 	(*Hello)(nil),                // 2: homeport.mirror.Hello
-	(*Beat)(nil),                 // 3: homeport.mirror.Beat
-	(*LagProbe)(nil),             // 4: homeport.mirror.LagProbe
-	(*LagProbesQuestion)(nil),    // 5: homeport.mirror.LagProbesQuestion
-	(*LagProbesAnswer)(nil),      // 6: homeport.mirror.LagProbesAnswer
-	(*ShardLagProbes)(nil),       // 7: homeport.mirror.ShardLagProbes
-	(*Gap)(nil),                  // 8: homeport.mirror.Gap
-	(*RemoteWrite)(nil),          // 9: homeport.mirror.RemoteWrite
-	(*RemoteBody)(nil),           // 10: homeport.mirror.RemoteBody
-	(*RemoteBodyAck)(nil),        // 11: homeport.mirror.RemoteBodyAck
-	(*RemoteAnswer)(nil),         // 12: homeport.mirror.RemoteAnswer
-	(*SeedQuestion)(nil),         // 13: homeport.mirror.SeedQuestion
-	(*SeedAnswer)(nil),           // 14: homeport.mirror.SeedAnswer
-	(*ownership.ShardState)(nil), // 15: homeport.ownership.ShardState
-	(*shardpb.LossRecord)(nil),   // 16: homeport.shard.LossRecord
-	(*shardpb.Batch)(nil),        // 17: homeport.shard.Batch
-	(*homeportv1.Request)(nil),   // 18: homeport.v1.Request
-	(*homeportv1.Response)(nil),  // 19: homeport.v1.Response
-	(*shardpb.Salvage)(nil),      // 20: homeport.shard.Salvage
-	(*shardpb.Seed)(nil),         // 21: homeport.shard.Seed
+	(*ParcelContents)(nil),       // 3: homeport.mirror.ParcelContents
+	(*Beat)(nil),                 // 4: homeport.mirror.Beat
+	(*LagProbe)(nil),             // 5: homeport.mirror.LagProbe
+	(*LagProbesQuestion)(nil),    // 6: homeport.mirror.LagProbesQuestion
+	(*LagProbesAnswer)(nil),      // 7: homeport.mirror.LagProbesAnswer
+	(*ShardLagProbes)(nil),       // 8: homeport.mirror.ShardLagProbes
+	(*Gap)(nil),                  // 9: homeport.mirror.Gap
+	(*RemoteWrite)(nil),          // 10: homeport.mirror.RemoteWrite
+	(*RemoteBody)(nil),           // 11: homeport.mirror.RemoteBody
+	(*RemoteBodyAck)(nil),        // 12: homeport.mirror.RemoteBodyAck
+	(*RemoteAnswer)(nil),         // 13: homeport.mirror.RemoteAnswer
+	(*SeedQuestion)(nil),         // 14: homeport.mirror.SeedQuestion
+	(*SeedAnswer)(nil),           // 15: homeport.mirror.SeedAnswer
+	(*ownership.ShardState)(nil), // 16: homeport.ownership.ShardState
+	(*shardpb.LossRecord)(nil),   // 17: homeport.shard.LossRecord
+	(*shardpb.Batch)(nil),        // 18: homeport.shard.Batch
+	(*homeportv1.Request)(nil),   // 19: homeport.v1.Request
+	(*homeportv1.Response)(nil),  // 20: homeport.v1.Response
+	(*shardpb.Salvage)(nil),      // 21: homeport.shard.Salvage
+	(*shardpb.Seed)(nil),         // 22: homeport.shard.Seed
 }
 var file_internal_core_shard_mirror_mirrorpb_mirror_proto_depIdxs = []int32{
 	2,  // 0: homeport.mirror.Envelope.hellos:type_name -> homeport.mirror.Hello
-	3,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
+	4,  // 1: homeport.mirror.Envelope.beats:type_name -> homeport.mirror.Beat
 	1,  // 2: homeport.mirror.Envelope.referrals:type_name -> homeport.mirror.Referral
-	15, // 3: homeport.mirror.Hello.shard_state:type_name -> homeport.ownership.ShardState
-	4,  // 4: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
-	4,  // 5: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
-	16, // 6: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
-	17, // 7: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
-	8,  // 8: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
-	7,  // 9: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
-	4,  // 10: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
-	4,  // 11: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
-	18, // 12: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
-	18, // 13: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
-	19, // 14: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
-	20, // 15: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
-	21, // 16: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 3: homeport.mirror.Hello.shard_state:type_name -> homeport.ownership.ShardState
+	5,  // 4: homeport.mirror.Hello.delivered:type_name -> homeport.mirror.LagProbe
+	5,  // 5: homeport.mirror.Hello.received:type_name -> homeport.mirror.LagProbe
+	17, // 6: homeport.mirror.Hello.losses:type_name -> homeport.shard.LossRecord
+	18, // 7: homeport.mirror.ParcelContents.batch:type_name -> homeport.shard.Batch
+	18, // 8: homeport.mirror.Beat.batches:type_name -> homeport.shard.Batch
+	9,  // 9: homeport.mirror.Beat.gap:type_name -> homeport.mirror.Gap
+	8,  // 10: homeport.mirror.LagProbesAnswer.shards:type_name -> homeport.mirror.ShardLagProbes
+	5,  // 11: homeport.mirror.ShardLagProbes.received:type_name -> homeport.mirror.LagProbe
+	5,  // 12: homeport.mirror.ShardLagProbes.delivered:type_name -> homeport.mirror.LagProbe
+	19, // 13: homeport.mirror.RemoteWrite.request:type_name -> homeport.v1.Request
+	19, // 14: homeport.mirror.RemoteBody.request:type_name -> homeport.v1.Request
+	20, // 15: homeport.mirror.RemoteAnswer.response:type_name -> homeport.v1.Response
+	21, // 16: homeport.mirror.SeedQuestion.salvage:type_name -> homeport.shard.Salvage
+	22, // 17: homeport.mirror.SeedAnswer.piece:type_name -> homeport.shard.Seed
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_mirror_mirrorpb_mirror_proto_init() }
@@ -1310,7 +1427,7 @@ func file_internal_core_shard_mirror_mirrorpb_mirror_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc), len(file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
