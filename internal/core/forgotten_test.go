@@ -85,6 +85,9 @@ func TestNoEpochFallsThoughATakeoverIsForgotten(t *testing.T) {
 			c.restartWith(west, old)
 			c.heal()
 			c.start(east)
+			if old == nil {
+				c.confirmLostFounding(west)
+			}
 			c.demandHigherEpochs(east, forgotten)
 			c.converge()
 		})

@@ -41,7 +41,10 @@ func TestAWordThatWaitsForHungDisksIsDropped(t *testing.T) {
 	c := twoSitesWithATenantEach(t)
 	c.crash(west)
 	c.Run(2 * time.Second)
-	c.setSyncTime(east, diskHang)
+	for _, n := range c.nodes[east] {
+		n.machine.HangDisk() // a sync that only draws a long time may draw a short one
+		c.After(diskHang/2, n.machine.FreeDisk)
+	}
 	c.orderAndBringBack()
 	c.Run(diskHang)
 	equal(c, "the number of takeovers", len(c.takeovers(east)), 0)
