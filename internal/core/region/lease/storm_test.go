@@ -93,7 +93,7 @@ func (s *storm) confirmLostFoundings() {
 		if waits() && !s.run(5*time.Second, func() bool { return !waits() }) {
 			s.startWitness()
 			answered := false
-			s.leader(r).lease.TakeOver("ordered", lease.WitnessStoppedToo, func(*pb.Error) { answered = true })
+			s.leader(r).lease.TakeOver("ordered", lease.WitnessStoppedToo, time.Time{}, func(*pb.Error) { answered = true })
 			s.within(10*time.Second, "the operator has an answer", func() bool { return answered })
 		}
 	}
