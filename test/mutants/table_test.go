@@ -565,7 +565,7 @@ var mutants = []mutant{
 	},
 	{
 		"take over unconfirmed with no word for the disks",
-		[]edit{{"region/lease/unconfirmed.go", "case !k.disksVouched:", "case false:"}},
+		[]edit{{"region/lease/unconfirmed.go", "case !k.disksVouched &&", "case false &&"}, {"region/lease/amend.go", " && k.disksVouched", ""}},
 		catcher{"internal/core", "TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords"},
 	},
 	{
