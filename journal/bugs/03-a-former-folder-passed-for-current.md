@@ -20,15 +20,15 @@ An ID starts from the calendar. If that has gone back, and a voter that was left
 On one machine this is closed: a node that starts frees the memory that it left for any other folder (`TestANodeThatMovesLeavesNoMemoryWithItsFormerFolder`, in `internal/system/shm`).
 
 **On another machine** nothing can free that memory. In a cut, after a true `vouch disks` and a true `vouch region`, the two gave out an epoch and a `seq` again. They are, to the last byte, as after
-a restart of two processes beside a dead machine, so they cannot know. But they need not: they now act in both cases as if writes had been lost (`mayHaveSuccessor` in `replica/absent.go`). They go on with no operator,
+a restart of two processes beside a dead machine, so they cannot know. But they need not: they now act in both cases as if writes had been lost (`noSuccessor` in `replica/absent.go`). They go on with no operator,
 list a possible loss, and write only under an epoch bump. The earlier write goes to the ledger when its holder returns.
 
-That is needless if one of the two stayed up and was current less than 10 s ago, as when one process restarts beside a dead machine. To make that a proof, a shard that does without a voter takes no write until each of its disks has had its ID for those 10 s (`TooNew`).
+That is needless if one of the two stayed up and was current less than 6 s ago, as when one process restarts beside a dead machine. To make that a proof, a shard that does without a voter takes no write until each of its disks has had its ID for those 6 s (`TooNew`).
 The directory does not wait, since its region would be taken over meanwhile.
 `TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` shows both rules, and `model/successors.pml` has them.
 
-**What that costs.** While one machine of a shard is missing, a restart of both other processes, or of one that takes over 10 s, counts as a power loss of the shard: an alarm, an epoch bump, and in a cut a `vouch region`.
-They wait 3 s for the third and not one, so that nodes which are started together do not pay this. After `vouch disks` or `vouch-after`, writes begin no sooner than 10 s after a rebooted node has started. Reports have two new fields, `in_touch` and `new_for`.
+**What that costs.** While one machine of a shard is missing, a restart of both other processes, or of one that takes over 6 s, counts as a power loss of the shard: an alarm, an epoch bump, and in a cut a `vouch region`.
+They wait 3 s for the third and not one, so that nodes which are started together do not pay this. After `vouch disks` or `vouch-after`, writes begin no sooner than 6 s after a rebooted node has started. With 10 s, the audit found a region that had been vouched for too slow to go on. Reports have two new fields, `in_touch` and `new_for`.
 
 **What the word must cover.** The former *process* must have stopped. If it still runs, and reaches the absent voter, those two are a majority that never stopped. The two that are vouched for see the same as if both were dead,
 so no design can keep one pair from writing without stopping the other. The runbook and the command now say so.

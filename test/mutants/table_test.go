@@ -555,12 +555,12 @@ var mutants = []mutant{
 	},
 	{
 		"rule a loss out by the watermark of a machine that the node may have left",
-		[]edit{{"raft/replica/compare.go", " || !vf.compared && len(vf.unheard) > 0 && vf.mayHaveSuccessor(others)", ""}},
+		[]edit{{"raft/replica/compare.go", " || !vf.compared && len(vf.unheard) > 0 && !vf.noSuccessor", ""}},
 		catcher{"internal/core", "TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor"},
 	},
 	{
 		"let a new disk do without a voter that still counts itself in touch",
-		[]edit{{"raft/replica/namesake.go", "h.now + successorWait", "h.now"}},
+		[]edit{{"raft/replica/namesake.go", "h.m.Now().Add(successorWait)", "h.m.Now()"}},
 		catcher{"internal/core", "TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor"},
 	},
 	{

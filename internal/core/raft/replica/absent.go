@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // A replica that has restarted compares logs with every other voter, because a majority is not enough:
@@ -34,45 +35,45 @@ import (
 // that story out. It can if it was current less than successorWait ago, since a shard with a new disk takes no write for so long without that voter.
 
 // successorWait is longer than a process takes to restart, which beside a dead machine must not count as a possible loss.
-const successorWait = 10 * second
+// It is no longer than it takes to see that a rebooted node waits and to vouch for it, or the word would be slow to take effect.
+const successorWait = 6 * time.Second
 
 // inTouch reports whether the replica would know of any disk that has gone on under another voter's name.
 func (vf *verifier) inTouch() bool {
-	const drift = second / 4 // between two machines' clocks, over that time
+	const drift = successorWait / 50 // between two machines' clocks, over that time
 	last := vf.prover.lastCurrent
-	return vf.sound && last != 0 && vf.host.m.Now().Sub(last) < time.Duration(successorWait-drift)*tick
+	return vf.sound && last != 0 && vf.host.m.Now().Sub(last) < successorWait-drift
 }
 
 // newFor returns what is left of successorWait, unless every voter has been told of this disk.
-func (vf *verifier) newFor() ticks {
-	if h := vf.host; h.now < h.disks.newUntil && (!vf.compared || len(vf.unheard) > 0) {
-		return h.disks.newUntil - h.now
+func (vf *verifier) newFor() time.Duration {
+	if h := vf.host; !vf.compared || len(vf.unheard) > 0 {
+		return max(h.disks.newUntil.Sub(h.m.Now()), 0)
 	}
 	return 0
 }
 
-// hearNewFor takes that from another replica's report. No replica goes on with one whose report it has not had.
-func (vf *verifier) hearNewFor(node string, r *replicapb.Report) {
+// hearOfDisks takes both from another replica's report. No replica goes on with one whose report it has not had.
+func (vf *verifier) hearOfDisks(node string, r *replicapb.Report) {
+	vf.noSuccessor = vf.noSuccessor || r.InTouch && r.Echo == vf.nonce
 	if delete(vf.newUntil, node); r.NewFor == 0 {
 		return
 	}
 	if vf.newUntil == nil {
-		vf.newUntil = map[string]ticks{}
+		vf.newUntil = map[string]machine.Instant{}
 	}
-	vf.newUntil[node] = vf.host.now + ticks(min(r.NewFor, uint64(successorWait)))
+	vf.newUntil[node] = vf.host.m.Now().Add(time.Duration(min(r.NewFor, uint64(successorWait))))
 }
 
 // TooNew reports whether a voter is on a new disk, and a silent one may still count itself in touch. No write may be acknowledged meanwhile.
 func (g *Group) TooNew() bool {
 	vf, voters := &g.verifier, g.membership().GetVoters()
-	isNew := func(node string) bool { return g.host.now < vf.newUntil[node] }
+	isNew := func(node string) bool {
+		until, told := vf.newUntil[node]
+		return told && g.host.m.Now() < until
+	}
 	silent := func(node string) bool { return node != g.host.name && !g.host.Up(node) }
 	return (vf.newFor() > 0 || slices.ContainsFunc(voters, isNew)) && slices.ContainsFunc(voters, silent)
-}
-
-// mayHaveSuccessor reports whether none of the others can say that this node has not run elsewhere meanwhile.
-func (vf *verifier) mayHaveSuccessor(others []string) bool {
-	return !slices.ContainsFunc(others, func(node string) bool { return vf.answer(node).GetInTouch() })
 }
 
 // latecomersWait is how long even proved replicas wait for a silent voter. Without its report they could
@@ -121,7 +122,7 @@ func (vf *verifier) mayHaveLost(voters []string) bool {
 // canSpare reports whether the group needs no operator to go on without this voter.
 func (vf *verifier) canSpare(node string, voters []string) bool {
 	others, waited := without(voters, node), vf.host.now-vf.suspectSince
-	inTouch := vf.compared || !vf.mayHaveSuccessor(without(others, vf.host.name))
+	inTouch := vf.compared || vf.noSuccessor
 	if (waited >= lossyLatecomersWait || waited >= latecomersWait && inTouch) && len(vf.lacking(proved, others)) == 0 {
 		return true
 	}

@@ -90,7 +90,7 @@ func (h *Host) reportNoReplica(to *peer, question envelope) {
 
 func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 	vf.historian.followRecoveryGeneration(r.RecoveryGeneration)
-	vf.hearNewFor(from.name, r)
+	vf.hearOfDisks(from.name, r)
 	known := vf.reports[from.name]
 	if r.Echo == vf.nonce || known.GetEcho() != vf.nonce || known.GetNonce() != r.Nonce {
 		vf.reports[from.name] = r

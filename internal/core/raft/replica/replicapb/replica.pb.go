@@ -758,7 +758,7 @@ type Report struct {
 	Renamed bool `protobuf:"varint,35,opt,name=renamed,proto3" json:"renamed,omitempty"`
 	// It is sound, and was current too lately for two other voters to have gone on without it. See absent.go.
 	InTouch bool `protobuf:"varint,173,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
-	// For how many more ticks its disk is too new for its group to take writes without some voter.
+	// For how many more nanoseconds its disk is too new for its group to take writes without some voter.
 	NewFor uint64 `protobuf:"varint,174,opt,name=new_for,json=newFor,proto3" json:"new_for,omitempty"`
 	// It has values that it cannot read, or stand-ins, so a replica that the group has left is still needed.
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
