@@ -252,6 +252,7 @@ what that cost and which test shows it.
 - [93. An old torn write kept a shard waiting for a missing machine](bugs/93-an-old-tear-kept-a-shard-waiting.md)
 - [79. Rivals whose directories could not talk took over in turn without end](bugs/79-rivals-took-over-in-turn.md)
 - [80. Nobody was told that a region with stopped clocks had written too late](bugs/80-nobody-was-told-of-stopped-clocks.md)
+- [87. An export of the ledger dropped line breaks](bugs/87-an-export-dropped-line-breaks.md)
 
 ## Old words and new
 

@@ -27,6 +27,8 @@ func ofRegion(region pb.Region, message proto.Message) labelled {
 // encode gives a message the JSON that it has over HTTP.
 func encode(value any) []byte {
 	switch value := value.(type) {
+	case *pb.StrandedWrite:
+		return encodeItem(value)
 	case proto.Message:
 		return rest.JSON(value)
 	case labelled:
@@ -35,6 +37,24 @@ func encode(value any) []byte {
 	encoded, err := json.Marshal(value)
 	cobra.CheckErr(err)
 	return encoded
+}
+
+// encodeItem also gives, as a string, each document that a line of JSON cannot hold as it is: one with a line break, or with space around it.
+func encodeItem(item *pb.StrandedWrite) []byte {
+	var ops [][]byte
+	for _, op := range item.Ops {
+		encoded := bytes.TrimSuffix(rest.JSON(op), []byte("}"))
+		names := [...]string{"before_text", "value_text", "current_text"}
+		for i, document := range [...][]byte{op.Before, op.Value, op.Current} {
+			if bytes.ContainsAny(document, "\r\n") || len(bytes.TrimSpace(document)) < len(document) {
+				encoded = fmt.Appendf(encoded, ",%q:%s", names[i], encode(string(document)))
+			}
+		}
+		ops = append(ops, append(encoded, '}'))
+	}
+	bare := item.CloneVT()
+	bare.Ops = nil
+	return bytes.Replace(rest.JSON(bare), []byte(`"ops":[]`), fmt.Appendf(nil, `"ops":[%s]`, bytes.Join(ops, []byte(","))), 1)
 }
 
 func oneLine(document []byte) string {
