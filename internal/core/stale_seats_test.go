@@ -187,3 +187,26 @@ func TestACutDuringADrainStopsNoWrites(t *testing.T) {
 	c.heal()
 	c.eventually("the drains end", func() bool { return len(seats[0].core.Vitals().Replicas)+len(seats[1].core.Vitals().Replicas) == 0 })
 }
+
+// The first founding lost power, and so returns under another incarnation than the one that West replaced. It then takes the founders back.
+func TestAReplacedFoundingThatHasLostPowerRejoinsUnasked(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover)
+	c.create("acme", east)
+	founders, later := c.drainFounders()
+	all := c.nodes[east]
+	c.kill(east)
+	c.nodes[east] = founders
+	c.restartWith(east, nil)
+	c.awaitOwner("acme", west)
+	c.converge()
+	c.cut()
+	for _, n := range later {
+		c.startNode(east, n, n.disk)
+	}
+	c.nodes[east] = all
+	var epoch uint64
+	equal(c, "the last writer", c.writeThrough(15*time.Second, &epoch, later[0], c.nodes[west][0]), c.nodes[west][0])
+	c.heal()
+	c.Run(30 * time.Second)
+	c.converge()
+}

@@ -24,7 +24,7 @@ The other region cannot tell a loss of disks from a move that it has not heard o
 **Cost.** [The runbook](../../docs/runbooks/needs-a-human.md) has each wait and its end.
 
 - A re-seed begins up to 4 s later if the region held a lease just before. It waits for the witness, if there is one, and for both directories.
-- A stranger waits 6 s and the named founding is then taken over, even with `manual-failover` if the stranger's disks are empty or it was itself replaced. Between two sites that needs `failover --confirm-down`.
+- A stranger waits 6 s and the named founding is then taken over, even with `manual-failover` if the stranger's disks are empty or it was itself replaced. One that has lost power since is known by its seats. Between two sites that needs `failover --confirm-down`.
 - If one region loses all its disks and the other restarts on unproved disks before they meet, with no witness that ran throughout, an operator must give that word too. The operators of the simulator and of the lease's random faults give it in that state alone.
 - A region that has moved its directory unseen and then lost power is a stranger. With `manual-failover`, between two sites, or if both regions lost power, it waits for `vouch region` or a failover.
 - Out of contact, a second dead machine of the directory is not replaced, and without a witness a second is not drained.

@@ -134,6 +134,9 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 	case f != nil && now.Sub(k.answererAsked) < contactTimeout && k.mayReplace(now):
 		replaced := slices.DeleteFunc(c.GetReplacedFoundings(), func(incarnation uint64) bool { return incarnation == f.GetIncarnation() })
 		c.ReplacedFoundings = append(replaced[max(0, len(replaced)+1-rememberedFoundings):], c.GetRemoteFounding().GetIncarnation())
+		if !displaces(f, c.GetRemoteFounding()) {
+			c.Ousted = c.GetRemoteFounding()
+		}
 		c.RemoteFounding, c.PredecessorLingers = f, true
 		c.Replacements++
 		return &amendment{leaseRecord: c, what: "took a new incarnation of the other region's directory in place of the last"}
@@ -190,7 +193,8 @@ func (k *keeper) strangerAnswers(now machine.Instant) bool {
 // Where takeovers are manual that is so only for a stranger that is empty or was replaced, whose re-seed would take the tenants over in any case.
 // Any other may be the named one itself, which has moved during a cut and then lost power.
 func (k *keeper) mustMakeWay(now machine.Instant) bool {
-	needsReseed := k.answerer.GetEmpty() || slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation())
+	needsReseed := k.answerer.GetEmpty() || slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) ||
+		displaces(k.answerer, k.leaseRecord.GetOusted()) // which has lost power since, and so has another incarnation
 	if k.leaseRecord.GetSettings().GetManualFailover() && !needsReseed {
 		return false
 	}

@@ -265,7 +265,9 @@ type LeaseRecord struct {
 	// The seats that it is telling the other region of, which may therefore have recorded them. Empty if they are the known ones.
 	ToldSeats []string `protobuf:"bytes,55,rep,name=told_seats,json=toldSeats,proto3" json:"told_seats,omitempty"`
 	// The last of its seats that the witness was known to have heard of.
-	WitnessSeats  []string `protobuf:"bytes,56,rep,name=witness_seats,json=witnessSeats,proto3" json:"witness_seats,omitempty"`
+	WitnessSeats []string `protobuf:"bytes,56,rep,name=witness_seats,json=witnessSeats,proto3" json:"witness_seats,omitempty"`
+	// The last founding of the other region that had to make way for one on other machines.
+	Ousted        *Founding `protobuf:"bytes,57,opt,name=ousted,proto3" json:"ousted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *LeaseRecord) GetToldSeats() []string {
 func (x *LeaseRecord) GetWitnessSeats() []string {
 	if x != nil {
 		return x.WitnessSeats
+	}
+	return nil
+}
+
+func (x *LeaseRecord) GetOusted() *Founding {
+	if x != nil {
+		return x.Ousted
 	}
 	return nil
 }
@@ -1770,7 +1779,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xf4\x05\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xa6\x06\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1794,7 +1803,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"knownSeats\x12\x1d\n" +
 	"\n" +
 	"told_seats\x187 \x03(\tR\ttoldSeats\x12#\n" +
-	"\rwitness_seats\x188 \x03(\tR\fwitnessSeats\"r\n" +
+	"\rwitness_seats\x188 \x03(\tR\fwitnessSeats\x120\n" +
+	"\x06ousted\x189 \x01(\v2\x18.homeport.lease.FoundingR\x06ousted\"r\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
@@ -1962,43 +1972,44 @@ var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
 	5,  // 2: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
 	4,  // 3: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
 	3,  // 4: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
-	8,  // 5: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	9,  // 6: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	10, // 7: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	11, // 8: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	12, // 9: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	6,  // 10: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	6,  // 11: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	6,  // 12: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	6,  // 13: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 14: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 15: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	6,  // 16: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	3,  // 17: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
-	6,  // 18: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
-	6,  // 19: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 20: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	5,  // 21: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	3,  // 22: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
-	6,  // 23: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
-	4,  // 24: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
-	6,  // 25: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 26: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	6,  // 27: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	6,  // 28: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 29: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	4,  // 30: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
-	6,  // 31: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 32: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	13, // 33: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	4,  // 34: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
-	3,  // 35: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
-	3,  // 36: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	3,  // 5: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
+	8,  // 6: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	9,  // 7: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	10, // 8: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	11, // 9: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	12, // 10: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	6,  // 11: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	6,  // 12: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	6,  // 13: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	6,  // 14: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 15: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 16: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	6,  // 17: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	3,  // 18: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
+	6,  // 19: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
+	6,  // 20: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 21: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	5,  // 22: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	3,  // 23: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
+	6,  // 24: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
+	4,  // 25: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	6,  // 26: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 27: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	6,  // 28: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	6,  // 29: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 30: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	4,  // 31: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	6,  // 32: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 33: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	13, // 34: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	4,  // 35: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	3,  // 36: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
+	3,  // 37: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }
