@@ -93,6 +93,10 @@ func (c *Client) Send(spec Call) {
 	if commit := request.GetCommit(); commit != nil && commit.IdempotencyKey == "" && !spec.Once {
 		request = c.keyed(request)
 	}
+	if create := request.GetCreateTenant(); create != nil && create.IdempotencyKey == "" && !spec.Once {
+		request = request.CloneVT()
+		request.GetCreateTenant().IdempotencyKey = c.newKey()
+	}
 	now, timeout := time.Now(), cmp.Or(spec.Timeout, limits.SendTimeout)
 	if spec.Request.TimeoutMs != 0 {
 		timeout = min(timeout, time.Duration(spec.Request.TimeoutMs)*time.Millisecond)
@@ -133,12 +137,14 @@ func (c *Client) Send(spec Call) {
 	}
 }
 
+func (c *cluster) newKey() string { return c.keyPrefix + strconv.FormatUint(c.keys.Add(1), 36) }
+
 // keyed returns a commit with an idempotency key that no other has.
 func (c *cluster) keyed(request *pb.Request) *pb.Request {
 	commit := request.GetCommit()
 	return &pb.Request{Far: request.Far, Bearer: request.Bearer, Body: &pb.Request_Commit{Commit: &pb.CommitRequest{
 		Tenant: commit.Tenant, Ops: commit.Ops, Epoch: commit.Epoch, Both: commit.Both,
-		IdempotencyKey: c.keyPrefix + strconv.FormatUint(c.keys.Add(1), 36),
+		IdempotencyKey: c.newKey(),
 	}}}
 }
 

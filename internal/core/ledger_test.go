@@ -24,7 +24,7 @@ func (c *cluster) strandTenant() (name string) {
 		name = fmt.Sprint("new-", i)
 	}
 	c.create("acme", east)
-	c.strand("acme", creation(name, east), put(name, "a", "1", ""), put(name, "a", "2", ""), put(name, "b", "1", ""))
+	c.strand("acme", creationUnder("sign-up", name, east), put(name, "a", "1", ""), put(name, "a", "2", ""), put(name, "b", "1", ""))
 	c.eventually("every shard is taken over", func() bool { return c.status(west).Shards[0].Term == 2 })
 	return name
 }
@@ -75,7 +75,7 @@ func TestAProgramThatKnowsOnlyOfWritesCanReplayAStrandedTenant(t *testing.T) {
 
 	refusal := c.expect(pb.Code_CODE_TENANT_NOT_FOUND, east, resolve(writes[0].Id, false)).GetError()
 	equal(c, "the refusal names the creation", strings.Contains(refusal.Detail, creations[0].Id), true)
-	c.must(west, creation(name, east))
+	c.must(west, creationUnder("sign-up", name, east))
 	c.converge()
 	for _, w := range writes {
 		c.must(east, resolve(w.Id, false))
@@ -104,7 +104,7 @@ func TestAStrandedTenantsNameIsCreatedAgain(t *testing.T) {
 			c := newCluster(t)
 			name := c.strandTenant()
 			c.around(when, func() {
-				c.must(west, creation(name, home))
+				c.must(west, creationUnder("sign-up", name, home))
 				c.must(west, put(name, "b", "", ""))
 			})
 			return c, name

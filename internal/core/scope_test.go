@@ -6,19 +6,28 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
+
+func tenantCredential(holder, tenant string) *pb.Request {
+	hash := sha256.Sum256([]byte(holder))
+	return &pb.Request{Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{
+		Credential: &pb.Credential{Name: holder, Role: "tenant", Tenant: tenant, SecretHash: hash[:]},
+	}}}
+}
+
+func creationUnder(key, tenant string, home pb.Region) *pb.Request {
+	request := creation(tenant, home)
+	request.GetCreateTenant().IdempotencyKey = key
+	return request
+}
 
 // tokenOf makes a tenant's own credential, and returns what gives requests its scope, as a node does on admitting them.
 func (c *cluster) tokenOf(region pb.Region, holder, tenant string) func(*pb.Request) *pb.Request {
-	hash := sha256.Sum256([]byte(holder))
-	c.must(region, &pb.Request{Body: &pb.Request_PutCredential{PutCredential: &pb.PutCredentialRequest{
-		Credential: &pb.Credential{Name: holder, Role: "tenant", Tenant: tenant, SecretHash: hash[:]},
-	}}})
+	c.must(region, tenantCredential(holder, tenant))
 	scope := &pb.TenantScope{}
 	for _, made := range c.must(region, &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}}).GetListCredentials().Items {
 		if made.Name == holder {
-			scope.FirstHome = made.TenantFirstHome
+			scope.FirstHome, scope.Creation = made.TenantFirstHome, made.TenantCreation
 		}
 	}
 	return func(request *pb.Request) *pb.Request {
@@ -33,29 +42,30 @@ func TestANameThatIsCreatedAgainMixesNoTwoClients(t *testing.T) {
 	listing := func() *pb.Request {
 		return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: name, Kind: pb.KindAny}}}
 	}
-	story := func(t *testing.T, home pb.Region) (c *cluster, alice, bob func(*pb.Request) *pb.Request) {
+	story := func(t *testing.T, again *pb.Request) (c *cluster, alice, bob func(*pb.Request) *pb.Request) {
 		c = newCluster(t, withOneLog)
 		c.create("acme", east)
 		c.cut()
-		c.must(east, creation(name, east))
+		c.must(east, creationUnder("alice", name, east))
 		alice = c.tokenOf(east, "alice", name)
 		c.must(east, alice(put(name, "bank", `"alice"`, "")))
 		c.kill(east)
 		c.awaitOwner("acme", west)
-		c.must(west, creation(name, home))
+		c.must(west, again)
 		bob = c.tokenOf(west, "bob", name)
 		c.must(west, bob(put(name, "bank", `"bob"`, "")))
 		c.bringBack(east)
 		return c, alice, bob
 	}
-	t.Run("with the same home, which is a retry", func(t *testing.T) {
-		c, alice, _ := story(t, east)
+	t.Run("with the same home and key, which is a retry", func(t *testing.T) {
+		c, alice, _ := story(t, creationUnder("alice", name, east))
 		c.must(east, alice(put(name, "a", "1", "")))
 		equal(c, "the items that Alice sees", len(c.must(west, alice(listing())).GetListStranded().Items), 2)
 	})
-	t.Run("with another home", func(t *testing.T) {
-		c, alice, bob := story(t, west)
+	keptApart := func(t *testing.T, again *pb.Request) {
+		c, alice, bob := story(t, again)
 		items := c.ledger(west)
+		c.expect(pb.Code_CODE_PRECONDITION_FAILED, west, force(items[1].Id))
 		for _, region := range []pb.Region{east, west} {
 			for _, request := range []*pb.Request{get(name, "bank", ""), put(name, "bank", "0", ""), listing(), force(items[0].Id)} {
 				c.expect(pb.Code_CODE_FORBIDDEN, region, alice(request))
@@ -70,30 +80,28 @@ func TestANameThatIsCreatedAgainMixesNoTwoClients(t *testing.T) {
 		}
 		c.Run(time.Minute) // The tenant's watch ends.
 		equal(c, "the closed items that Bob sees", len(c.must(west, bob(listing())).GetListStranded().Items), 0)
-	})
+	}
+	t.Run("with another home", func(t *testing.T) { keptApart(t, creationUnder("alice", name, west)) })
+	t.Run("with another key", func(t *testing.T) { keptApart(t, creationUnder("bob", name, east)) })
+	t.Run("with no key", func(t *testing.T) { keptApart(t, creation(name, east)) })
 	t.Run("and an operator says that the two are one", func(t *testing.T) {
-		c, _, bob := story(t, west)
+		c, _, bob := story(t, creation(name, west))
 		c.must(west, force(c.ledger(west)[0].Id))
 		equal(c, "the items that Bob sees", len(c.must(west, bob(listing())).GetListStranded().Items), 2)
 	})
 }
 
-// readsANamesake has Alice sign up in East and Bob, after a takeover, under the same name in West. Both are told that they created the tenant.
-func readsANamesake(t *testing.T, bobsHome pb.Region, tokenFirst bool) {
+// Alice signs up in East and Bob, after a takeover, under the same name in West. Both are told that they created the tenant.
+func TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed(t *testing.T) {
 	const name = "shop"
 	c := newCluster(t, withOneLog)
 	c.create("acme", east)
 	c.cut()
-	var alice func(*pb.Request) *pb.Request
-	if tokenFirst {
-		alice = c.tokenOf(east, "alice", name)
-	}
-	if c.must(east, creation(name, east)); !tokenFirst {
-		alice = c.tokenOf(east, "alice", name)
-	}
+	c.must(east, creation(name, east))
+	alice := c.tokenOf(east, "alice", name)
 	c.kill(east)
 	c.awaitOwner("acme", west)
-	equal(c, "that Bob is told that the name was free", c.must(west, creation(name, bobsHome)).GetCreateTenant().Created, true)
+	equal(c, "that Bob is told that the name was free", c.must(west, creation(name, east)).GetCreateTenant().Created, true)
 	c.must(west, c.tokenOf(west, "bob", name)(put(name, "bank", `"bob"`, "")))
 	c.bringBack(east)
 	if got := c.do(east, alice(get(name, "bank", ""))).GetGet().GetValue(); got != nil {
@@ -101,12 +109,27 @@ func readsANamesake(t *testing.T, bobsHome pb.Region, tokenFirst bool) {
 	}
 }
 
-func TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed(t *testing.T) {
-	knownissue.Expect(t, 64, `Alice's token reads "bob"`)
-	readsANamesake(t, east, false)
+func TestATokenThatIsOlderThanItsTenantIsNoGoodForAnotherOfThatName(t *testing.T) {
+	c := newCluster(t, withOneLog)
+	c.expect(pb.Code_CODE_TENANT_NOT_FOUND, east, tenantCredential("alice", "shop"))
+	c.create("shop", east)
+	c.must(east, put("shop", "bank", `"bob"`, ""))
+	for _, request := range []*pb.Request{get("shop", "bank", ""), put("shop", "bank", "0", "")} {
+		request.Scope = &pb.TenantScope{} // An earlier release made such tokens.
+		c.expect(pb.Code_CODE_FORBIDDEN, east, request)
+	}
 }
 
-func TestATokenThatIsOlderThanItsTenantIsNoGoodForAnotherOfThatName(t *testing.T) {
-	knownissue.Expect(t, 64, `Alice's token reads "bob"`)
-	readsANamesake(t, west, true)
+func TestATokenOutlivesTheReplayOfItsTenantsCreation(t *testing.T) {
+	c := newCluster(t, withOneLog)
+	c.create("acme", east)
+	c.cut()
+	c.must(east, creation("shop", east))
+	alice := c.tokenOf(east, "alice", "shop")
+	c.must(east, alice(put("shop", "bank", `"alice"`, "")))
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.bringBack(east)
+	equal(c, "what was refused", c.replayAll(west), "")
+	equal(c, "the record", string(c.must(west, alice(get("shop", "bank", ""))).GetGet().Value), `"alice"`)
 }

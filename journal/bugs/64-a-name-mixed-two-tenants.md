@@ -1,22 +1,23 @@
 # 64. A name that was created again mixed two clients
 
-Still open, if both creations have one home, or if the token is older than its tenant.
-
 **How it showed.** In a cut, Alice signed up as `acme` in East. A takeover undid that, and Bob signed up under the same name in West. After the heal Alice's token read Bob's records, and Bob's listed Alice's stranded documents.
 
 **The cause.** Tokens and items of the ledger went by the tenant's name alone.
 
-**The fix.** The API already tells two tenants of one name apart by the home that each was created with. A tenant's secret now records that home when it is made, the node attaches it to each request, and the shard refuses it for a tenant with another
-(`shard/scope.go`). Commits and decisions are judged in the order of the Raft log. No tenant's token sees or decides the items of a stranded creation with another home, open or closed, unless an operator has forced that creation.
+**The fix.** A tenant is known by the request that created it: its home, and a hash of its idempotency key (`shard/scope.go`). The Go client, or else the first node, gives a creation that has no key one of its own.
+So only a retry under the same key, or a replay, makes the same tenant again.
 
-We did not tie a secret to the creation itself. A client that repeats its creation after a takeover, as it should, would then lose its token.
+- A tenant's secret records that identity when it is made, the node attaches it to each request, and the shard refuses it for any other tenant. Commits and decisions are judged in the order of the Raft log.
+- A secret for a name that has no tenant is refused, since nothing tells whose tenant will get the name.
+- The stranded writes of one tenant are not replayed into another, and the other's tokens neither see nor decide them, open or closed, unless an operator has forced the stranded creation.
 
-**What is open.** Two different clients who create one name with the same home are one tenant to Homeport, which cannot tell the second from a retry. A secret that was made before its tenant existed in that region, or before this fix, is tied to nothing.
-`TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed` and `TestATokenThatIsOlderThanItsTenantIsNoGoodForAnotherOfThatName` show these, and are expected to fail.
+**An attempt that fell short.** At first the home alone told two tenants apart, so that a creation could be retried without a key. Two clients who chose the same home were then still one tenant.
 
-**The test.** `TestANameThatIsCreatedAgainMixesNoTwoClients`.
+**The tests.** Those of `internal/core/scope_test.go`.
 
-**What it cost.** A tenant's secret can be made or rotated only while its shard can be read; revoking needs only the directory. A request of a tenant's token carries a few more bytes between nodes, and a read looks at the cached row once more.
+**What it cost.** A client that repeats an undone creation without its key gets another tenant: it needs a new secret, and its stranded writes wait for an operator to force the creation.
+A tenant's secret can be made or rotated only once the region has the tenant, and while its shard can be read; revoking needs only the directory. A tenant's row, and each request of a tenant's token between nodes, is about ten bytes longer.
+Tenants and secrets from before the fix have no such hash. Such a secret is good only for such a tenant.
 
 **A bug that the fix caused.** A gateway set a request's scope as a node does, and sent it on. The node took that for a second body, and refused the request before it had read its id, so the gateway never
 had an answer. Every read with a tenant's own token through a gateway was `unavailable` after 10 s. A gateway now sends no scope, and that refusal has the id.

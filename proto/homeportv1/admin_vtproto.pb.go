@@ -1001,6 +1001,7 @@ func (m *Credential) CloneVT() *Credential {
 	r.Revoked = m.Revoked
 	r.CreatedUnixMs = m.CreatedUnixMs
 	r.TenantFirstHome = m.TenantFirstHome
+	r.TenantCreation = m.TenantCreation
 	if rhs := m.SecretHash; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4040,6 +4041,14 @@ func (m *Credential) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.TenantCreation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TenantCreation))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.CreatedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreatedUnixMs))
 		i--
@@ -5606,6 +5615,9 @@ func (m *Credential) SizeVT() (n int) {
 	}
 	if m.CreatedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreatedUnixMs))
+	}
+	if m.TenantCreation != 0 {
+		n += 10
 	}
 	if m.TenantFirstHome != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TenantFirstHome))
@@ -12924,6 +12936,16 @@ func (m *Credential) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantCreation", wireType)
+			}
+			m.TenantCreation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TenantCreation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TenantFirstHome", wireType)
@@ -21147,6 +21169,16 @@ func (m *Credential) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TenantCreation", wireType)
+			}
+			m.TenantCreation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TenantCreation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TenantFirstHome", wireType)

@@ -309,8 +309,10 @@ type Tenant struct {
 	// The quota in force: its own, or else the answering node's default. Unset if there is neither.
 	MaxBytes *uint64 `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	Shard    uint32  `protobuf:"varint,10,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The home that it was created with. It tells the tenant from another of its name that a takeover has undone.
-	FirstHome     Region `protobuf:"varint,120,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	// The home that it was created with.
+	FirstHome Region `protobuf:"varint,120,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	// Tells the tenant from another of its name that a takeover has undone. Zero if it is older than this field.
+	Creation      uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -420,6 +422,13 @@ func (x *Tenant) GetFirstHome() Region {
 		return x.FirstHome
 	}
 	return Region_REGION_UNSPECIFIED
+}
+
+func (x *Tenant) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
+	}
+	return 0
 }
 
 // SetQuotaRequest is answered with the Tenant.
@@ -560,9 +569,11 @@ type CreateTenantRequest struct {
 	Home   Region                 `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
 	// If the tenant is new, its first epoch is above this one. A restore uses it, so that no epoch
 	// that clients knew in the old cluster is valid in the new. It may be at most 2^63.
-	AfterEpoch    uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AfterEpoch uint64 `protobuf:"varint,3,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	// If a takeover undoes the creation, only a repeat with the same key and home gives the same tenant again.
+	IdempotencyKey string `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CreateTenantRequest) Reset() {
@@ -614,6 +625,13 @@ func (x *CreateTenantRequest) GetAfterEpoch() uint64 {
 		return x.AfterEpoch
 	}
 	return 0
+}
+
+func (x *CreateTenantRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type CreateTenantResponse struct {
@@ -1861,7 +1879,7 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05token\x18\x06 \x01(\tR\x05token\x12\x10\n" +
 	"\x03seq\x18\a \x01(\x04R\x03seq\x12 \n" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x19\n" +
-	"\blink_cut\x18\t \x01(\bR\alinkCut\"\xf6\x02\n" +
+	"\blink_cut\x18\t \x01(\bR\alinkCut\"\x93\x03\n" +
 	"\x06Tenant\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -1875,7 +1893,8 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05shard\x18\n" +
 	" \x01(\rR\x05shard\x122\n" +
 	"\n" +
-	"first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHomeB\f\n" +
+	"first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
+	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreationB\f\n" +
 	"\n" +
 	"_max_bytes\"Y\n" +
 	"\x0fSetQuotaRequest\x12\x16\n" +
@@ -1888,12 +1907,13 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x05owner\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x05owner\x12\x1b\n" +
 	"\tafter_seq\x18\x03 \x01(\x04R\bafterSeq\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x17\n" +
-	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"w\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"\xa0\x01\n" +
 	"\x13CreateTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
-	"afterEpoch\"]\n" +
+	"afterEpoch\x12'\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"]\n" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\"q\n" +

@@ -604,6 +604,7 @@ func (m *TenantScope) CloneVT() *TenantScope {
 	}
 	r := new(TenantScope)
 	r.FirstHome = m.FirstHome
+	r.Creation = m.Creation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2290,6 +2291,12 @@ func (m *TenantScope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Creation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Creation))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.FirstHome != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstHome))
 		i--
@@ -3148,6 +3155,9 @@ func (m *TenantScope) SizeVT() (n int) {
 	_ = l
 	if m.FirstHome != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstHome))
+	}
+	if m.Creation != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5945,6 +5955,16 @@ func (m *TenantScope) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8763,6 +8783,16 @@ func (m *TenantScope) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

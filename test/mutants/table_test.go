@@ -1186,6 +1186,11 @@ var mutants = []mutant{
 		catcher{"internal/core/region/directory", "TestTheLevelRisesOnlyOnAnOrderAndWhenEveryMemberKnowsIt"},
 	},
 	{
+		"take two creations with one home for one tenant",
+		[]edit{{"shard/scope.go", "binary.LittleEndian.Uint64(h[:]) | 1", "binary.LittleEndian.Uint64(h[:])&0 | 1"}},
+		catcher{"internal/core", "TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed"},
+	},
+	{
 		"use a feature level before every member has recorded it",
 		[]edit{{"region/directory/level.go", "max(l.inUse, lowest(members, (*member).GetRecordedLevel))", "l.required"}},
 		catcher{"internal/core/region/directory", "TestALevelIsNotUsedUntilEveryMemberHasRecordedIt"},

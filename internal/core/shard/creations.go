@@ -11,9 +11,8 @@ import (
 // A stranded creation of a tenant is an item of the ledger with seq zero, so it comes before the
 // tenant's stranded writes, and a replay in order brings back the tenant and then its records.
 //
-// The name may have been created again meanwhile. To the API, a creation with the same home is a repeat
-// and one with another home is a conflict, and the ledger judges alike. A repeat supersedes the item,
-// and the stranded writes are judged record by record. A tenant with another home may be somebody
+// The name may have been created again meanwhile. A retry, which has the same identity (scope.go), supersedes
+// the item, and the stranded writes are judged record by record. Any other tenant may be somebody
 // else's, so none of the stranded writes goes into it until an operator has forced the creation.
 
 func isCreation(item *shardpb.Item) bool { return item.Write.Kind == shardpb.Kind_KIND_CREATION }
@@ -24,7 +23,7 @@ func judgeCreation(item *shardpb.Item, tenant *row) verdict {
 	switch {
 	case !tenant.exists():
 		return verdict{}
-	case tenant.firstHome == homeOf(item):
+	case tenant.identity() == identityOf(item.Write):
 		return verdict{made: true}
 	default:
 		return verdict{conflict: conflictTenant}
@@ -55,7 +54,7 @@ func (s *source) unmadeCreation(write *shardpb.Item, watch *shardpb.Watch) *shar
 	return nil
 }
 
-// mayBeAnothersTenant reports whether a write's tenant was undone, and its name now belongs to one with another home.
+// mayBeAnothersTenant reports whether a write's tenant was undone, and its name now belongs to another.
 func (s *source) mayBeAnothersTenant(write *shardpb.Item, tenant *row) bool {
 	creation := s.unmadeCreation(s.original(write), s.watchOf(write.Write.Tenant))
 	return creation != nil && judgeCreation(creation, tenant).conflict == conflictTenant
@@ -65,7 +64,7 @@ func (s *source) mayBeAnothersTenant(write *shardpb.Item, tenant *row) bool {
 // a caller that lists only writes has never seen it.
 func (s *source) errTenantUndone(write *shardpb.Item) *pb.Error {
 	tenant := write.Write.Tenant
-	remedy := "create it with PUT /v1/tenants/" + tenant
+	remedy := "repeat it with PUT /v1/tenants/" + tenant + " and the same Idempotency-Key"
 	if creation := s.unmadeCreation(write, s.watchOf(tenant)); creation.GetState() == open {
 		remedy = "replay that with POST /v1/stranded/" + idSpelling.EncodeToString(nameOf(creation)) + "/replay, or " + remedy
 	}
@@ -102,7 +101,7 @@ func (rs *resolver) replayCreation(c *change, name []byte, item *shardpb.Item, a
 	// The undone tenant may have been through every takeover and every raise.
 	used := item.Write.Epoch + c.epochsOfTakeovers()
 	epoch := ownership.NextEpoch(used, c.here)
-	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch}, done)
+	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch, Creation: identityOf(item.Write).creation}, done)
 	if maxBytes := item.Write.MaxBytes; maxBytes != nil { // A returning replica knew its quota.
 		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: tenant, MaxBytes: maxBytes})
 	}

@@ -46,7 +46,7 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 			used = max(used, c.strandedEpoch(r.Tenant), c.undoneEpoch(r.Tenant))
 		}
 		epoch := ownership.NextEpoch(used, owner)
-		w.appendCreation(c, &shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch})
+		w.appendCreation(c, &shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch, Creation: r.Creation})
 	}
 	t := c.current(r.Tenant)
 	if r.Home != t.home && r.Home != t.firstHome {
@@ -205,7 +205,7 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 	}
 	if h.WasEpoch == 0 {
 		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
-		t.firstEpoch, t.firstEpochBumps = h.Epoch, e.EpochBumps
+		t.creation, t.firstEpoch, t.firstEpochBumps = h.Creation, h.Epoch, e.EpochBumps
 		c.handoverBytes += HandoverBytes(h.Tenant)
 		ef.ledger.watchCreated(c, h.Tenant, c.shardState.Position(origin, offset).Term)
 	}

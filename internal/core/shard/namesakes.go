@@ -61,8 +61,7 @@ func (l *ledger) openRepeats(c *change, e *shardpb.Entry, key string, of *shardp
 		return item.Write.Fingerprint == e.Fingerprint && (of == nil || !c.different(item, of))
 	}
 	if e.Kind == shardpb.Kind_KIND_CREATION {
-		created := e.Handovers[0]
-		candidates, same = c.watchOf(created.Tenant).Creations, func(item *shardpb.Item) bool { return homeOf(item) == created.Home }
+		candidates, same = c.watchOf(e.Handovers[0].Tenant).Creations, func(item *shardpb.Item) bool { return identityOf(item.Write) == identityOf(e) }
 	} else {
 		candidates = l.findNamesakes(c, hashKey(e.Tenant, key))
 	}

@@ -17,7 +17,7 @@ func unreadable(a *ownership.ShardState) *pb.Error {
 // serveInScope looks at the tenant last, since it may be created during the read. It cannot be undone without an interruption.
 func (r *reading) serveInScope(request *pb.Request) *pb.Response {
 	response := r.serve(request)
-	if name := request.Tenant(); request.Scope.GetFirstHome().Valid() {
+	if name := request.Tenant(); request.Scope != nil && name != "" {
 		_, tenant := r.shard.tenants.Load().fetch(&r.source, name)
 		if e := outOfScope(request.Scope, name, tenant); e != nil {
 			return e.Response()

@@ -79,7 +79,7 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 		e.Tenant, e.Ops, e.IdempotencyKey = body.Commit.Tenant, body.Commit.Ops, body.Commit.IdempotencyKey
 	case *shardpb.Command_Create:
 		e.Kind, e.Tenant = shardpb.Kind_KIND_CREATION, body.Create.Tenant
-		e.Handovers = []*shardpb.Handover{{Tenant: e.Tenant, Home: body.Create.Home}}
+		e.Handovers = []*shardpb.Handover{{Tenant: e.Tenant, Home: body.Create.Home, Creation: body.Create.Creation}}
 	case *shardpb.Command_Batch:
 		return x.itemsOfBatch(body.Batch)
 	case *shardpb.Command_Dictionary:

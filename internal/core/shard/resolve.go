@@ -106,7 +106,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	case isCreation(item) && r.Request.IfCurrent != "":
 		return pb.Errorf(pb.Code_CODE_INVALID, "a creation has no records, and takes no if_current")
 	case !isCreation(item) && c.mayBeAnothersTenant(item, c.current(w.Tenant)):
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "tenant %q was created again with another home, and may be somebody else's; "+
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "tenant %q was created again, and may be somebody else's; "+
 			"this write cannot enter it until its stranded creation, which GET /v1/stranded?kind=creation lists, is replayed by force", w.Tenant)
 	case isCreation(item):
 		rs.replayCreation(c, name, item, r.Actor)

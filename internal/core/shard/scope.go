@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -9,26 +9,59 @@ import (
 )
 
 // A name is not an identity. A takeover can undo a tenant's creation, and the survivor, which knows nothing of that, may give the
-// name to somebody else. As in creations.go, two tenants of one name are the same if they were created with the same home.
-// So a tenant's own token says which home that was, and is refused by a tenant with another. And no such token is shown, or
-// may decide, the items of the ledger that belong to an earlier tenant of the name.
+// name to somebody else. So a tenant is known by the request that created it, which only a retry or a replay repeats.
+// A tenant's own token says which request that was, and is refused by any other tenant. And no such token is shown, or
+// may decide, the items of the ledger that belong to another tenant of the name.
+
+// identity tells the tenants of one name apart. Those of earlier releases have only a home.
+type identity struct {
+	firstHome pb.Region
+	creation  uint64
+}
+
+// CreationOf names a request to create a tenant, which must have an idempotency key. It is never zero.
+func CreationOf(r *pb.CreateTenantRequest) uint64 {
+	h := hashKey(r.Tenant, r.IdempotencyKey)
+	return binary.LittleEndian.Uint64(h[:]) | 1
+}
+
+func identityOf(creation *shardpb.Entry) identity {
+	return identity{creation.Handovers[0].Home, creation.Handovers[0].Creation}
+}
+
+// identity is zero for a tenant that was undone, though its row keeps these until the end of the batch.
+func (r *row) identity() identity {
+	if !r.exists() {
+		return identity{}
+	}
+	return identity{r.firstHome, r.creation}
+}
+
+// madeFor returns the tenant that a token was made for. One of an earlier release may not say, and is good only for a tenant as old.
+func madeFor(scope *pb.TenantScope, tenant *row) identity {
+	if !scope.FirstHome.Valid() {
+		return identity{firstHome: tenant.identity().firstHome}
+	}
+	return identity{scope.FirstHome, scope.Creation}
+}
 
 // outOfScope refuses a token that was made for another tenant of the name. A request that no tenant's own token made has no scope.
 func outOfScope(scope *pb.TenantScope, name string, tenant *row) *pb.Error {
-	if home := scope.GetFirstHome(); !home.Valid() || !tenant.exists() || tenant.firstHome == home {
+	if scope == nil || !tenant.exists() || tenant.identity() == madeFor(scope, tenant) {
 		return nil
 	}
-	return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token was made for an earlier tenant named %q, whose creation a takeover undid; ask an admin for a new one", name)
+	return pb.Errorf(pb.Code_CODE_FORBIDDEN, "this token was made for an earlier tenant named %q, whose creation was undone; ask an admin for a new one", name)
 }
 
-// foreignItems returns a test for the items of a tenant's ledger that a token may not see: those of a stranded creation with another home,
+// foreignItems returns a test for the items of a tenant's ledger that a token may not see: those of another tenant's stranded creation,
 // unless an operator has forced that. It does not ask the tenant's watch, which ends when the items are closed.
 func (s *source) foreignItems(scope *pb.TenantScope, name string, tenant *row) func(*shardpb.Item) bool {
 	var foreign []*shardpb.Item
-	if home := cmp.Or(scope.GetFirstHome(), tenant.firstHomeIfExists()); scope != nil && home.Valid() {
+	if scope != nil {
+		own := madeFor(scope, tenant)
 		s.firstOfEachEpoch(name, func(_, stored []byte) {
 			item := &shardpb.Item{}
-			if s.check(item.UnmarshalVT(stored)); s.err == nil && isCreation(item) && homeOf(item) != home && (item.State != replayed || tenant.firstHomeIfExists() != home) {
+			if s.check(item.UnmarshalVT(stored)); s.err == nil && isCreation(item) && identityOf(item.Write) != own && (item.State != replayed || tenant.identity() != own) {
 				foreign = append(foreign, item)
 			}
 		})
@@ -38,12 +71,4 @@ func (s *source) foreignItems(scope *pb.TenantScope, name string, tenant *row) f
 			return sameBranch(creation, item) || creation.Write.Term == item.Write.Term || tenant.exists() && item.Write.Epoch < tenant.firstEpoch
 		})
 	}
-}
-
-// firstHomeIfExists is needed because the row of a tenant that was undone keeps its first home until the end of the batch.
-func (r *row) firstHomeIfExists() (home pb.Region) {
-	if r.exists() {
-		home = r.firstHome
-	}
-	return home
 }

@@ -17,6 +17,7 @@ const uncreated = ""
 type row struct {
 	home, owner pb.Region
 	firstHome   pb.Region
+	creation    uint64
 	epoch, seq  uint64
 	// The epoch that it was created with, and its creator's count of epoch bumps at the time.
 	firstEpoch, firstEpochBumps uint64
@@ -37,6 +38,9 @@ func (r *row) appendTo(b []byte) []byte {
 	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstEpochBumps, uint64(r.size.records), uint64(r.size.bytes), uint64(r.quota), r.largest} {
 		b = binary.AppendUvarint(b, n)
 	}
+	if r.creation != 0 {
+		b = binary.AppendUvarint(b, r.creation)
+	}
 	return b
 }
 
@@ -45,7 +49,7 @@ func parseRow(b []byte) *row {
 	if len(b) > 4 {
 		r.home, r.owner, r.firstHome, r.lastOrigin = pb.Region(b[0]), pb.Region(b[1]), pb.Region(b[2]), pb.Region(b[3])
 		var records, bytes uint64
-		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstEpochBumps, &records, &bytes, (*uint64)(&r.quota), &r.largest)
+		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstEpochBumps, &records, &bytes, (*uint64)(&r.quota), &r.largest, &r.creation)
 		r.size = size{int64(records), int64(bytes)}
 	}
 	return r
@@ -53,7 +57,7 @@ func parseRow(b []byte) *row {
 
 func (s *Shard) describeTenant(name string, r *row) *pb.Tenant {
 	return &pb.Tenant{
-		Name: name, Home: r.home, FirstHome: r.firstHome, Owner: r.owner, Epoch: r.epoch, Seq: r.seq, Shard: s.ID,
+		Name: name, Home: r.home, FirstHome: r.firstHome, Creation: r.creation, Owner: r.owner, Epoch: r.epoch, Seq: r.seq, Shard: s.ID,
 		Records: uint64(r.size.records), Bytes: uint64(r.size.bytes), MaxBytes: r.quota.orDefault(s.DefaultMaxBytes).maxBytes(),
 	}
 }

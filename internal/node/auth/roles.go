@@ -35,7 +35,7 @@ func ScopeOf(credential *pb.Credential) *pb.TenantScope {
 	if credential.Role != Tenant {
 		return nil
 	}
-	return &pb.TenantScope{FirstHome: credential.TenantFirstHome}
+	return &pb.TenantScope{FirstHome: credential.TenantFirstHome, Creation: credential.TenantCreation}
 }
 
 func forApplications(request *pb.Request) bool {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"fmt"
 	"iter"
 	"slices"
 	"sync"
@@ -103,6 +104,17 @@ func (r *Router) begin(actor string, a arrival, waited time.Duration, reply func
 	}
 }
 
+// keyedCreation gives a creation that has no idempotency key one that no other has. It is then the same creation
+// wherever this node sends it, and never the retry of somebody else's.
+func (r *Router) keyedCreation(request *pb.Request) *pb.Request {
+	if request.GetCreateTenant().IdempotencyKey == "" {
+		request = request.CloneVT()
+		r.creations++
+		request.GetCreateTenant().IdempotencyKey = fmt.Sprintf("%x.%x", r.m.Self().BootID, r.creations)
+	}
+	return request
+}
+
 // Do answers one request.
 func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response)) {
 	if request.Far {
@@ -110,7 +122,9 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		return
 	}
 	switch body := request.Body.(type) {
-	case *pb.Request_Commit, *pb.Request_CreateTenant, *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_Resolve:
+	case *pb.Request_CreateTenant:
+		r.jobs.askGroup(r.local.shardOf(request.Tenant()), actor, r.keyedCreation(request), reply)
+	case *pb.Request_Commit, *pb.Request_Get, *pb.Request_List, *pb.Request_GetTenant, *pb.Request_Resolve:
 		if tenant, ok := tenantOf(request); ok {
 			r.jobs.askGroup(r.local.shardOf(tenant), actor, request, reply)
 		} else {

@@ -245,7 +245,8 @@ func (g *gatherer) setQuota(actor string, request *pb.Request, reply func(*pb.Re
 	})
 }
 
-// putCredential ties a tenant's secret to the tenant that has the name now, if one has (shard/scope.go).
+// putCredential ties a tenant's secret to the tenant that has the name now (shard/scope.go). If none has, nothing
+// tells whose tenant will get the name, so the secret is refused.
 func (g *gatherer) putCredential(actor string, request *pb.Request, reply func(*pb.Response)) {
 	request = request.CloneVT()
 	credential := request.GetPutCredential().GetCredential()
@@ -255,11 +256,11 @@ func (g *gatherer) putCredential(actor string, request *pb.Request, reply func(*
 	}
 	lookUp := &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: credential.Tenant}}}
 	g.jobs.askGroup(g.local.shardOf(credential.Tenant), actor, lookUp, func(response *pb.Response) {
-		if e := response.GetError(); e != nil && e.Code != pb.Code_CODE_TENANT_NOT_FOUND {
+		if response.GetError() != nil {
 			reply(response)
 			return
 		}
-		credential.TenantFirstHome = response.GetTenant().GetFirstHome()
+		credential.TenantFirstHome, credential.TenantCreation = response.GetTenant().GetFirstHome(), response.GetTenant().GetCreation()
 		g.jobs.askGroup(directoryGroup, actor, request, reply)
 	})
 }

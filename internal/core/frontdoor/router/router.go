@@ -98,6 +98,8 @@ type Router struct {
 	reporter statusReporter
 	advice   advice
 	behind   behind
+
+	creations uint64 // counts those that were given a key here
 }
 
 // New returns a router for a cluster of so many shards. Start completes it.

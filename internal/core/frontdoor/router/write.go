@@ -223,7 +223,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 	switch body := j.GetRequest().GetBody().(type) {
 	case *pb.Request_CreateTenant:
 		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed, AboveStranded: true}
-		create.Actor, create.RoomBytes = j.Actor, uint64(w.handoverBytes)
+		create.Actor, create.RoomBytes, create.Creation = j.Actor, uint64(w.handoverBytes), shard.CreationOf(body.CreateTenant)
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
 	case *pb.Request_SetQuota:
 		// A takeover must not undo a quota that was acknowledged. But a cut is when a runaway tenant fills the disks

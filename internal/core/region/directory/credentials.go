@@ -98,7 +98,8 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 	if len(list) >= limits.Credentials {
 		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the cluster has issued its limit of %d credentials", limits.Credentials)
 	}
-	put := &credential{Name: c.Name, Role: c.Role, Tenant: c.Tenant, TenantFirstHome: c.TenantFirstHome, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli()}
+	put := &credential{Name: c.Name, Role: c.Role, Tenant: c.Tenant, SecretHash: c.SecretHash, CreatedUnixMs: st.m.Wall().UnixMilli()}
+	put.TenantFirstHome, put.TenantCreation = c.TenantFirstHome, c.TenantCreation
 	change := &clusterMap{Credentials: []*credential{put}}
 	valid := newestSecrets(list)[c.Name]
 	for _, old := range list {

@@ -836,6 +836,8 @@ type Create struct {
 	RoomBytes uint64 `protobuf:"varint,6,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	// It begins above the epochs of the name's stranded writes. Only commands of earlier releases lack this.
 	AboveStranded bool `protobuf:"varint,120,opt,name=above_stranded,json=aboveStranded,proto3" json:"above_stranded,omitempty"`
+	// As in the Handover.
+	Creation      uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -917,6 +919,13 @@ func (x *Create) GetAboveStranded() bool {
 		return x.AboveStranded
 	}
 	return false
+}
+
+func (x *Create) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
+	}
+	return 0
 }
 
 type SetQuota struct {
@@ -2849,14 +2858,16 @@ func (x *Undo) GetDocumentHashes() []uint64 {
 
 // Handover changes who owns a tenant, or creates it if was_epoch is zero.
 type Handover struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Home          homeportv1.Region      `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
-	Owner         homeportv1.Region      `protobuf:"varint,3,opt,name=owner,proto3,enum=homeport.v1.Region" json:"owner,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	WasHome       homeportv1.Region      `protobuf:"varint,5,opt,name=was_home,json=wasHome,proto3,enum=homeport.v1.Region" json:"was_home,omitempty"`
-	WasOwner      homeportv1.Region      `protobuf:"varint,6,opt,name=was_owner,json=wasOwner,proto3,enum=homeport.v1.Region" json:"was_owner,omitempty"`
-	WasEpoch      uint64                 `protobuf:"varint,7,opt,name=was_epoch,json=wasEpoch,proto3" json:"was_epoch,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Tenant   string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Home     homeportv1.Region      `protobuf:"varint,2,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
+	Owner    homeportv1.Region      `protobuf:"varint,3,opt,name=owner,proto3,enum=homeport.v1.Region" json:"owner,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	WasHome  homeportv1.Region      `protobuf:"varint,5,opt,name=was_home,json=wasHome,proto3,enum=homeport.v1.Region" json:"was_home,omitempty"`
+	WasOwner homeportv1.Region      `protobuf:"varint,6,opt,name=was_owner,json=wasOwner,proto3,enum=homeport.v1.Region" json:"was_owner,omitempty"`
+	WasEpoch uint64                 `protobuf:"varint,7,opt,name=was_epoch,json=wasEpoch,proto3" json:"was_epoch,omitempty"`
+	// Of a creation: it is the same for its retries and replays, and for no other. See scope.go.
+	Creation      uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2936,6 +2947,13 @@ func (x *Handover) GetWasOwner() homeportv1.Region {
 func (x *Handover) GetWasEpoch() uint64 {
 	if x != nil {
 		return x.WasEpoch
+	}
+	return 0
+}
+
+func (x *Handover) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
 	}
 	return 0
 }
@@ -4585,7 +4603,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0edocument_bytes\x18\x04 \x01(\rR\rdocumentBytes\"6\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xeb\x01\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x88\x02\n" +
 	"\x06Create\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
@@ -4595,7 +4613,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05actor\x18\x05 \x01(\tR\x05actor\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x06 \x01(\x04R\troomBytes\x12%\n" +
-	"\x0eabove_stranded\x18x \x01(\bR\raboveStranded\"i\n" +
+	"\x0eabove_stranded\x18x \x01(\bR\raboveStranded\x12\x1b\n" +
+	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
 	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\xdb\x01\n" +
@@ -4769,7 +4788,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"lastOrigin\x12\x1f\n" +
 	"\vlast_offset\x18\x03 \x01(\x04R\n" +
 	"lastOffset\x12'\n" +
-	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\x8b\x02\n" +
+	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\xa8\x02\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -4777,7 +4796,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12.\n" +
 	"\bwas_home\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\awasHome\x120\n" +
 	"\twas_owner\x18\x06 \x01(\x0e2\x13.homeport.v1.RegionR\bwasOwner\x12\x1b\n" +
-	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\"\xa1\x01\n" +
+	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\x12\x1b\n" +
+	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"\xa1\x01\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +

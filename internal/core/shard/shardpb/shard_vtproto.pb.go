@@ -384,6 +384,7 @@ func (m *Create) CloneVT() *Create {
 	r.Actor = m.Actor
 	r.RoomBytes = m.RoomBytes
 	r.AboveStranded = m.AboveStranded
+	r.Creation = m.Creation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1110,6 +1111,7 @@ func (m *Handover) CloneVT() *Handover {
 	r.WasHome = m.WasHome
 	r.WasOwner = m.WasOwner
 	r.WasEpoch = m.WasEpoch
+	r.Creation = m.Creation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2578,6 +2580,14 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Creation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Creation))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.AboveStranded {
 		i--
@@ -4460,6 +4470,14 @@ func (m *Handover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Creation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Creation))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.WasEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WasEpoch))
@@ -6484,6 +6502,9 @@ func (m *Create) SizeVT() (n int) {
 	if m.AboveStranded {
 		n += 3
 	}
+	if m.Creation != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7235,6 +7256,9 @@ func (m *Handover) SizeVT() (n int) {
 	}
 	if m.WasEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WasEpoch))
+	}
+	if m.Creation != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9591,6 +9615,16 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AboveStranded = bool(v != 0)
+		case 180:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14035,6 +14069,16 @@ func (m *Handover) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19445,6 +19489,16 @@ func (m *Create) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AboveStranded = bool(v != 0)
+		case 180:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23896,6 +23950,16 @@ func (m *Handover) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 180:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

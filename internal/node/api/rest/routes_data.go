@@ -27,6 +27,7 @@ var (
 		&huma.Schema{Type: "string", MinLength: new(1), MaxLength: new(limits.IdempotencyKeyBytes)})
 	// needlessKeyParameter is for a request that takes effect once by its nature. Any other would be made again, so it refuses a key.
 	needlessKeyParameter = inHeader("Idempotency-Key", "Not needed: a repeat of this request writes nothing, whatever its key.", idempotencyParameter.Schema)
+	creationKeyParameter = inHeader("Idempotency-Key", "If a takeover undoes the creation, only a repeat with the same key gives the same tenant again.", idempotencyParameter.Schema)
 	epochParameter       = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)})
 	durabilityParameter  = inHeader("Homeport-Durability", "Answer only once the other region has the write too.", enumSchema("both"))
 	ifMatchParameter     = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.", &huma.Schema{Type: "string", Pattern: "^[^,]+$"})
@@ -43,7 +44,7 @@ func dataRoutes() []*route {
 	saved := ok(withHeaders(message(&pb.CommitResponse{}), "ETag", tokenHeader))
 	return []*route{{
 		method: "PUT", path: tenant, id: "createTenant", summary: "Create a tenant. Safe to repeat.",
-		parameters: []*parameter{tenantParameter, needlessKeyParameter}, takes: newTenant{},
+		parameters: []*parameter{tenantParameter, creationKeyParameter}, takes: newTenant{},
 		gives:   map[int]shape{http.StatusOK: message(&pb.Tenant{}), http.StatusCreated: message(&pb.Tenant{})},
 		request: createTenant, answer: answerCreation,
 	}, orRemote(&route{
@@ -84,7 +85,7 @@ func createTenant(in *input) *pb.Request {
 	var body newTenant
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{
-		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home)}}}
+		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home), IdempotencyKey: in.condition(creationKeyParameter)}}}
 }
 
 func answerCreation(w http.ResponseWriter, _ *input, response *pb.Response) {

@@ -63,7 +63,7 @@ export function ledger({ cluster, parameters: { tenant = '', state = 'open', cur
 
 /** Says what a replay of an open item would meet. */
 function prospect({ kind, conflict, conflict_key: key, before_unknown, outcome_unknown, may_be_in_force, incomplete }, earlier) {
-  if (kind === 'creation') return conflict ? 'The name has since been created with another home.' : 'A replay creates the tenant again.';
+  if (kind === 'creation') return conflict ? 'The name has since been created by another request.' : 'A replay creates the tenant again.';
   if (conflict === 'earlier' && !key) return 'Its tenant’s creation was stranded too: decide on that first.';
   if (may_be_in_force) return 'The tenant may have this write already, so replaying it may undo later ones.';
   if (conflict === 'unknown' && outcome_unknown) return 'It was rescued from a damaged log, and its client may have been refused.';
