@@ -173,7 +173,6 @@ func TestAnOwnerKeepsAKeyUntilTheOtherRegionHasLetItExpire(t *testing.T) {
 
 // West receives the first use late, and East never hears that it did. So East lets the key expire in the cut, as if it had not arrived.
 func TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged(t *testing.T) {
-	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
 	c := newCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, 3*time.Hour })
 	c.create("acme", east)
 	c.cut()
@@ -186,6 +185,46 @@ func TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledge
 	c.Run(60 * time.Minute)
 	equal(c, "the seq of the last write", c.must(east, put("acme", "a", "1", "hourly-job")).GetCommit().Seq, 3)
 	c.kill(east)
+	c.awaitOwner("acme", west)
+	retry := c.must(west, put("acme", "a", "1", "hourly-job")).GetCommit()
+	if got := string(c.must(west, get("acme", "a", retry.Token)).GetGet().Value); got != "1" {
+		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, got)
+	}
+}
+
+func TestTheRetryOfADiscardedWriteIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
+	c, _ := strandUnderAnExpiredKey(t, put("acme", "a", "1", "hourly-job"))
+	c.bringBack(east)
+	c.must(west, resolve(c.ledger(west)[0].Id, true))
+	c.must(west, put("acme", "a", "1", "hourly-job"))
+	equal(c, "the record", c.document("acme", "a"), "1")
+}
+
+// East's takeover ends its wait for West to let the key expire. West is down, and then takes over in turn without having heard of either.
+func TestARivalThatWasDownAnswersNoRetryFromAnOlderUseOfItsKey(t *testing.T) {
+	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
+	c := newCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, 3*time.Hour })
+	c.create("acme", east)
+	c.cut()
+	c.must(east, put("acme", "a", "1", "hourly-job"))
+	c.Run(20 * time.Minute)
+	c.heal()
+	c.converge()
+	c.must(east, put("acme", "a", "2", ""))
+	c.Run(50 * time.Minute)
+	c.cut()
+	c.Run(10 * time.Minute)
+	c.kill(west)
+	c.eventually("East takes over", func() bool { return c.status(east).Deposed == west })
+	c.Run(10 * time.Second)
+	equal(c, "the seq of the last write", c.must(east, put("acme", "a", "1", "hourly-job")).GetCommit().Seq, 3)
+	c.kill(east)
+	c.witness.Kill()
+	c.start(west)
+	c.Run(30 * time.Second)
+	c.must(west, confirmWitnessStoppedToo(east))
+	c.Run(10 * time.Second)
+	c.must(west, vouch("disks"))
 	c.awaitOwner("acme", west)
 	retry := c.must(west, put("acme", "a", "1", "hourly-job")).GetCommit()
 	if got := string(c.must(west, get("acme", "a", retry.Token)).GetGet().Value); got != "1" {

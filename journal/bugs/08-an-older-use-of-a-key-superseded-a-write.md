@@ -1,6 +1,6 @@
 # 08. An older use of its idempotency key superseded a stranded write
 
-Still open, for a key that expires while the other region has not acknowledged its first use, or is deposed.
+Still open, if the region that takes over was down while the key expired, or the two take over in turn without meeting.
 
 **How it showed.** A job used one idempotency key every 80 minutes. East had let the key expire, and accepted the write as new. West had received the first use late, and still had the key.
 When the second was stranded, West closed it as `superseded` by the first, and even a forced replay wrote nothing. If both uses were stranded, the replay of the first closed the second.
@@ -16,18 +16,25 @@ branch are two writes. Once the item is filed, a retry is made as a new write, t
 in each log that is over an hour old (`shard/expiry.go`). The region that receives it forgets the keys up to there. The one that wrote it answers from them until the entry is acknowledged, or it takes over.
 So in a cut the owner holds the five generations that it had when the first expiry fell due, and the later ones expire as before.
 
-**What is open.** Two kinds of key expire without the other region's word: that of a write whose delivery was never acknowledged, and those that a survivor drops while the other region is deposed, until the expiry that follows the rejoin arrives.
-The other region may have such a key all the same. If the key is used again and that write is stranded, its retry can get the answer of the older use, and writes nothing. The stranded write is later listed as open, so it is not lost.
-`TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged` shows it, and is expected to fail.
+**The third fix.** Two kinds of key still expired without the other region's word: that of a write whose delivery was never acknowledged, and those that a survivor drops while the other region is deposed.
+The other region may have such a write all the same, or receive it later. Those keys now expire by their age, and in the receiver first (`shard/key_ages.go`). A write carries the age of its shard, and so does a batch, so the receiver
+knows how old a key is when it arrives. After 61 minutes it answers from the key only for a tenant that it owns, and if it takes over, its entry is an expiry of all such keys. The writer waits for 77 minutes, where it still has the key.
+
+**What is open.** A shard ages only while it has a leader. One that was down cannot tell a minute from two hours, and no calendar can be trusted to tell it. So it may still answer from a key that the other region has let expire, if it takes over before the two have met.
+And a takeover must end the wait for an expiry, since the deposed region may have received it and used the key again. If it had not, and takes over in turn without hearing of that, it too has the key still.
+In both cases the retry of a stranded second use gets the answer of the first, and writes nothing. The stranded write is later listed as open, so it is not lost.
+`TestARivalThatWasDownAnswersNoRetryFromAnOlderUseOfItsKey` shows it, and is expected to fail.
 
 | Way out | Why it was not taken |
 |---|---|
-| The survivor makes such a repeat as a new write | Tried. An ordinary repeat across a takeover is then made twice |
+| The survivor makes every repeat of an older write as a new one | Tried. An ordinary repeat across a takeover is then made twice |
 | The survivor refuses it until the rejoin | Tried. An ordinary repeat is then refused for as long as the region is dead, and so is the retry |
-| Keys expire by their age | Not built. A region that is down or idle does not age its keys, so the two still differ |
-| The owner also keeps every key that it may have sent | Not built. It cannot tell a lost write from a lost acknowledgement, so a key first used as a cut begins would not expire in that cut. `TestTwoStrandedUsesOfOneKeyAreTwoWrites` requires that it does. Keeping all for a deposed region is bug 59 |
+| The survivor goes by each key's age at the time of the repeat, and tells nobody | Tried. It then lets keys be used again that the deposed region still has, and the model of the ledger found the same bug after the next takeover |
+| A survivor that was down refuses the repeats of older writes for an hour | Not built. It would be safe, but would refuse every ordinary repeat after such a takeover |
+| The owner keeps every key that it may have sent | Not built. It cannot tell a lost write from a lost acknowledgement, so a key first used as a cut begins would not expire in that cut. `TestTwoStrandedUsesOfOneKeyAreTwoWrites` requires that it does. Keeping all for a deposed region is bug 59 |
 
-**The tests.** Those of `internal/core/expired_key_test.go`.
+**The tests.** Those of `internal/core/expired_key_test.go`, and `TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger` in `internal/core/shard`.
 
-**What it cost.** A repeat reads the ledger's index if some item is open. Each region adds one small entry to the log of a busy shard every quarter of an hour, and a long cut holds up to twice as many keys. Neither was measured.
-The entry is of a new kind, and the shard's state has new fields.
+**What it cost.** A repeat reads the ledger's index if some item is open. Each region adds one small entry to the log of a busy shard every quarter of an hour, and a long cut holds up to twice as many keys.
+A write with a key is up to six bytes longer in the log, and a batch about twelve. A shard goes on ticking for an hour after it has received one. None of this was measured.
+The expiry is a new kind of entry, and the shard's state has new fields.

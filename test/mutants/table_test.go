@@ -1191,6 +1191,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestTwoClientsWhoCreateOneNameWithOneHomeAreNotMixed"},
 	},
 	{
+		"take over with the keys that the other region has let expire",
+		[]edit{{"shard/takeover.go", " KeysThrough: oldInboxKeys(c.state),", ""}},
+		catcher{"internal/core", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged"},
+	},
+	{
 		"use a feature level before every member has recorded it",
 		[]edit{{"region/directory/level.go", "max(l.inUse, lowest(members, (*member).GetRecordedLevel))", "l.required"}},
 		catcher{"internal/core/region/directory", "TestALevelIsNotUsedUntilEveryMemberHasRecordedIt"},

@@ -29,7 +29,8 @@ type change struct {
 	defaultMaxBytes uint64
 	unixMs          int64
 	mayRecount      bool
-	awaited         bool // this replica proposed it, so its response is worth building
+	sendersAge      uint64 // of a batch, in seconds
+	awaited         bool   // this replica proposed it, so its response is worth building
 
 	restated    bool   // the state changed, beyond the ends of the logs
 	interrupted bool   // the records were, at some point, unfit to show

@@ -102,6 +102,9 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	t := c.current(e.Tenant)
 	e.Epoch, e.Seq = t.epoch, t.seq+1
 	e.RecordsAdded, e.BytesAdded = added.records, added.bytes
+	if e.IdempotencyKey != "" {
+		e.AgeSeconds = ageSeconds(c.state)
+	}
 	undo := waitingUndo{floor: max(c.shardState.UndoFloor, c.shardState.Outbox.Trimmed), lastOrigin: t.lastOrigin, lastOffset: t.lastOffset, before: overwritten}
 	cm.ledger.supersedeRepeats(c, e)
 	c.attachDictionaries(e)
@@ -129,6 +132,7 @@ func (ef *effects) enactWrite(c *change, origin pb.Region, offset uint64, e *sha
 	t.size.add(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
 		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{e.Fingerprint, origin, offset, e.Epoch, e.Seq, e.Replaced})
+		c.dateKey(origin, offset, e)
 		ef.ledger.keepRetry(c, e)
 	}
 }

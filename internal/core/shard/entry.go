@@ -74,6 +74,9 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		})
 		ef.ledger.recordLoss(c, e)
 		ef.ledger.watchTenants(c, e.Term)
+		if e.KeysThrough != nil {
+			c.enactExpiry(origin, offset, e)
+		}
 		if origin == c.here {
 			c.completeExpiry()
 		}
@@ -111,6 +114,7 @@ func (ef *effects) retract(c *change, e *shardpb.Entry) {
 	case shardpb.Kind_KIND_TAKEOVER:
 		ef.forgetTakeover(c, e.Term)
 		ef.ledger.unwatchTenants(c, e.Term)
+		c.retractExpiry(e)
 	case shardpb.Kind_KIND_EXPIRY:
 		c.retractExpiry(e)
 	}

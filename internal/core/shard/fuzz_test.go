@@ -35,7 +35,7 @@ func FuzzEntry(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, entry []byte, stranded bool) {
 		east, west := peerShards(t)
-		b := NewBatch(east.ShardState(), east.ShardState().Outbox.End+1, [][]byte{entry})
+		b := east.NewBatch(east.ShardState().Outbox.End+1, [][]byte{entry})
 		if stranded {
 			west.takeOver()
 			b.Term, b.StrandedBy = west.ShardState().Term, west.ShardState().Term

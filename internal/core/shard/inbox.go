@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -38,6 +39,7 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 		return refusedBatch("it does not follow the inbox's last entry")
 	}
 	w.undos.unsettled = true
+	c.sendersAge, c.state.KeysShared = b.AgeSeconds, cmp.Or(b.KeysShared, c.state.KeysShared)
 	var filed filing
 	wasOpen := a.ForkOpen()
 	e := &shardpb.Entry{} // nothing keeps it, or its list of operations
@@ -57,6 +59,7 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 			w.ledger.noteRescued(c, &filed, e)
 		}
 	}
+	c.ageKeys()
 	w.resolver.actOn(c, &filed)
 	if wasOpen && !a.ForkOpen() {
 		w.ledger.matchEarlierTerms(c)

@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -30,6 +32,10 @@ type intent struct {
 	last      int               // when it last was as a new write
 	firstTerm int
 	discarded bool
+
+	// Of the stories in which time passes.
+	sentAt  time.Duration // when it was first acknowledged
+	nextUse *intent       // the later write that has its key
 }
 
 // made is a write in force.
@@ -46,6 +52,7 @@ type ledgerStory struct {
 	owner, peer *lone
 	away        bool // the peer was taken over, and has yet to rejoin
 	term, now   int
+	clock       time.Duration
 	intents     []*intent
 	inForce     []made
 	items       map[[2]uint64]*intent // by epoch and seq
@@ -92,7 +99,7 @@ func (s *ledgerStory) tenant() *pb.Tenant {
 }
 
 func (s *ledgerStory) write() {
-	in := &intent{number: len(s.intents) + 1, documents: map[string]string{}, first: s.now + 1, firstTerm: s.term}
+	in := &intent{number: len(s.intents) + 1, documents: map[string]string{}, first: s.now + 1, firstTerm: s.term, sentAt: s.clock}
 	if s.intents = append(s.intents, in); s.random.IntN(4) > 0 {
 		in.key = fmt.Sprint("key-", in.number)
 	}
@@ -229,15 +236,22 @@ func (s *ledgerStory) compare() {
 	items := s.openItems()
 	for _, in := range s.intents {
 		isOpen := slices.ContainsFunc(items, func(item *pb.StrandedWrite) bool { return s.intentOf(item) == in })
+		if !isOpen && s.repeatedByLaterUse(in) {
+			continue
+		}
 		s.require(isOpen == (!s.isInForce(in) && !in.discarded), "write %d is open: %v, in force: %v", in.number, isOpen, s.isInForce(in))
 	}
 }
 
 // The stories run one after another, since a parallel test keeps its shards until all have ended.
-const ledgerStories = 300
+var (
+	ledgerStories = flag.Uint64("stories", 300, "how many stories to compare with the model of the ledger")
+	firstStory    = flag.Uint64("first-story", 0, "the seed of the first")
+)
 
 func TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger(t *testing.T) {
-	for seed := range uint64(ledgerStories) {
+	for seed := range *ledgerStories {
+		seed += *firstStory
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newLedgerStory(t, seed)
 			for range 40 {
@@ -272,7 +286,8 @@ func TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger(t *testing.T) {
 }
 
 func TestWritesThatWereAllStrandedReplayInOrderThoughTheirReplaysAreStrandedToo(t *testing.T) {
-	for seed := range uint64(ledgerStories / 3) {
+	for seed := range *ledgerStories / 3 {
+		seed += *firstStory
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newLedgerStory(t, seed)
 			for range 3 {

@@ -52,7 +52,7 @@ func (s *Shard) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
 		by, last := r.view.Outbox.StrandedBy(first)
 		entries := r.entries(s.region, first, last, size, size)
 		if len(entries) > 0 && r.view.readable() && s.ahead.Load().interruptions == r.view.interruptions {
-			batch = NewBatch(r.view.ShardState, first, entries)
+			batch = newBatch(r.view.ShardState, s.ahead.Load().sending, first, entries)
 			batch.StrandedBy = uint64(by)
 		}
 	})
@@ -63,8 +63,15 @@ func (s *Shard) ReadBatch(first uint64, size int) (batch *shardpb.Batch) {
 }
 
 // NewBatch labels a run of a shard's outbox for the link.
-func NewBatch(a *ownership.ShardState, first uint64, entries [][]byte) *shardpb.Batch {
-	return &shardpb.Batch{Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries}
+func (s *Shard) NewBatch(first uint64, entries [][]byte) *shardpb.Batch {
+	return newBatch(s.ShardState(), sendersKeysOf(s.state), first, entries)
+}
+
+func newBatch(a *ownership.ShardState, keys sendersKeys, first uint64, entries [][]byte) *shardpb.Batch {
+	return &shardpb.Batch{
+		Origin: a.Region, Term: a.Term, First: first, Follows: a.Outbox.SpanAt(first - 1).Incarnation, Entries: entries,
+		AgeSeconds: keys.ageSeconds, KeysShared: keys.shared,
+	}
 }
 
 // deliver raises the undo floor to what the other region has: no fork offset can fall below that. The state

@@ -50,6 +50,8 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 		ap.logs.abandonOutbox(c)
 	}
 
+	c.forgetSharedKeys()
+	c.ageKeys()
 	if state.KeysDue == nil && a.UndoFloor >= state.KeysExpiringAt {
 		c.completeExpiry()
 	}
@@ -101,8 +103,8 @@ func (s *Shard) Tick(t *shardpb.Tick, replicas int) *shardpb.Command {
 }
 
 // Retains reports whether either log has entries, which ticks will in time trim. It also does while a region is deposed,
-// when the outbox may be dropped at every tick and the idempotency records must still age.
+// when the outbox may be dropped at every tick and the idempotency records must still age, as they must while some are dated.
 func (s *Shard) Retains() bool {
 	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
-	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil
+	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil || len(s.state.InboxKeys.GetBrackets()) > 0
 }

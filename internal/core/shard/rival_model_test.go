@@ -23,7 +23,8 @@ func (s *ledgerStory) takeBack(inForce []made) {
 }
 
 func TestRandomStoriesOfRivalsAndReseedsAgreeWithTheModelOfTheLedger(t *testing.T) {
-	for seed := range uint64(ledgerStories) {
+	for seed := range *ledgerStories {
+		seed += *firstStory
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newLedgerStory(t, seed)
 			var peerHas []made

@@ -24,6 +24,7 @@ type view struct {
 	heldGenerations       *shardpb.HeldGenerations
 	// oldKeys ends the writes whose keys have expired, or are about to.
 	oldKeys *shardpb.LogEnds
+	sending sendersKeys
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
 	// was none while it ran, so nobody sees a tenant half undone or half replaced.
 	interruptions uint64
@@ -55,11 +56,12 @@ func (s *Shard) publish() { s.behind.Store(s.publishAhead(true, false)) }
 func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	was := s.ahead.Load()
 	v := *was
+	v.sending = sendersKeysOf(s.state)
 	if a := s.ShardState(); restated {
 		state := s.state.CloneVT()
 		v.ShardState, v.takeovers, v.strandedOpen, v.strandedStates = state.ShardState, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.keys, v.dictionaries, v.ready, v.leading = s.keys, s.dictionaries, s.status.Ready, s.status.Leading
-		v.heldGenerations, v.oldKeys = state.HeldGenerations, furthest(state.KeysExpired, state.KeysExpiring)
+		v.heldGenerations, v.oldKeys = state.HeldGenerations, furthest(furthest(state.KeysExpired, state.KeysExpiring), oldInboxKeys(state))
 		v.losses, v.idempotencyGeneration, v.dictionary = state.Losses, state.IdempotencyGeneration, compression.ID(state.Dictionary)
 	} else {
 		v.ShardState = &ownership.ShardState{

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/machine"
@@ -193,7 +192,7 @@ func (s *stream) launch(entries [][]byte, strandedBy uint64) *shardpb.Batch {
 	for size := 0; n < len(entries) && size < batchBytes; n++ {
 		size += len(entries[n])
 	}
-	b := shard.NewBatch(s.shard.ShardState(), s.next, slices.Clone(entries[:n]))
+	b := s.shard.NewBatch(s.next, slices.Clone(entries[:n]))
 	b.StrandedBy, b.InboxKey = strandedBy, s.peerShardInboxKey
 	if len(s.flights) == 0 {
 		s.progressed = s.m.Now()

@@ -1158,7 +1158,11 @@ type Batch struct {
 	// Each an Entry.
 	Entries [][]byte `protobuf:"bytes,6,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The receiver's, as the sender last heard it.
-	InboxKey      uint64 `protobuf:"fixed64,120,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	InboxKey uint64 `protobuf:"fixed64,120,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
+	// The sender's age, in seconds.
+	AgeSeconds uint64 `protobuf:"varint,180,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// Unless zero, the sender lets no key of its log expire, up to this offset, before the receiver has. See key_ages.go.
+	KeysShared    uint64 `protobuf:"varint,181,opt,name=keys_shared,json=keysShared,proto3" json:"keys_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1242,20 @@ func (x *Batch) GetEntries() [][]byte {
 func (x *Batch) GetInboxKey() uint64 {
 	if x != nil {
 		return x.InboxKey
+	}
+	return 0
+}
+
+func (x *Batch) GetAgeSeconds() uint64 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
+}
+
+func (x *Batch) GetKeysShared() uint64 {
+	if x != nil {
+		return x.KeysShared
 	}
 	return 0
 }
@@ -2315,8 +2333,10 @@ type Entry struct {
 	Rescued     []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
 	// Of a write that was made up from its records, since its entry was lost.
 	Incomplete bool `protobuf:"varint,96,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
-	// Of an expiry: the keys of the writes up to here.
+	// Of an expiry, or of a takeover that is one too: the keys of the writes up to here.
 	KeysThrough *LogEnds `protobuf:"bytes,140,opt,name=keys_through,json=keysThrough,proto3" json:"keys_through,omitempty"`
+	// Of a write that has an idempotency key: the age of the shard that made it, in seconds.
+	AgeSeconds uint64 `protobuf:"varint,180,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// The quota or the homes that it changes.
 	Settings []*Setting `protobuf:"bytes,210,rep,name=settings,proto3" json:"settings,omitempty"`
 	// Of a rescue: what the tenants' owner is to decide again.
@@ -2563,6 +2583,13 @@ func (x *Entry) GetKeysThrough() *LogEnds {
 		return x.KeysThrough
 	}
 	return nil
+}
+
+func (x *Entry) GetAgeSeconds() uint64 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
 }
 
 func (x *Entry) GetSettings() []*Setting {
@@ -3530,6 +3557,11 @@ type State struct {
 	KeysExpiringAt uint64   `protobuf:"varint,144,opt,name=keys_expiring_at,json=keysExpiringAt,proto3" json:"keys_expiring_at,omitempty"`
 	// Those whose keys have expired.
 	KeysExpired *LogEnds `protobuf:"bytes,145,opt,name=keys_expired,json=keysExpired,proto3" json:"keys_expired,omitempty"`
+	// As in the last Batch that had it.
+	KeysShared uint64 `protobuf:"varint,180,opt,name=keys_shared,json=keysShared,proto3" json:"keys_shared,omitempty"`
+	// Of the writes whose delivery is not known to be acknowledged. See key_ages.go.
+	OutboxKeys *KeyAges `protobuf:"bytes,181,opt,name=outbox_keys,json=outboxKeys,proto3" json:"outbox_keys,omitempty"`
+	InboxKeys  *KeyAges `protobuf:"bytes,182,opt,name=inbox_keys,json=inboxKeys,proto3" json:"inbox_keys,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the survivor's replicas, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -3755,6 +3787,27 @@ func (x *State) GetKeysExpiringAt() uint64 {
 func (x *State) GetKeysExpired() *LogEnds {
 	if x != nil {
 		return x.KeysExpired
+	}
+	return nil
+}
+
+func (x *State) GetKeysShared() uint64 {
+	if x != nil {
+		return x.KeysShared
+	}
+	return 0
+}
+
+func (x *State) GetOutboxKeys() *KeyAges {
+	if x != nil {
+		return x.OutboxKeys
+	}
+	return nil
+}
+
+func (x *State) GetInboxKeys() *KeyAges {
+	if x != nil {
+		return x.InboxKeys
 	}
 	return nil
 }
@@ -4016,6 +4069,114 @@ func (x *LogEnds) GetWest() uint64 {
 	return 0
 }
 
+// KeyAges dates the idempotency keys of a log.
+type KeyAges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those up to this offset have had their time.
+	OldThrough uint64 `protobuf:"varint,1,opt,name=old_through,json=oldThrough,proto3" json:"old_through,omitempty"`
+	// Of later ones, oldest first.
+	Brackets      []*KeyBracket `protobuf:"bytes,2,rep,name=brackets,proto3" json:"brackets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyAges) Reset() {
+	*x = KeyAges{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyAges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyAges) ProtoMessage() {}
+
+func (x *KeyAges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
+func (*KeyAges) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *KeyAges) GetOldThrough() uint64 {
+	if x != nil {
+		return x.OldThrough
+	}
+	return 0
+}
+
+func (x *KeyAges) GetBrackets() []*KeyBracket {
+	if x != nil {
+		return x.Brackets
+	}
+	return nil
+}
+
+// KeyBracket is the writes from an offset up to the next bracket. All were made before the shard reached this age.
+type KeyBracket struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	BeforeSeconds int64                  `protobuf:"zigzag64,2,opt,name=before_seconds,json=beforeSeconds,proto3" json:"before_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyBracket) Reset() {
+	*x = KeyBracket{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyBracket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyBracket) ProtoMessage() {}
+
+func (x *KeyBracket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
+func (*KeyBracket) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *KeyBracket) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *KeyBracket) GetBeforeSeconds() int64 {
+	if x != nil {
+		return x.BeforeSeconds
+	}
+	return 0
+}
+
 // GenerationEnd is where the logs ended when a generation of idempotency records was closed.
 type GenerationEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4027,7 +4188,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4200,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4213,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -4081,7 +4242,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4093,7 +4254,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4106,7 +4267,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -4145,7 +4306,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4157,7 +4318,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4170,7 +4331,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -4232,7 +4393,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4244,7 +4405,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4257,7 +4418,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -4325,7 +4486,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4337,7 +4498,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4350,7 +4511,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -4406,7 +4567,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4418,7 +4579,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4431,7 +4592,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -4457,7 +4618,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4469,7 +4630,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4482,7 +4643,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -4502,7 +4663,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4514,7 +4675,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4527,7 +4688,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -4631,7 +4792,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
-	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\"\xd0\x01\n" +
+	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\"\x94\x02\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -4640,7 +4801,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vstranded_by\x18\x05 \x01(\x04R\n" +
 	"strandedBy\x12\x18\n" +
 	"\aentries\x18\x06 \x03(\fR\aentries\x12\x1b\n" +
-	"\tinbox_key\x18x \x01(\x06R\binboxKey\"L\n" +
+	"\tinbox_key\x18x \x01(\x06R\binboxKey\x12 \n" +
+	"\vage_seconds\x18\xb4\x01 \x01(\x04R\n" +
+	"ageSeconds\x12 \n" +
+	"\vkeys_shared\x18\xb5\x01 \x01(\x04R\n" +
+	"keysShared\"L\n" +
 	"\vPeerRestart\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1b\n" +
 	"\tinbox_key\x18\x02 \x01(\x06R\binboxKey\"\xa3\x02\n" +
@@ -4725,7 +4890,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xc0\t\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xe2\t\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -4762,7 +4927,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18` \x01(\bR\n" +
 	"incomplete\x12;\n" +
-	"\fkeys_through\x18\x8c\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysThrough\x124\n" +
+	"\fkeys_through\x18\x8c\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysThrough\x12 \n" +
+	"\vage_seconds\x18\xb4\x01 \x01(\x04R\n" +
+	"ageSeconds\x124\n" +
 	"\bsettings\x18\xd2\x01 \x03(\v2\x17.homeport.shard.SettingR\bsettings\x123\n" +
 	"\tdecisions\x18\xd3\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisionsB\f\n" +
 	"\n" +
@@ -4846,7 +5013,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xee\x0e\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\x84\x10\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -4874,7 +5041,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bkeys_due\x18\x8e\x01 \x01(\v2\x17.homeport.shard.LogEndsR\akeysDue\x12=\n" +
 	"\rkeys_expiring\x18\x8f\x01 \x01(\v2\x17.homeport.shard.LogEndsR\fkeysExpiring\x12)\n" +
 	"\x10keys_expiring_at\x18\x90\x01 \x01(\x04R\x0ekeysExpiringAt\x12;\n" +
-	"\fkeys_expired\x18\x91\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysExpired\x12\x16\n" +
+	"\fkeys_expired\x18\x91\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysExpired\x12 \n" +
+	"\vkeys_shared\x18\xb4\x01 \x01(\x04R\n" +
+	"keysShared\x129\n" +
+	"\voutbox_keys\x18\xb5\x01 \x01(\v2\x17.homeport.shard.KeyAgesR\n" +
+	"outboxKeys\x127\n" +
+	"\n" +
+	"inbox_keys\x18\xb6\x01 \x01(\v2\x17.homeport.shard.KeyAgesR\tinboxKeys\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
@@ -4911,7 +5084,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"state_lost\x18\x03 \x01(\bR\tstateLost\"1\n" +
 	"\aLogEnds\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\x04R\x04east\x12\x12\n" +
-	"\x04west\x18\x02 \x01(\x04R\x04west\"\\\n" +
+	"\x04west\x18\x02 \x01(\x04R\x04west\"b\n" +
+	"\aKeyAges\x12\x1f\n" +
+	"\vold_through\x18\x01 \x01(\x04R\n" +
+	"oldThrough\x126\n" +
+	"\bbrackets\x18\x02 \x03(\v2\x1a.homeport.shard.KeyBracketR\bbrackets\"I\n" +
+	"\n" +
+	"KeyBracket\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12%\n" +
+	"\x0ebefore_seconds\x18\x02 \x01(\x12R\rbeforeSeconds\"\\\n" +
 	"\rGenerationEnd\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -4984,7 +5165,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -5024,27 +5205,29 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*State)(nil),                      // 35: homeport.shard.State
 	(*Replay)(nil),                     // 36: homeport.shard.Replay
 	(*LogEnds)(nil),                    // 37: homeport.shard.LogEnds
-	(*GenerationEnd)(nil),              // 38: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 39: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 40: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 41: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 42: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 43: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 44: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 45: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 46: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 47: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 48: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 49: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 50: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 51: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 52: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 53: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 54: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 55: homeport.v1.Loss
+	(*KeyAges)(nil),                    // 38: homeport.shard.KeyAges
+	(*KeyBracket)(nil),                 // 39: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 40: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 41: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 42: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 43: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 44: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 45: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 46: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 47: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 48: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 49: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 50: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 51: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 52: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 53: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 54: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 55: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 56: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 57: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	46, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	48, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -5056,8 +5239,8 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	18, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	44, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	45, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	46, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	47, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	17, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
@@ -5069,15 +5252,15 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14, // 22: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
 	3,  // 23: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	2,  // 24: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	47, // 25: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	48, // 26: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	49, // 27: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	48, // 28: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	50, // 29: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	48, // 30: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	51, // 31: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	49, // 25: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	50, // 26: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	51, // 27: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	50, // 28: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	52, // 29: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	50, // 30: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	53, // 31: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	23, // 32: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	48, // 33: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	50, // 33: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
 	30, // 34: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
 	30, // 35: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
 	35, // 36: homeport.shard.Seed.state:type_name -> homeport.shard.State
@@ -5085,11 +5268,11 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	22, // 38: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
 	29, // 39: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,  // 40: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	52, // 41: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	54, // 41: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	27, // 42: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
 	28, // 43: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
 	29, // 44: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	53, // 45: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	55, // 45: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
 	30, // 46: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
 	37, // 47: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
 	24, // 48: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
@@ -5097,43 +5280,46 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	0,  // 50: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
 	25, // 51: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
 	25, // 52: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	48, // 53: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	48, // 54: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	48, // 55: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	48, // 56: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	48, // 57: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	48, // 58: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	54, // 59: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	50, // 53: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	50, // 54: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	50, // 55: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	50, // 56: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	50, // 57: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	50, // 58: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	56, // 59: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
 	23, // 60: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	48, // 61: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	54, // 62: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	51, // 63: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	50, // 61: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	56, // 62: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	53, // 63: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
 	26, // 64: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	48, // 65: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	50, // 65: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
 	32, // 66: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
 	33, // 67: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	51, // 68: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	40, // 69: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	41, // 70: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	43, // 71: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	42, // 72: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	39, // 73: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	38, // 74: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	53, // 68: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	42, // 69: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	43, // 70: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	45, // 71: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	44, // 72: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	41, // 73: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	40, // 74: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
 	37, // 75: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
 	37, // 76: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
 	37, // 77: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	53, // 78: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	36, // 79: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 80: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	37, // 81: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	53, // 82: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	55, // 83: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	43, // 84: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	85, // [85:85] is the sub-list for method output_type
-	85, // [85:85] is the sub-list for method input_type
-	85, // [85:85] is the sub-list for extension type_name
-	85, // [85:85] is the sub-list for extension extendee
-	0,  // [0:85] is the sub-list for field type_name
+	38, // 78: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	38, // 79: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	55, // 80: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	36, // 81: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 82: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	39, // 83: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	37, // 84: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	55, // 85: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	57, // 86: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	45, // 87: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	88, // [88:88] is the sub-list for method output_type
+	88, // [88:88] is the sub-list for method input_type
+	88, // [88:88] is the sub-list for extension type_name
+	88, // [88:88] is the sub-list for extension extendee
+	0,  // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -5180,7 +5366,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
