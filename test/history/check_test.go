@@ -58,6 +58,10 @@ func TestAllowed(t *testing.T) {
 			s.filesRequest("5", pb.StrandedState_STRANDED_STATE_OPEN)
 			s.fault(LostDisks, "west")
 		},
+		"a record whose commit's other put may have been replaced": func(s *story) {
+			s.filesHalfACommit()
+			s.commit(pb.West, "k6", put("d", "6"), unknown())
+		},
 		"a record that is all that is left of a request": func(s *story) { s.filesRecord("5") },
 		"the record of a first attempt, whose retry after a takeover survived": func(s *story) {
 			s.filesAttemptAt(s.cut.Start + time.Second)
@@ -147,6 +151,7 @@ func TestAllowed(t *testing.T) {
 		"a later branch that follows the replay of an earlier one": func(s *story) { s.replaysBeforeStrandedDelete(0) },
 		"a discard that closes its stranded replay":                func(s *story) { s.discardsAfterStrandedReplay(discarded) },
 		"a conflict with a write that a replay has replaced":       func(s *story) { s.forcesOverLaterWrite(pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN) },
+		"a later branch that follows replays made out of order":    func(s *story) { s.forcesOutOfOrder(0) },
 		"a stranded replay with its original's conflict":           func(s *story) { s.strandsForcedReplay(pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN) },
 		"a discard of a request that closes its stranded replay": func(s *story) {
 			s.discardsRequestAfterStrandedReplay("request", "rescued:7:f", "5")
@@ -208,6 +213,9 @@ var violations = []struct {
 	{ruleConflict, "a later branch is refused for the replay of an earlier one", func(s *story) {
 		s.replaysBeforeStrandedDelete(pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN)
 	}},
+	{ruleConflict, "a later branch is refused for replays made out of order", func(s *story) {
+		s.forcesOutOfOrder(pb.StrandedConflict_STRANDED_CONFLICT_WRITTEN)
+	}},
 	{ruleConflict, "a later branch would undo the retry of an earlier one", func(s *story) {
 		s.replaysBeforeStrandedDelete(0)
 		s.ledgerSays(superseded)
@@ -258,6 +266,7 @@ var violations = []struct {
 		s.filesRequest("6", pb.StrandedState_STRANDED_STATE_OPEN)
 		s.fault(LostDisks, "west")
 	}},
+	{ruleLedger, "the ledger has only half of what is left of a commit", (*story).filesHalfACommit},
 	{ruleAsked, "the ledger has a record that nobody sent", func(s *story) { s.filesRecord("6") }},
 	{ruleLedger, "the record of a write that survived is filed", func(s *story) {
 		s.filesRecord("5")

@@ -95,7 +95,7 @@ func (t *tenant) replayedItem(survivor *write) *write {
 }
 
 // replacesNothingLater reports whether a surviving write is surely a replay of a write from before w's epoch, and every
-// write that it replaced since w's branch left the trunk is surely the replay of a still earlier one, of which the same holds.
+// write that it replaced since w's branch left the trunk is surely such a replay too, in whatever order they were made.
 // After rivals, a replay that was forced over an absent record may have replaced a delete that only the winner saw.
 func (t *tenant) replacesNothingLater(survivor, w *write) bool {
 	for pending, seen := []*write{survivor}, map[*write]bool{}; len(pending) > 0; pending = pending[1:] {
@@ -110,9 +110,6 @@ func (t *tenant) replacesNothingLater(survivor, w *write) bool {
 			}
 			if replaced.seq() <= w.line.fork {
 				continue
-			}
-			if under := t.replayedItem(replaced.write); under == nil || under.epoch > item.epoch || under.epoch == item.epoch && under.seq > item.seq {
-				return false
 			}
 			if !seen[replaced.write] {
 				pending, seen[replaced.write] = append(pending, replaced.write), true

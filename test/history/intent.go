@@ -104,6 +104,9 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 		}
 		if item.Incomplete {
 			attempts = t.callsWith(opsOf(item))
+			if len(attempts) > 0 && !item.MayBeInForce && !slices.ContainsFunc(attempts, t.isFiledAsFarAsLeft) {
+				t.violate(ruleLedger, "a record of a write is filed without another that nothing had replaced", item)
+			}
 			if !item.MayBeInForce && t.onlySurvived(attempts) {
 				t.violate(ruleLedger, "a record of a write that survived is filed, and not as one that may be in force", item)
 			}
@@ -145,6 +148,22 @@ func (t *tenant) onlySurvived(calls []*Call) bool {
 			return made(call) != made(calls[i])
 		}
 		return !call.NotApplied() && (key == "" || call.Request.GetCommit().IdempotencyKey != key || !inThatEpoch(call))
+	})
+}
+
+// isFiledAsFarAsLeft reports whether the ledger has each put of a commit, unless another commit may have replaced it.
+func (t *tenant) isFiledAsFarAsLeft(call *Call) bool {
+	return !slices.ContainsFunc(call.Request.GetCommit().GetOps(), func(op *pb.Op) bool {
+		onRecord := func(other *pb.Op) bool { return other.Key == op.Key }
+		files := func(item *pb.StrandedWrite) bool {
+			return slices.ContainsFunc(item.Ops, func(filed *pb.StrandedOp) bool { return filed.Key == op.Key && bytes.Equal(filed.Value, op.Value) })
+		}
+		replaces := func(other *Call) bool {
+			commit := other.Request.GetCommit()
+			writes := other.Request.GetResolve() != nil || slices.ContainsFunc(commit.GetOps(), onRecord) && contentOf(commit.Ops) != contentOf(call.Request.GetCommit().Ops)
+			return writes && !other.NotApplied() && (!other.OK() || other.End >= call.Start)
+		}
+		return len(op.Value) > 0 && !slices.ContainsFunc(t.requests, files) && !slices.ContainsFunc(t.calls, replaces)
 	})
 }
 

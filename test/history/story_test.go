@@ -169,6 +169,13 @@ func (s *story) filesAttemptAt(at time.Duration) {
 	s.inBoth(func(e *ending) { e.ledger[len(e.ledger)-1].Ops = []*pb.StrandedOp{{Key: "a", Value: []byte("4")}} })
 }
 
+// filesHalfACommit is filesRecord for a commit that also put d=5.
+func (s *story) filesHalfACommit() {
+	s.filesRecord("5")
+	commit := s.Calls[len(s.Calls)-1].Request.GetCommit()
+	commit.Ops = append(commit.Ops, put("d", "5"))
+}
+
 // filesUnansweredRequest is filesRequest for a write whose client was told no outcome, and lists a possible loss.
 func (s *story) filesUnansweredRequest(window *pb.LossWindow) {
 	s.commit(pb.West, "k5", put("c", "5"), unknown())
@@ -226,6 +233,29 @@ func (s *story) replaysBeforeStrandedDelete(conflict pb.StrandedConflict) {
 	s.survives(put("a", "3"))
 	s.ledgerSays(replayed)
 	s.inBoth(func(e *ending) { e.logs[pb.West][2].Epoch, e.ledger[1].Ops[0].Current = 4, []byte("3") })
+}
+
+// forcesOutOfOrder is like replaysBeforeStrandedDelete, but East's a=7 was stranded after a=3, and is forced before it.
+func (s *story) forcesOutOfOrder(conflict pb.StrandedConflict) {
+	s.commit(pb.East, "k7", put("a", "7"), acknowledged(1, 4))
+	s.Calls[len(s.Calls)-1].Start, s.Calls[len(s.Calls)-1].End = s.a3.End+1, s.a3.End+2
+	s.commit(pb.West, "k5", put("a", ""), acknowledged(2, 5))
+	s.strandsInWest("k5", "", pb.StrandedState_STRANDED_STATE_OPEN, conflict)
+	s.call(pb.West, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: "next", Force: true}}}, unknown())
+	s.survives(put("a", "7"))
+	s.resolve(&pb.ResolveRequest{Force: true}, replayed)
+	s.survives(put("a", "3"))
+	s.ledgerSays(replayed)
+	s.inBoth(func(e *ending) {
+		e.logs[pb.West][2].Epoch, e.logs[pb.West][3].Epoch, e.ledger[1].Ops[0].Current = 4, 4, []byte("3")
+		e.logs[pb.East] = append(e.logs[pb.East], entry(4, 1, 4, put("a", "7")))
+		e.logs[pb.East][3].Stranded, e.tokens["token-1.4"] = true, refused(pb.Code_CODE_STRANDED)
+		e.ledger = slices.Insert(e.ledger, 1, &pb.StrandedWrite{
+			Id: "next", Tenant: "shop", Epoch: 1, Seq: 4, Token: "token-1.4", IdempotencyKey: "k7", Term: 2, State: replayed,
+			Ops: []*pb.StrandedOp{{Key: "a", Before: []byte("3"), Value: []byte("7"), Current: []byte("3")}},
+		})
+		e.takeover.StrandedWrites++
+	})
 }
 
 // forcesOverLaterWrite is like replaysBeforeStrandedDelete, but a client has put a=6 since the delete, and a=3 is forced over that.

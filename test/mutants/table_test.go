@@ -182,7 +182,7 @@ var mutants = []mutant{
 	},
 	{
 		"judge only a record's last write, and not what that replaced",
-		[]edit{{"shard/conflict.go", " || replacedBy(remade) > j.fork", ""}},
+		[]edit{{"shard/conflict.go", " || j.replacedBy(remade) > j.fork", ""}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger"},
 	},
 	{

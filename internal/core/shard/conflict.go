@@ -135,7 +135,7 @@ func (j judging) judgeRecord(op int, stored []byte) pb.StrandedConflict {
 	}
 	var remade []*shardpb.Item
 	if lastSeq > j.fork {
-		if remade = j.remadeBy(w.Tenant, lastSeq); !j.mayFollow(remade) || replacedBy(remade) > j.fork {
+		if remade = j.remadeBy(w.Tenant, lastSeq); !j.mayFollow(remade) || j.replacedBy(remade) > j.fork {
 			return conflictWritten
 		}
 	}

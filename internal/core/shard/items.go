@@ -65,6 +65,6 @@ func reopened(stored []byte) []byte {
 		return nil
 	}
 	item.State, item.ResolvedBy, item.ResolvedUnixMs = open, "", 0
-	item.RemadeBy, item.Replaced, item.StrandedDiscardBy = 0, 0, nil
+	item.RemadeBy, item.Replaced, item.Beneath, item.StrandedDiscardBy = 0, 0, nil, nil
 	return codec.Encode(item)
 }

@@ -301,7 +301,7 @@ func (l *ledger) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardp
 		}
 	})
 	c.state.StrandedStates |= 1 << state
-	item.State, item.ResolvedBy, item.ResolvedUnixMs = state, r.Actor, unixMs
+	item.State, item.ResolvedBy, item.ResolvedUnixMs, item.Beneath = state, r.Actor, unixMs, r.Beneath
 	if item.RemadeBy, item.Replaced = r.RemadeBy, r.Replaced; state == superseded {
 		item.Replaced = c.replacedByRetry(item, r.Replaced)
 	}

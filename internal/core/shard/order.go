@@ -16,6 +16,9 @@ import (
 //
 // For the second, an entry says what it replaced: the highest seq among the writes that had last touched its records. Where such
 // a write stood for an earlier one in its turn, what that replaced counts in its place, so a run replays in order.
+//
+// Replays that were forced out of order count as replaced. But they are all older than a write of a later epoch, which may follow them. So
+// a replay also says what lies beneath all the replays that it replaced, and how late an epoch those came from.
 
 // mayFollow reports whether the item may come after a write that made these items again.
 //
@@ -46,8 +49,23 @@ func (j judging) earlierInBranch(other *shardpb.Item) bool {
 	return o.Seq != 0 && o.Seq < w.Seq && (o.Epoch == w.Epoch || sameBranch(other, j.item))
 }
 
-// replacedBy returns what the write that made these items again replaced.
-func replacedBy(remade []*shardpb.Item) (seq uint64) {
+// replacedBy returns what the write that made these items again replaced, as far as this item need care.
+func (j judging) replacedBy(remade []*shardpb.Item) (seq uint64) {
+	if b := beneath(remade); b != nil && b.Epoch < j.item.Write.Epoch {
+		return min(b.Seq, highestReplaced(remade))
+	}
+	return highestReplaced(remade)
+}
+
+// beneath returns nil unless the write that made these items again was the replay of one that had a place in its tenant's order.
+func beneath(remade []*shardpb.Item) *shardpb.Beneath {
+	if i := slices.IndexFunc(remade, func(r *shardpb.Item) bool { return r.State == replayed && !isRescued(r) }); i >= 0 {
+		return remade[i].Beneath
+	}
+	return nil
+}
+
+func highestReplaced(remade []*shardpb.Item) (seq uint64) {
 	for _, r := range remade {
 		seq = max(seq, r.Replaced)
 	}
@@ -58,20 +76,29 @@ func replacedBy(remade []*shardpb.Item) (seq uint64) {
 func (j judging) behind(seq uint64) uint64 {
 	if seq > j.fork {
 		if remade := j.remadeBy(j.item.Write.Tenant, seq); j.mayFollow(remade) {
-			return replacedBy(remade)
+			return j.replacedBy(remade)
 		}
 	}
 	return seq
 }
 
 // replacedByReplay returns what the replay of an item replaces, given its operations' stored records.
-func (s *source) replacedByReplay(item *shardpb.Item, records [][]byte) (seq uint64) {
-	w := item.Write
+func (s *source) replacedByReplay(item *shardpb.Item, records [][]byte) (seq uint64, under *shardpb.Beneath) {
+	w, under := item.Write, &shardpb.Beneath{}
 	j := s.judging(s.original(item), s.watchOf(w.Tenant))
 	for i, op := range w.Ops {
-		seq = max(seq, j.behind(s.lastWrite(w.Tenant, op.Key, records[i], j.deletesKnown)))
+		last := s.lastWrite(w.Tenant, op.Key, records[i], j.deletesKnown)
+		seq = max(seq, j.behind(last))
+		remade := s.remadeBy(w.Tenant, last)
+		if b := beneath(remade); b != nil {
+			last, under.Epoch = b.Seq, max(under.Epoch, b.Epoch)
+			for _, r := range remade {
+				under.Epoch = max(under.Epoch, r.Write.Epoch)
+			}
+		}
+		under.Seq = max(under.Seq, last)
 	}
-	return seq
+	return seq, under
 }
 
 // replacedByCommit is the same for a client's write. It may be the retry of a write that has yet to reach the ledger, so

@@ -129,10 +129,10 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	if e != nil {
 		return e
 	}
-	replaced := c.replacedByReplay(item, before)
+	replaced, under := c.replacedByReplay(item, before)
 	rs.committer.write(c, &shardpb.Entry{
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
-		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced}},
+		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under}},
 	}, before, added)
 	return nil
 }

@@ -323,3 +323,25 @@ func TestABranchIsNotJudgedFromWhereAnOlderOneForked(t *testing.T) {
 	east.rejoin(west)
 	bothSay(t, east, west, noConflict, conflictEarlier, noConflict, conflictUnknown)
 }
+
+// Both of East's writes are older than West's, so it does not matter which of them an operator has left on top.
+func TestALaterBranchFollowsReplaysThatWereForcedOutOfOrder(t *testing.T) {
+	for written, want := range map[bool]pb.StrandedConflict{false: noConflict, true: conflictWritten} {
+		east, west := peerShards(t)
+		east.put("a", "1")
+		east.put("a", "2")
+		west.takeOver()
+		east.rejoin(west)
+		west.put("a", "3")
+		east.takeOverIn(3)
+		west.rejoin(east)
+		if written {
+			east.put("a", "4")
+		}
+		items := east.ledger()
+		east.resolve(&pb.ResolveRequest{Id: items[1].Id, Force: true})
+		east.resolve(&pb.ResolveRequest{Id: items[0].Id, Force: true})
+		east.deliver(west, east.ShardState().Outbox.End)
+		bothSay(t, east, west, noConflict, noConflict, want)
+	}
+}

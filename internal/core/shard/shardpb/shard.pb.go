@@ -2994,7 +2994,9 @@ type Resolution struct {
 	// The seq of the tenant's write that made the item again, if one did.
 	RemadeBy uint64 `protobuf:"varint,4,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
 	// As in that write's Entry.
-	Replaced      uint64 `protobuf:"varint,5,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Replaced uint64 `protobuf:"varint,5,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// Of a replay.
+	Beneath       *Beneath `protobuf:"bytes,180,opt,name=beneath,proto3" json:"beneath,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3064,6 +3066,68 @@ func (x *Resolution) GetReplaced() uint64 {
 	return 0
 }
 
+func (x *Resolution) GetBeneath() *Beneath {
+	if x != nil {
+		return x.Beneath
+	}
+	return nil
+}
+
+// Beneath is what a replay replaced, if other replays are looked behind whatever their order. See order.go.
+type Beneath struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest seq among the writes that were no replays.
+	Seq uint64 `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	// The highest epoch among the items that the others made again.
+	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Beneath) Reset() {
+	*x = Beneath{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Beneath) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Beneath) ProtoMessage() {}
+
+func (x *Beneath) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
+func (*Beneath) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Beneath) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *Beneath) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // Item is a stranded write or creation in the ledger.
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3079,8 +3143,9 @@ type Item struct {
 	// If it is an operator's replay that was stranded in its turn, the name of the item that was replayed.
 	ReplayOf []byte `protobuf:"bytes,8,opt,name=replay_of,json=replayOf,proto3" json:"replay_of,omitempty"`
 	// As in the Resolution that closed it.
-	RemadeBy uint64 `protobuf:"varint,120,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
-	Replaced uint64 `protobuf:"varint,121,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	RemadeBy uint64   `protobuf:"varint,120,opt,name=remade_by,json=remadeBy,proto3" json:"remade_by,omitempty"`
+	Replaced uint64   `protobuf:"varint,121,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	Beneath  *Beneath `protobuf:"bytes,180,opt,name=beneath,proto3" json:"beneath,omitempty"`
 	// Who made a discard of it that a takeover stranded, if one did. See decisions.go.
 	StrandedDiscardBy *string `protobuf:"bytes,122,opt,name=stranded_discard_by,json=strandedDiscardBy,proto3,oneof" json:"stranded_discard_by,omitempty"`
 	// Of a rescued item whose place in its region's log is known. Its name then ends in other numbers.
@@ -3100,7 +3165,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3177,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3190,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -3196,6 +3261,13 @@ func (x *Item) GetReplaced() uint64 {
 		return x.Replaced
 	}
 	return 0
+}
+
+func (x *Item) GetBeneath() *Beneath {
+	if x != nil {
+		return x.Beneath
+	}
+	return nil
 }
 
 func (x *Item) GetStrandedDiscardBy() string {
@@ -3270,7 +3342,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3282,7 +3354,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3295,7 +3367,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -3343,7 +3415,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3355,7 +3427,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3368,7 +3440,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -3419,7 +3491,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3431,7 +3503,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3444,7 +3516,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -3478,7 +3550,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3562,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3575,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -3602,7 +3674,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3686,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3699,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -3967,7 +4039,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4051,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4064,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -4027,7 +4099,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4039,7 +4111,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4052,7 +4124,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -4082,7 +4154,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4166,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4179,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -4135,7 +4207,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4147,7 +4219,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4160,7 +4232,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -4188,7 +4260,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4272,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4285,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -4242,7 +4314,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4326,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4339,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -4306,7 +4378,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4318,7 +4390,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4331,7 +4403,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -4393,7 +4465,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4405,7 +4477,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4418,7 +4490,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -4486,7 +4558,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4570,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4583,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -4567,7 +4639,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4579,7 +4651,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4592,7 +4664,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -4618,7 +4690,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4630,7 +4702,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4643,7 +4715,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -4663,7 +4735,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4675,7 +4747,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4688,7 +4760,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -4964,14 +5036,18 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bwas_home\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\awasHome\x120\n" +
 	"\twas_owner\x18\x06 \x01(\x0e2\x13.homeport.v1.RegionR\bwasOwner\x12\x1b\n" +
 	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\x12\x1b\n" +
-	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"\xa1\x01\n" +
+	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"\xd5\x01\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1a.homeport.v1.StrandedStateR\x05state\x12\x14\n" +
 	"\x05actor\x18\x03 \x01(\tR\x05actor\x12\x1b\n" +
 	"\tremade_by\x18\x04 \x01(\x04R\bremadeBy\x12\x1a\n" +
-	"\breplaced\x18\x05 \x01(\x04R\breplaced\"\xe4\x05\n" +
+	"\breplaced\x18\x05 \x01(\x04R\breplaced\x122\n" +
+	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\"1\n" +
+	"\aBeneath\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x98\x06\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -4984,7 +5060,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10resolved_unix_ms\x18\a \x01(\x03R\x0eresolvedUnixMs\x12\x1b\n" +
 	"\treplay_of\x18\b \x01(\fR\breplayOf\x12\x1b\n" +
 	"\tremade_by\x18x \x01(\x04R\bremadeBy\x12\x1a\n" +
-	"\breplaced\x18y \x01(\x04R\breplaced\x123\n" +
+	"\breplaced\x18y \x01(\x04R\breplaced\x122\n" +
+	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\x123\n" +
 	"\x13stranded_discard_by\x18z \x01(\tH\x00R\x11strandedDiscardBy\x88\x01\x01\x12'\n" +
 	"\x0flog_incarnation\x18F \x01(\x06R\x0elogIncarnation\x12\x1d\n" +
 	"\n" +
@@ -5165,7 +5242,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -5197,37 +5274,38 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Undo)(nil),                       // 27: homeport.shard.Undo
 	(*Handover)(nil),                   // 28: homeport.shard.Handover
 	(*Resolution)(nil),                 // 29: homeport.shard.Resolution
-	(*Item)(nil),                       // 30: homeport.shard.Item
-	(*Watch)(nil),                      // 31: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 32: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 33: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 34: homeport.shard.Namesakes
-	(*State)(nil),                      // 35: homeport.shard.State
-	(*Replay)(nil),                     // 36: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 37: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 38: homeport.shard.KeyAges
-	(*KeyBracket)(nil),                 // 39: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 40: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 41: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 42: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 43: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 44: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 45: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 46: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 47: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 48: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 49: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 50: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 51: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 52: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 53: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 54: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 55: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 56: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 57: homeport.v1.Loss
+	(*Beneath)(nil),                    // 30: homeport.shard.Beneath
+	(*Item)(nil),                       // 31: homeport.shard.Item
+	(*Watch)(nil),                      // 32: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 33: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 34: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 35: homeport.shard.Namesakes
+	(*State)(nil),                      // 36: homeport.shard.State
+	(*Replay)(nil),                     // 37: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 38: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 39: homeport.shard.KeyAges
+	(*KeyBracket)(nil),                 // 40: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 41: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 42: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 43: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 44: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 45: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 46: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 47: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 48: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 49: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 50: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 51: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 52: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 53: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 54: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 55: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 56: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 57: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 58: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	48, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	49, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -5239,8 +5317,8 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	18, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	46, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	47, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	47, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	48, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	17, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
@@ -5252,74 +5330,76 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	14, // 22: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
 	3,  // 23: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	2,  // 24: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	49, // 25: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	50, // 26: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	51, // 27: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	50, // 28: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	52, // 29: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	50, // 30: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	53, // 31: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	50, // 25: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	51, // 26: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	52, // 27: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	51, // 28: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	53, // 29: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	51, // 30: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	54, // 31: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	23, // 32: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	50, // 33: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	30, // 34: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	30, // 35: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	35, // 36: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	51, // 33: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	31, // 34: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	31, // 35: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	36, // 36: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	22, // 37: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
 	22, // 38: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
 	29, // 39: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,  // 40: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	54, // 41: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	55, // 41: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
 	27, // 42: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
 	28, // 43: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
 	29, // 44: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	55, // 45: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	30, // 46: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	37, // 47: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	56, // 45: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	31, // 46: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	38, // 47: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
 	24, // 48: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	30, // 49: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	31, // 49: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
 	0,  // 50: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
 	25, // 51: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
 	25, // 52: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	50, // 53: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	50, // 54: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	50, // 55: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	50, // 56: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	50, // 57: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	50, // 58: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	56, // 59: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	23, // 60: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	50, // 61: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	56, // 62: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	53, // 63: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	26, // 64: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	50, // 65: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	32, // 66: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	33, // 67: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	53, // 68: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	42, // 69: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	43, // 70: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	45, // 71: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	44, // 72: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	41, // 73: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	40, // 74: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	37, // 75: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	37, // 76: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	37, // 77: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	38, // 78: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	38, // 79: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	55, // 80: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	36, // 81: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 82: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	39, // 83: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	37, // 84: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	55, // 85: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	57, // 86: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	45, // 87: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	88, // [88:88] is the sub-list for method output_type
-	88, // [88:88] is the sub-list for method input_type
-	88, // [88:88] is the sub-list for extension type_name
-	88, // [88:88] is the sub-list for extension extendee
-	0,  // [0:88] is the sub-list for field type_name
+	51, // 53: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	51, // 54: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	51, // 55: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	51, // 56: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	51, // 57: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	51, // 58: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	57, // 59: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	30, // 60: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	23, // 61: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	51, // 62: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	57, // 63: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	30, // 64: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	54, // 65: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	26, // 66: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	51, // 67: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	33, // 68: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	34, // 69: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	54, // 70: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	43, // 71: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	44, // 72: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	46, // 73: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	45, // 74: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	42, // 75: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	41, // 76: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	38, // 77: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	38, // 78: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	38, // 79: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	39, // 80: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	39, // 81: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	56, // 82: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	37, // 83: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 84: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	40, // 85: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	38, // 86: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	56, // 87: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	58, // 88: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	46, // 89: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -5358,15 +5438,15 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_NoteDelivery)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[29].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[34].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
