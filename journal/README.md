@@ -116,6 +116,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The run that did not converge](findings/the-run-that-did-not-converge.md): slow or stuck, and what was tried to find out
 - [The voter that stayed up](findings/the-voter-that-stayed-up.md): a false `vouch-after` cost more than it should, and three rules for a rival history
 - [Four loose ends](findings/four-loose-ends.md): a lost write that looked saved, followers cut from each other, a report that a crash dropped, a group with no voter, and four more faults of rival histories
+- [Loose ends of the ledger](findings/loose-ends-ledger.md): retries after a discard, undone settings, the model, and two rules of the checker
 - [Closing the last known gaps](findings/closing-the-last-gaps.md): seven ways to a wrong answer that had been excused
 - [Zeros that were not true](findings/zeros-that-were-not-true.md): lower bounds, and three ways to ask a region that is cut off
 
@@ -253,6 +254,7 @@ what that cost and which test shows it.
 - [79. Rivals whose directories could not talk took over in turn without end](bugs/79-rivals-took-over-in-turn.md)
 - [80. Nobody was told that a region with stopped clocks had written too late](bugs/80-nobody-was-told-of-stopped-clocks.md)
 - [87. An export of the ledger dropped line breaks](bugs/87-an-export-dropped-line-breaks.md)
+- [88. Deleted documents stayed in the ledger for ever](bugs/88-deleted-documents-stayed-in-the-ledger.md)
 
 ## Old words and new
 

@@ -89,6 +89,9 @@ func strandedListCommand() *cobra.Command {
 }
 
 func describeItem(w *pb.StrandedWrite) string {
+	if w.Emptied {
+		return "(closed, and its documents are no longer kept)"
+	}
 	if w.IsCreation() {
 		return "create the tenant, with its home in " + w.Home.Name()
 	}
@@ -182,7 +185,7 @@ func describeStranded(w *pb.StrandedWrite) string {
 		}
 		return cmp.Or(oneLine(document), "(no record)")
 	}
-	if w.IsCreation() {
+	if w.IsCreation() || w.Emptied {
 		fmt.Fprintf(&text, "\n  %s\n", describeItem(w))
 	}
 	for _, op := range w.Ops {

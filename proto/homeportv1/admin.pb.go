@@ -349,7 +349,9 @@ type StrandedWrite struct {
 	// Names the current documents that this answer shows, for ResolveRequest.if_current. Only an open item has it.
 	CurrentDigest string `protobuf:"bytes,30,opt,name=current_digest,json=currentDigest,proto3" json:"current_digest,omitempty"`
 	// It was rescued, and nothing tells whether the tenant has the write already. A forced replay may undo later writes.
-	MayBeInForce  bool `protobuf:"varint,70,opt,name=may_be_in_force,json=mayBeInForce,proto3" json:"may_be_in_force,omitempty"`
+	MayBeInForce bool `protobuf:"varint,70,opt,name=may_be_in_force,json=mayBeInForce,proto3" json:"may_be_in_force,omitempty"`
+	// It was closed over a day ago, and no longer has its ops.
+	Emptied       bool `protobuf:"varint,80,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (x *StrandedWrite) GetCurrentDigest() string {
 func (x *StrandedWrite) GetMayBeInForce() bool {
 	if x != nil {
 		return x.MayBeInForce
+	}
+	return false
+}
+
+func (x *StrandedWrite) GetEmptied() bool {
+	if x != nil {
+		return x.Emptied
 	}
 	return false
 }
@@ -3806,7 +3815,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06latest\x18\x04 \x01(\bR\x06latest\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xab\x06\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xc5\x06\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -3834,7 +3843,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"incomplete\x18\x15 \x01(\bR\n" +
 	"incomplete\x12%\n" +
 	"\x0ecurrent_digest\x18\x1e \x01(\tR\rcurrentDigest\x12%\n" +
-	"\x0fmay_be_in_force\x18F \x01(\bR\fmayBeInForce\"\xc5\x01\n" +
+	"\x0fmay_be_in_force\x18F \x01(\bR\fmayBeInForce\x12\x18\n" +
+	"\aemptied\x18P \x01(\bR\aemptied\"\xc5\x01\n" +
 	"\n" +
 	"StrandedOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +

@@ -110,6 +110,7 @@ func (m *StrandedWrite) CloneVT() *StrandedWrite {
 	r.Incomplete = m.Incomplete
 	r.CurrentDigest = m.CurrentDigest
 	r.MayBeInForce = m.MayBeInForce
+	r.Emptied = m.Emptied
 	if rhs := m.Ops; rhs != nil {
 		tmpContainer := make([]*StrandedOp, len(rhs))
 		for k, v := range rhs {
@@ -1353,6 +1354,18 @@ func (m *StrandedWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Emptied {
+		i--
+		if m.Emptied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MayBeInForce {
 		i--
@@ -4587,6 +4600,9 @@ func (m *StrandedWrite) SizeVT() (n int) {
 	if m.MayBeInForce {
 		n += 3
 	}
+	if m.Emptied {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6672,6 +6688,26 @@ func (m *StrandedWrite) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayBeInForce = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Emptied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14689,6 +14725,26 @@ func (m *StrandedWrite) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayBeInForce = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Emptied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -247,6 +247,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 	case *shardpb.Command_NoteDelivery:
 	case *shardpb.Command_UndoStep:
 		ap.recovery.undoStep(c, body.UndoStep)
+	case *shardpb.Command_EmptyStep:
+		ap.resolver.emptyStep(c, body.EmptyStep)
 	case *shardpb.Command_MatchStep:
 		ap.resolver.matchStep(c, body.MatchStep)
 	default:

@@ -18,7 +18,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 	described := &pb.StrandedWrite{
 		Id: idSpelling.EncodeToString(name), Kind: kindName(w.Kind), Tenant: w.Tenant, Epoch: w.Epoch, Seq: w.Seq, Token: itemPosition(item).Token(w.Tenant),
 		IdempotencyKey: w.IdempotencyKey, State: item.State, Term: ownership.Term(item.StrandedBy).Number(),
-		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs,
+		WrittenUnixMs: w.UnixMs, ResolvedBy: item.ResolvedBy, ResolvedUnixMs: item.ResolvedUnixMs, Emptied: item.Emptied,
 	}
 	if described.OutcomeUnknown = isRescued(item); described.OutcomeUnknown {
 		described.Token, described.MayBeInForce = "", item.MayBeInForce
@@ -26,7 +26,7 @@ func (s *source) describeItem(name []byte, item *shardpb.Item, now present) *pb.
 	if isCreation(item) {
 		described.Home = homeOf(item)
 	} else {
-		described.BeforeUnknown, described.Incomplete = w.Undo == nil, w.Incomplete
+		described.BeforeUnknown, described.Incomplete = w.Undo == nil && !item.Emptied, w.Incomplete
 	}
 	if item.State == open {
 		v := s.judge(item, now)

@@ -87,6 +87,8 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true
 	case shardpb.Kind_KIND_RESCUE:
 		ef.ledger.enactRescue(c, e)
+	case shardpb.Kind_KIND_RESOLUTION:
+		ef.ledger.empty(c, e)
 	case shardpb.Kind_KIND_EXPIRY:
 		c.enactExpiry(origin, offset, e)
 	case shardpb.Kind_KIND_REJOIN:

@@ -41,7 +41,7 @@ func (l *ledger) storeNewItem(c *change, name []byte, item *shardpb.Item) {
 // loadOps gives a stored item its operations, if it lacks them. It must not be stored again afterwards.
 // If a re-seed has gone without that part (lacking.go), the item is left with none, and is marked as incomplete.
 func (s *source) loadOps(item *shardpb.Item) {
-	if len(item.Write.Ops) == 0 && !isCreation(item) {
+	if len(item.Write.Ops) == 0 && !isCreation(item) && !item.Emptied {
 		if !s.load(s.itemPart(nameOf(item), partOps), item.Write) { // decoding adds to what a message has
 			item.Write.Incomplete = true
 		}

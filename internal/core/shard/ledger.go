@@ -123,6 +123,7 @@ func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, 
 		in.SettingsOf = firstNames(in.SettingsOf, settingsOf(e))
 	case shardpb.Kind_KIND_RESOLUTION:
 		l.noteStrandedDiscards(c, e)
+		l.empty(c, e)
 	case shardpb.Kind_KIND_WRITE:
 		in.Writes++
 		return l.addItem(c, strandedItem(in, p, e))
@@ -301,6 +302,7 @@ func (l *ledger) restate(c *change, r *shardpb.Resolution, unixMs int64) *shardp
 		}
 	})
 	c.state.StrandedStates |= 1 << state
+	c.emptyLater()
 	item.State, item.ResolvedBy, item.ResolvedUnixMs, item.Beneath = state, r.Actor, unixMs, r.Beneath
 	if item.RemadeBy, item.Replaced = r.RemadeBy, r.Replaced; state == superseded {
 		item.Replaced = c.replacedByRetry(item, r.Replaced)

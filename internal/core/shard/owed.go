@@ -207,10 +207,15 @@ func (a *audit) auditLog(origin pb.Region) {
 			continue
 		}
 		inLedger := log.StrandingOf(p.Incarnation, offset) != nil && a.get(a.item(itemName(p, e))) != nil
-		if a.checked(); !inLedger && !isReplay(e) { // auditLedger has those, and what was replayed
+		if a.checked(); !inLedger && (!isReplay(e) || a.isEmptied(e.Resolutions[0].Item)) { // auditLedger has those, and what was replayed
 			a.setAside(placedItem(p, e))
 		}
 	}
+}
+
+func (a *audit) isEmptied(name []byte) bool {
+	item := &shardpb.Item{}
+	return a.load(a.item(name), item) && item.Emptied
 }
 
 // auditRecords is for keys whose logs have trimmed or lost entries that the group lacks. The records that one of those wrote are all
@@ -265,7 +270,7 @@ func (a *audit) auditLedger() {
 		if a.check(item.UnmarshalVT(value)); a.err == nil && item.State == discarded {
 			a.setAsideDiscard(item)
 		}
-		if a.err != nil || item.State != open && item.State != replayed || len(item.ReplayOf) > 0 {
+		if a.err != nil || item.Emptied || item.State != open && item.State != replayed || len(item.ReplayOf) > 0 {
 			return
 		}
 		switch p := itemPosition(item); {

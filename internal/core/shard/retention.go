@@ -103,8 +103,9 @@ func (s *Shard) Tick(t *shardpb.Tick, replicas int) *shardpb.Command {
 }
 
 // Retains reports whether either log has entries, which ticks will in time trim. It also does while a region is deposed,
-// when the outbox may be dropped at every tick and the idempotency records must still age, as they must while some are dated.
+// when the outbox may be dropped at every tick and the idempotency records must still age, as they must while some are dated. So must closed items.
 func (s *Shard) Retains() bool {
 	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
-	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil || len(s.state.InboxKeys.GetBrackets()) > 0
+	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil || len(s.state.InboxKeys.GetBrackets()) > 0 ||
+		awaitsEmptying(s.state)
 }

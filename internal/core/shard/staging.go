@@ -129,6 +129,7 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	state.Takeovers, state.IdempotencyGeneration, state.HeldGenerations = survivor.Takeovers, survivor.IdempotencyGeneration, nil
 	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
 	c.adoptExpiry(survivor)
+	c.emptyLater()
 	rc.ledger.reviewWatches(c)
 	loss := state.Loss
 	if state.Loss = nil; loss != nil {

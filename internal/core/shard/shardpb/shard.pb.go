@@ -132,6 +132,7 @@ type Command struct {
 	//	*Command_ForgottenTerm
 	//	*Command_SetQuota
 	//	*Command_MatchStep
+	//	*Command_EmptyStep
 	//	*Command_Rescue
 	//	*Command_PreserveLog
 	//	*Command_LostEntries
@@ -392,6 +393,15 @@ func (x *Command) GetMatchStep() *Step {
 	return nil
 }
 
+func (x *Command) GetEmptyStep() *Step {
+	if x != nil {
+		if x, ok := x.Body.(*Command_EmptyStep); ok {
+			return x.EmptyStep
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRescue() *Rescue {
 	if x != nil {
 		if x, ok := x.Body.(*Command_Rescue); ok {
@@ -610,6 +620,10 @@ type Command_MatchStep struct {
 	MatchStep *Step `protobuf:"bytes,62,opt,name=match_step,json=matchStep,proto3,oneof"`
 }
 
+type Command_EmptyStep struct {
+	EmptyStep *Step `protobuf:"bytes,180,opt,name=empty_step,json=emptyStep,proto3,oneof"`
+}
+
 type Command_Rescue struct {
 	Rescue *Rescue `protobuf:"bytes,95,opt,name=rescue,proto3,oneof"`
 }
@@ -684,6 +698,8 @@ func (*Command_ForgottenTerm) isCommand_Body() {}
 func (*Command_SetQuota) isCommand_Body() {}
 
 func (*Command_MatchStep) isCommand_Body() {}
+
+func (*Command_EmptyStep) isCommand_Body() {}
 
 func (*Command_Rescue) isCommand_Body() {}
 
@@ -2337,6 +2353,8 @@ type Entry struct {
 	KeysThrough *LogEnds `protobuf:"bytes,140,opt,name=keys_through,json=keysThrough,proto3" json:"keys_through,omitempty"`
 	// Of a write that has an idempotency key: the age of the shard that made it, in seconds.
 	AgeSeconds uint64 `protobuf:"varint,180,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// Of a resolution: the names of closed items that give up their documents. See emptying.go.
+	Emptied [][]byte `protobuf:"bytes,181,rep,name=emptied,proto3" json:"emptied,omitempty"`
 	// The quota or the homes that it changes.
 	Settings []*Setting `protobuf:"bytes,210,rep,name=settings,proto3" json:"settings,omitempty"`
 	// Of a rescue: what the tenants' owner is to decide again.
@@ -2590,6 +2608,13 @@ func (x *Entry) GetAgeSeconds() uint64 {
 		return x.AgeSeconds
 	}
 	return 0
+}
+
+func (x *Entry) GetEmptied() [][]byte {
+	if x != nil {
+		return x.Emptied
+	}
+	return nil
 }
 
 func (x *Entry) GetSettings() []*Setting {
@@ -3153,6 +3178,8 @@ type Item struct {
 	LogOffset      uint64 `protobuf:"varint,71,opt,name=log_offset,json=logOffset,proto3" json:"log_offset,omitempty"`
 	// Of a rescued item: the log may have it after all.
 	MayBeInForce bool `protobuf:"varint,72,opt,name=may_be_in_force,json=mayBeInForce,proto3" json:"may_be_in_force,omitempty"`
+	// It is closed, and has given up its operations and its undo.
+	Emptied bool `protobuf:"varint,181,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	// Set if it is no write, but a decision or a list of keys that a replica has set aside: the two logs of that replica. It is never in the ledger.
 	Known *ownership.ShardState `protobuf:"bytes,210,opt,name=known,proto3" json:"known,omitempty"`
 	Keys  *KeyList              `protobuf:"bytes,211,opt,name=keys,proto3" json:"keys,omitempty"`
@@ -3294,6 +3321,13 @@ func (x *Item) GetLogOffset() uint64 {
 func (x *Item) GetMayBeInForce() bool {
 	if x != nil {
 		return x.MayBeInForce
+	}
+	return false
+}
+
+func (x *Item) GetEmptied() bool {
+	if x != nil {
+		return x.Emptied
 	}
 	return false
 }
@@ -3634,6 +3668,12 @@ type State struct {
 	// Of the writes whose delivery is not known to be acknowledged. See key_ages.go.
 	OutboxKeys *KeyAges `protobuf:"bytes,181,opt,name=outbox_keys,json=outboxKeys,proto3" json:"outbox_keys,omitempty"`
 	InboxKeys  *KeyAges `protobuf:"bytes,182,opt,name=inbox_keys,json=inboxKeys,proto3" json:"inbox_keys,omitempty"`
+	// The age from which closed items wait to be emptied, the name to go on from, and whether any that was passed must be looked at again.
+	EmptyingSinceMs uint64 `protobuf:"varint,183,opt,name=emptying_since_ms,json=emptyingSinceMs,proto3" json:"emptying_since_ms,omitempty"`
+	EmptyFrom       []byte `protobuf:"bytes,184,opt,name=empty_from,json=emptyFrom,proto3" json:"empty_from,omitempty"`
+	EmptyAgain      bool   `protobuf:"varint,185,opt,name=empty_again,json=emptyAgain,proto3" json:"empty_again,omitempty"`
+	// No closed item waits.
+	AllEmptied bool `protobuf:"varint,186,opt,name=all_emptied,json=allEmptied,proto3" json:"all_emptied,omitempty"`
 	// While it is re-seeded: where its outbox and its inbox part from the survivor's replicas, what it is known to have lost, and the next piece.
 	Common      uint64                 `protobuf:"varint,11,opt,name=common,proto3" json:"common,omitempty"`
 	InboxCommon uint64                 `protobuf:"varint,21,opt,name=inbox_common,json=inboxCommon,proto3" json:"inbox_common,omitempty"`
@@ -3882,6 +3922,34 @@ func (x *State) GetInboxKeys() *KeyAges {
 		return x.InboxKeys
 	}
 	return nil
+}
+
+func (x *State) GetEmptyingSinceMs() uint64 {
+	if x != nil {
+		return x.EmptyingSinceMs
+	}
+	return 0
+}
+
+func (x *State) GetEmptyFrom() []byte {
+	if x != nil {
+		return x.EmptyFrom
+	}
+	return nil
+}
+
+func (x *State) GetEmptyAgain() bool {
+	if x != nil {
+		return x.EmptyAgain
+	}
+	return false
+}
+
+func (x *State) GetAllEmptied() bool {
+	if x != nil {
+		return x.AllEmptied
+	}
+	return false
 }
 
 func (x *State) GetCommon() uint64 {
@@ -4781,7 +4849,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xb1\x0e\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe9\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -4809,7 +4877,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0eforgotten_term\x185 \x01(\x04H\x00R\rforgottenTerm\x127\n" +
 	"\tset_quota\x18P \x01(\v2\x18.homeport.shard.SetQuotaH\x00R\bsetQuota\x125\n" +
 	"\n" +
-	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x120\n" +
+	"match_step\x18> \x01(\v2\x14.homeport.shard.StepH\x00R\tmatchStep\x126\n" +
+	"\n" +
+	"empty_step\x18\xb4\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\temptyStep\x120\n" +
 	"\x06rescue\x18_ \x01(\v2\x16.homeport.shard.RescueH\x00R\x06rescue\x129\n" +
 	"\fpreserve_log\x18` \x01(\v2\x14.homeport.shard.StepH\x00R\vpreserveLog\x12@\n" +
 	"\flost_entries\x18n \x01(\v2\x1b.homeport.shard.LostEntriesH\x00R\vlostEntries\x123\n" +
@@ -4962,7 +5032,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xe2\t\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xfd\t\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -5001,7 +5071,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"incomplete\x12;\n" +
 	"\fkeys_through\x18\x8c\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysThrough\x12 \n" +
 	"\vage_seconds\x18\xb4\x01 \x01(\x04R\n" +
-	"ageSeconds\x124\n" +
+	"ageSeconds\x12\x19\n" +
+	"\aemptied\x18\xb5\x01 \x03(\fR\aemptied\x124\n" +
 	"\bsettings\x18\xd2\x01 \x03(\v2\x17.homeport.shard.SettingR\bsettings\x123\n" +
 	"\tdecisions\x18\xd3\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisionsB\f\n" +
 	"\n" +
@@ -5047,7 +5118,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\"1\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x98\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb3\x06\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -5066,7 +5137,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0flog_incarnation\x18F \x01(\x06R\x0elogIncarnation\x12\x1d\n" +
 	"\n" +
 	"log_offset\x18G \x01(\x04R\tlogOffset\x12%\n" +
-	"\x0fmay_be_in_force\x18H \x01(\bR\fmayBeInForce\x125\n" +
+	"\x0fmay_be_in_force\x18H \x01(\bR\fmayBeInForce\x12\x19\n" +
+	"\aemptied\x18\xb5\x01 \x01(\bR\aemptied\x125\n" +
 	"\x05known\x18\xd2\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\x05known\x12,\n" +
 	"\x04keys\x18\xd3\x01 \x01(\v2\x17.homeport.shard.KeyListR\x04keys\x12 \n" +
 	"\vfirst_epoch\x18\xd4\x01 \x01(\x04R\n" +
@@ -5090,7 +5162,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x84\x10\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\x95\x11\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -5124,7 +5196,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\voutbox_keys\x18\xb5\x01 \x01(\v2\x17.homeport.shard.KeyAgesR\n" +
 	"outboxKeys\x127\n" +
 	"\n" +
-	"inbox_keys\x18\xb6\x01 \x01(\v2\x17.homeport.shard.KeyAgesR\tinboxKeys\x12\x16\n" +
+	"inbox_keys\x18\xb6\x01 \x01(\v2\x17.homeport.shard.KeyAgesR\tinboxKeys\x12+\n" +
+	"\x11emptying_since_ms\x18\xb7\x01 \x01(\x04R\x0femptyingSinceMs\x12\x1e\n" +
+	"\n" +
+	"empty_from\x18\xb8\x01 \x01(\fR\temptyFrom\x12 \n" +
+	"\vempty_again\x18\xb9\x01 \x01(\bR\n" +
+	"emptyAgain\x12 \n" +
+	"\vall_emptied\x18\xba\x01 \x01(\bR\n" +
+	"allEmptied\x12\x16\n" +
 	"\x06common\x18\v \x01(\x04R\x06common\x12!\n" +
 	"\finbox_common\x18\x15 \x01(\x04R\vinboxCommon\x12+\n" +
 	"\x04loss\x18\f \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12\x1a\n" +
@@ -5321,85 +5400,86 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	48, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	17, // 16: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	14, // 17: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	16, // 18: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	19, // 19: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	20, // 20: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
-	9,  // 21: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	14, // 22: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	3,  // 23: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,  // 24: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	50, // 25: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	51, // 26: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	52, // 27: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	51, // 28: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	53, // 29: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	51, // 30: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	54, // 31: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	23, // 32: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	51, // 33: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	31, // 34: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	31, // 35: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	36, // 36: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	22, // 37: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	22, // 38: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	29, // 39: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,  // 40: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	55, // 41: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	27, // 42: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	28, // 43: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	29, // 44: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	56, // 45: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	31, // 46: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	38, // 47: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	24, // 48: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	31, // 49: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	0,  // 50: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	25, // 51: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	25, // 52: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	51, // 53: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	51, // 54: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	51, // 55: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	51, // 56: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	51, // 57: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	51, // 58: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	57, // 59: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	30, // 60: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	23, // 61: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	51, // 62: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	57, // 63: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	30, // 64: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	54, // 65: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	26, // 66: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	51, // 67: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	33, // 68: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	34, // 69: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	54, // 70: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	43, // 71: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	44, // 72: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	46, // 73: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	45, // 74: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	42, // 75: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	41, // 76: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	38, // 77: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	38, // 78: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	38, // 79: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	39, // 80: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	39, // 81: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	56, // 82: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	37, // 83: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 84: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	40, // 85: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	38, // 86: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	56, // 87: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	58, // 88: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	46, // 89: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	90, // [90:90] is the sub-list for method output_type
-	90, // [90:90] is the sub-list for method input_type
-	90, // [90:90] is the sub-list for extension type_name
-	90, // [90:90] is the sub-list for extension extendee
-	0,  // [0:90] is the sub-list for field type_name
+	14, // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	17, // 17: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	14, // 18: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	16, // 19: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	19, // 20: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	20, // 21: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	9,  // 22: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	14, // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	3,  // 24: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,  // 25: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	50, // 26: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	51, // 27: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	52, // 28: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	51, // 29: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	53, // 30: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	51, // 31: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	54, // 32: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	23, // 33: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	51, // 34: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	31, // 35: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	31, // 36: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	36, // 37: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	22, // 38: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	22, // 39: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	29, // 40: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,  // 41: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	55, // 42: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	27, // 43: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	28, // 44: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	29, // 45: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	56, // 46: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	31, // 47: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	38, // 48: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	24, // 49: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	31, // 50: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	0,  // 51: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	25, // 52: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	25, // 53: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	51, // 54: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	51, // 55: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	51, // 56: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	51, // 57: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	51, // 58: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	51, // 59: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	57, // 60: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	30, // 61: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	23, // 62: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	51, // 63: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	57, // 64: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	30, // 65: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	54, // 66: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	26, // 67: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	51, // 68: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	33, // 69: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	34, // 70: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	54, // 71: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	43, // 72: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	44, // 73: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	46, // 74: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	45, // 75: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	42, // 76: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	41, // 77: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	38, // 78: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	38, // 79: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	38, // 80: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	39, // 81: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	39, // 82: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	56, // 83: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	37, // 84: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 85: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	40, // 86: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	38, // 87: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	56, // 88: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	58, // 89: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	46, // 90: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	91, // [91:91] is the sub-list for method output_type
+	91, // [91:91] is the sub-list for method input_type
+	91, // [91:91] is the sub-list for extension type_name
+	91, // [91:91] is the sub-list for extension extendee
+	0,  // [0:91] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -5428,6 +5508,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_ForgottenTerm)(nil),
 		(*Command_SetQuota)(nil),
 		(*Command_MatchStep)(nil),
+		(*Command_EmptyStep)(nil),
 		(*Command_Rescue)(nil),
 		(*Command_PreserveLog)(nil),
 		(*Command_LostEntries)(nil),

@@ -262,6 +262,15 @@ func (m *Command_MatchStep) CloneVT() isCommand_Body {
 	return r
 }
 
+func (m *Command_EmptyStep) CloneVT() isCommand_Body {
+	if m == nil {
+		return (*Command_EmptyStep)(nil)
+	}
+	r := new(Command_EmptyStep)
+	r.EmptyStep = m.EmptyStep.CloneVT()
+	return r
+}
+
 func (m *Command_Rescue) CloneVT() isCommand_Body {
 	if m == nil {
 		return (*Command_Rescue)(nil)
@@ -974,6 +983,15 @@ func (m *Entry) CloneVT() *Entry {
 		}
 		r.Rescued = tmpContainer
 	}
+	if rhs := m.Emptied; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.Emptied = tmpContainer
+	}
 	if rhs := m.Settings; rhs != nil {
 		tmpContainer := make([]*Setting, len(rhs))
 		for k, v := range rhs {
@@ -1188,6 +1206,7 @@ func (m *Item) CloneVT() *Item {
 	r.LogIncarnation = m.LogIncarnation
 	r.LogOffset = m.LogOffset
 	r.MayBeInForce = m.MayBeInForce
+	r.Emptied = m.Emptied
 	r.Keys = m.Keys.CloneVT()
 	r.FirstEpoch = m.FirstEpoch
 	r.FirstHome = m.FirstHome
@@ -1349,6 +1368,9 @@ func (m *State) CloneVT() *State {
 	r.KeysShared = m.KeysShared
 	r.OutboxKeys = m.OutboxKeys.CloneVT()
 	r.InboxKeys = m.InboxKeys.CloneVT()
+	r.EmptyingSinceMs = m.EmptyingSinceMs
+	r.EmptyAgain = m.EmptyAgain
+	r.AllEmptied = m.AllEmptied
 	r.Common = m.Common
 	r.InboxCommon = m.InboxCommon
 	r.Snapshot = m.Snapshot
@@ -1421,6 +1443,11 @@ func (m *State) CloneVT() *State {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.GenerationEnds = tmpContainer
+	}
+	if rhs := m.EmptyFrom; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.EmptyFrom = tmpBytes
 	}
 	if rhs := m.Loss; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.LossWindow }); ok {
@@ -2492,6 +2519,33 @@ func (m *Command_NoteDelivery) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_EmptyStep) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_EmptyStep) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.EmptyStep != nil {
+		size, err := m.EmptyStep.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -4008,6 +4062,17 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if len(m.Emptied) > 0 {
+		for iNdEx := len(m.Emptied) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Emptied[iNdEx])
+			copy(dAtA[i:], m.Emptied[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Emptied[iNdEx])))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xaa
+		}
+	}
 	if m.AgeSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeSeconds))
 		i--
@@ -4805,6 +4870,18 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Emptied {
+		i--
+		if m.Emptied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Beneath != nil {
 		size, err := m.Beneath.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5181,6 +5258,46 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.AllEmptied {
+		i--
+		if m.AllEmptied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.EmptyAgain {
+		i--
+		if m.EmptyAgain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xc8
+	}
+	if len(m.EmptyFrom) > 0 {
+		i -= len(m.EmptyFrom)
+		copy(dAtA[i:], m.EmptyFrom)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EmptyFrom)))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xc2
+	}
+	if m.EmptyingSinceMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyingSinceMs))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.InboxKeys != nil {
 		size, err := m.InboxKeys.MarshalToSizedBufferVT(dAtA[:i])
@@ -6701,6 +6818,20 @@ func (m *Command_NoteDelivery) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_EmptyStep) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EmptyStep != nil {
+		l = m.EmptyStep.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_SetAside) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -7409,6 +7540,12 @@ func (m *Entry) SizeVT() (n int) {
 	if m.AgeSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgeSeconds))
 	}
+	if len(m.Emptied) > 0 {
+		for _, b := range m.Emptied {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.Settings) > 0 {
 		for _, e := range m.Settings {
 			l = e.SizeVT()
@@ -7655,6 +7792,9 @@ func (m *Item) SizeVT() (n int) {
 	if m.Beneath != nil {
 		l = m.Beneath.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Emptied {
+		n += 3
 	}
 	if m.Known != nil {
 		if size, ok := interface{}(m.Known).(interface {
@@ -7955,6 +8095,19 @@ func (m *State) SizeVT() (n int) {
 	if m.InboxKeys != nil {
 		l = m.InboxKeys.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EmptyingSinceMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EmptyingSinceMs))
+	}
+	l = len(m.EmptyFrom)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EmptyAgain {
+		n += 3
+	}
+	if m.AllEmptied {
+		n += 3
 	}
 	if m.ItemsSetAside {
 		n += 3
@@ -9492,6 +9645,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Command_NoteDelivery{NoteDelivery: v}
+			}
+			iNdEx = postIndex
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_EmptyStep); ok {
+				if err := oneof.EmptyStep.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Step{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_EmptyStep{EmptyStep: v}
 			}
 			iNdEx = postIndex
 		case 260:
@@ -13584,6 +13778,38 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 181:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Emptied = append(m.Emptied, make([]byte, postIndex-iNdEx))
+			copy(m.Emptied[len(m.Emptied)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
@@ -15198,6 +15424,26 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Emptied = bool(v != 0)
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Known", wireType)
@@ -17071,6 +17317,99 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 183:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyingSinceMs", wireType)
+			}
+			m.EmptyingSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyingSinceMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 184:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyFrom", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EmptyFrom = append(m.EmptyFrom[:0], dAtA[iNdEx:postIndex]...)
+			if m.EmptyFrom == nil {
+				m.EmptyFrom = []byte{}
+			}
+			iNdEx = postIndex
+		case 185:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EmptyAgain = bool(v != 0)
+		case 186:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllEmptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllEmptied = bool(v != 0)
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ItemsSetAside", wireType)
@@ -19862,6 +20201,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Command_NoteDelivery{NoteDelivery: v}
+			}
+			iNdEx = postIndex
+		case 180:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyStep", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Command_EmptyStep); ok {
+				if err := oneof.EmptyStep.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Step{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Command_EmptyStep{EmptyStep: v}
 			}
 			iNdEx = postIndex
 		case 260:
@@ -23968,6 +24348,37 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 181:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Emptied = append(m.Emptied, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Settings", wireType)
@@ -25589,6 +26000,26 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Emptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Emptied = bool(v != 0)
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Known", wireType)
@@ -27459,6 +27890,96 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 183:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyingSinceMs", wireType)
+			}
+			m.EmptyingSinceMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyingSinceMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 184:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyFrom", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EmptyFrom = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 185:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyAgain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EmptyAgain = bool(v != 0)
+		case 186:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllEmptied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllEmptied = bool(v != 0)
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ItemsSetAside", wireType)

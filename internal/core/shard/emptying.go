@@ -1,0 +1,85 @@
+package shard
+
+import (
+	"bytes"
+	"time"
+
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// No item leaves the ledger, but its documents must, or a record that a client has deleted would stay on the disks for ever. So a tenant's
+// owner empties its items, a day after the shard last closed one. It waits for the tenant's watch to end: by then both regions have the
+// decisions, so none can be undone, and no open item is left that refers to a closed one's documents.
+const closedItemsKept = 24 * time.Hour
+
+// EmptyStep is like UndoStep, for as long as EmptyingDue.
+func EmptyStep(items uint32) *shardpb.Command {
+	return &shardpb.Command{Body: &shardpb.Command_EmptyStep{EmptyStep: newStep(items)}}
+}
+
+// EmptyingDue reports whether closed items may have had their time.
+func (s *Shard) EmptyingDue() bool { return emptyingDue(s.state) }
+
+func emptyingDue(state *shardpb.State) bool {
+	return awaitsEmptying(state) && state.AgeMs >= state.EmptyingSinceMs+uint64(closedItemsKept.Milliseconds()) && state.ShardState.Writable()
+}
+
+func awaitsEmptying(state *shardpb.State) bool {
+	return state.StrandedStates&^(1<<open) != 0 && !state.AllEmptied
+}
+
+// emptyLater begins the wait again.
+func (c *change) emptyLater() {
+	state := c.state
+	state.EmptyingSinceMs, state.EmptyFrom, state.EmptyAgain, state.AllEmptied, c.restated = state.AgeMs, nil, false, false, true
+}
+
+func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
+	state := c.state
+	if !emptyingDue(state) {
+		return
+	}
+	var names [][]byte
+	start, room := c.item(state.EmptyFrom), roomOf(step)
+	_, end := c.table(tableLedger)
+	state.EmptyFrom, c.restated = nil, true
+	c.scan(start, end, func(key, value []byte) bool {
+		if !room.take(len(value)) {
+			state.EmptyFrom = bytes.Clone(c.rest(key))
+			return false
+		}
+		var item shardpb.Item
+		if c.check(item.UnmarshalVTUnsafe(value)); c.err != nil || item.State == open || item.Emptied || isCreation(&item) {
+			return c.err == nil
+		}
+		switch tenant := item.Write.Tenant; {
+		case c.watchOf(tenant).Open > 0: // To close those will begin the wait again.
+		case c.authority(tenant).owner != c.here || c.get(c.named(tableWatches, tenant)) != nil:
+			state.EmptyAgain = true
+		default:
+			names = append(names, bytes.Clone(c.rest(key)))
+		}
+		return c.err == nil
+	})
+	if len(names) > 0 {
+		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Emptied: names})
+	}
+	if state.AllEmptied = len(state.EmptyFrom) == 0; state.AllEmptied && state.EmptyAgain {
+		c.emptyLater()
+	}
+}
+
+// empty cannot be undone, so an entry has this effect in both regions even if it is stranded.
+func (l *ledger) empty(c *change, e *shardpb.Entry) {
+	for _, name := range e.Emptied {
+		if item := (&shardpb.Item{}); c.load(c.item(name), item) && item.State != open && !item.Emptied {
+			if len(item.Write.Ops) == 0 {
+				c.delete(c.itemPart(name, partOps))
+				c.delete(c.itemPart(name, partUndo))
+			}
+			item.Write.Ops, item.Write.Undo, item.Emptied = nil, nil, true
+			c.set(c.item(name), codec.Encode(item))
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// waitAndEmpty lets some hours pass, with the outbox delivered so far, and then does as the mirror would.
+func (l *lone) waitAndEmpty(hours int, delivered uint64) {
+	l.do(l.Tick(&shardpb.Tick{Term: l.ShardState().Term, ElapsedMs: uint64(hours) * uint64(time.Hour.Milliseconds()), RetentionMs: 1 << 40, Delivered: delivered}, 1))
+	for l.EmptyingDue() {
+		l.do(EmptyStep(1))
+	}
+}
+
+// ledgerHolds reports whether the ledger's keys have either stranded document.
+func (l *lone) ledgerHolds() (holds bool) {
+	src := l.source(l.group.Store())
+	for _, t := range []table{tableLedger, tableItemParts} {
+		start, end := src.table(t)
+		src.scan(start, end, func(_, value []byte) bool {
+			holds = holds || t == tableItemParts || strings.Contains(string(value), "secret")
+			return true
+		})
+	}
+	return holds
+}
+
+func TestClosedItemsGiveUpTheirDocumentsOnceNothingCanNeedThem(t *testing.T) {
+	for _, stranded := range []bool{false, true} {
+		t.Run(fmt.Sprint("the entry is stranded: ", stranded), func(t *testing.T) {
+			east, west := peerShards(t)
+			kept := func(when string) {
+				t.Helper()
+				if item := west.ledger()[0]; item.Emptied || string(item.Ops[0].Value) != `"secret"` {
+					t.Fatalf("%s, the item is %v", when, item)
+				}
+			}
+			east.put("a", `"secret"`)
+			east.putAll(1, func(int) (string, string) { return strings.Repeat("b", 2*largestWholeItem), "1" })
+			west.takeOver()
+			east.rejoin(west)
+			items := west.ledger()
+			west.resolve(&pb.ResolveRequest{Id: items[0].Id})
+			west.put("a", "")
+			west.deliver(east, west.ShardState().Outbox.End)
+			west.waitAndEmpty(25, east.ShardState().Inbox.End)
+			kept("while another is open")
+
+			west.discard(items[1])
+			west.waitAndEmpty(25, east.ShardState().Inbox.End)
+			kept("while the discard could be stranded")
+			west.deliver(east, west.ShardState().Outbox.End)
+			west.waitAndEmpty(23, east.ShardState().Inbox.End)
+			kept("within a day")
+
+			if west.waitAndEmpty(1, east.ShardState().Inbox.End); stranded {
+				east.takeOverIn(3)
+				west.rejoin(east)
+			}
+			west.deliver(east, west.ShardState().Outbox.End)
+			got := east.ledger()
+			if east.ledgerHolds() || west.ledgerHolds() || fmt.Sprint(got) != fmt.Sprint(west.ledger()) {
+				t.Fatalf("the ledgers are %v and %v", got, west.ledger())
+			}
+			if !got[0].Emptied || got[0].State != replayed || got[1].State != discarded || got[1].Incomplete || got[1].BeforeUnknown {
+				t.Fatalf("the items are %v", got)
+			}
+		})
+	}
+}

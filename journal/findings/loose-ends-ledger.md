@@ -1,0 +1,29 @@
+# Loose ends of the ledger
+
+Some suspicions that came from reading the code, and what became of them.
+
+## A retry after a discard does not get an older answer
+
+Say a key expires and is used again, that write is stranded and discarded, and its client retries it. The survivor might still have the first use of the key, and answer from that.
+It does not: the key has expired there before the item can be filed ([bug 8](../bugs/08-an-older-use-of-a-key-superseded-a-write.md)), so the retry is a new write.
+`TestTheRetryOfADiscardedWriteIsNotAnsweredFromAnOlderUseOfItsKey` tells that story, and the model below has it at random.
+
+## Quotas, moves and discards that a takeover undoes are not only counted
+
+They once were. The survivor now makes each again as it files it, unless somebody has decided otherwise since, and the takeover names the tenants ([bug 23](../bugs/23-a-takeover-undid-decisions.md)).
+A discard, and a move that changes the owner, is not acknowledged until both regions have it. The tests are those of `internal/core/decisions_test.go`. What lost disks take with them is [bug 13](../bugs/13-a-returning-replica-was-erased-with-its-unsent-writes.md).
+
+## The model of the ledger
+
+`internal/core/shard/model_test.go` compares random stories of several takeovers with a small model. Its stories had retries, replays, discards, rivals and re-seeds, but no time passed in them.
+`key_model_test.go` adds hours with the link up or down, keys that are used again with the same documents or with others, and retries of discarded writes. It found a hole in the first form of the last fix for bug 8.
+It has no rivals and no region that is down, since that is where bug 8 is still open. To run fresh stories:
+
+    go test ./internal/core/shard -run 'Stories|AllStranded' -stories 2000 -first-story 10000
+
+## Two rules of the checker
+
+- It had come to allow the conflict `written` when a record held only replays from earlier epochs, if they were forced out of order. It no longer does, and the ledger no longer says so.
+  It still allows that conflict when such a replay replaced a client's later write, to any of its records. Without it, a replay could undo a write that nobody has looked at ([bug 47](../bugs/47-the-ledger-misjudged-replays.md)).
+- It had come to accept an `incomplete` item as any part of a request. It cannot demand the whole, since a disk whose logs are trimmed has only records, and files each as an item.
+  It now demands that the ledger has every other put of that request too, unless another write may have replaced it or the write may be in force.
