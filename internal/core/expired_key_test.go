@@ -222,9 +222,9 @@ func TestARivalThatWasDownAnswersNoRetryFromAnOlderUseOfItsKey(t *testing.T) {
 	c.witness.Kill()
 	c.start(west)
 	c.Run(30 * time.Second)
-	c.must(west, confirmWitnessStoppedToo(east))
-	c.Run(10 * time.Second)
 	c.must(west, vouch("disks"))
+	c.Run(10 * time.Second)
+	c.must(west, confirmWitnessStoppedToo(east))
 	c.awaitOwner("acme", west)
 	retry := c.must(west, put("acme", "a", "1", "hourly-job")).GetCommit()
 	if got := string(c.must(west, get("acme", "a", retry.Token)).GetGet().Value); got != "1" {

@@ -2,11 +2,12 @@
 
 Some suspicions that came from reading the code, and what became of them.
 
-## A retry after a discard does not get an older answer
+## A retry after a discard
 
 Say a key expires and is used again, that write is stranded and discarded, and its client retries it. The survivor might still have the first use of the key, and answer from that.
 It does not: the key has expired there before the item can be filed ([bug 8](../bugs/08-an-older-use-of-a-key-superseded-a-write.md)), so the retry is a new write.
 `TestTheRetryOfADiscardedWriteIsNotAnsweredFromAnOlderUseOfItsKey` tells that story, and the model below has it at random.
+The model did find a narrower form, in which the first use was stranded too and was replayed. That is fixed.
 
 ## Quotas, moves and discards that a takeover undoes are not only counted
 
@@ -16,7 +17,7 @@ A discard, and a move that changes the owner, is not acknowledged until both reg
 ## The model of the ledger
 
 `internal/core/shard/model_test.go` compares random stories of several takeovers with a small model. Its stories had retries, replays, discards, rivals and re-seeds, but no time passed in them.
-`key_model_test.go` adds hours with the link up or down, keys that are used again with the same documents or with others, and retries of discarded writes. It found a hole in the first form of the last fix for bug 8.
+`key_model_test.go` adds hours with the link up or down, keys that are used again with the same documents or with others, and retries of discarded writes. It found four faults, which the page of bug 8 lists.
 It has no rivals and no region that is down, since that is where bug 8 is still open. To run fresh stories:
 
     go test ./internal/core/shard -run 'Stories|AllStranded' -stories 2000 -first-story 10000

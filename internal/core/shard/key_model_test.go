@@ -72,10 +72,11 @@ func (s *ledgerStory) retryInTime() {
 	s.require(s.isInForce(in), "the retry of write %d wrote nothing", in.number)
 }
 
-// repeatedByLaterUse reports whether a later write has the same key and documents. A retry of that is also one of this, and closes its item.
+// repeatedByLaterUse reports whether a later write has the same key and documents. If that is sent after this
+// was stranded, nothing tells it from a retry of this, and it closes the item.
 func (s *ledgerStory) repeatedByLaterUse(in *intent) bool {
 	for later := in.nextUse; later != nil; later = later.nextUse {
-		if maps.Equal(later.documents, in.documents) && later.last > later.first {
+		if maps.Equal(later.documents, in.documents) && (later.last > later.first || later.firstTerm > in.firstTerm) {
 			return true
 		}
 	}
@@ -83,8 +84,11 @@ func (s *ledgerStory) repeatedByLaterUse(in *intent) bool {
 }
 
 func TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger(t *testing.T) {
+	seeds := []uint64{10417, 20239, 20398, 20960, 30421} // Each has shown a bug.
 	for seed := range *ledgerStories {
-		seed += *firstStory
+		seeds = append(seeds, *firstStory+seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newLedgerStory(t, seed)
 			for range 50 {

@@ -113,7 +113,35 @@ func (s *source) original(item *shardpb.Item) *shardpb.Item {
 // different reports whether two namesakes are known to stand for different writes. Rescued items are requests, which may repeat each other.
 func (s *source) different(a, b *shardpb.Item) bool {
 	a, b = s.original(a), s.original(b)
+	if writtenBefore(b, a) {
+		a, b = b, a
+	}
+	if sameBranch(a, b) {
+		return apartInBranch(a, b)
+	}
+	// If b's branch had already made a again, b came after that key had expired.
+	return !isRescued(a) && slices.ContainsFunc(s.namesakesOf(b.Write.Tenant, replayKey(b)), func(again *shardpb.Item) bool {
+		return apartInBranch(again, b) && writtenBefore(again, b) && again.Write.Fingerprint == a.Write.Fingerprint && !apartInBranch(s.original(again), a)
+	})
+}
+
+func apartInBranch(a, b *shardpb.Item) bool {
 	return sameBranch(a, b) && !isRescued(a) && placeOf(a) != placeOf(b)
+}
+
+func writtenBefore(a, b *shardpb.Item) bool {
+	return cmp.Or(cmp.Compare(a.Write.Epoch, b.Write.Epoch), cmp.Compare(a.Write.Seq, b.Write.Seq)) < 0
+}
+
+func (s *source) namesakesOf(tenant, key string) (items []*shardpb.Item) {
+	var namesakes shardpb.Namesakes
+	s.load(s.namesakes(hashKey(tenant, key)), &namesakes)
+	for _, name := range namesakes.Items {
+		if item := (&shardpb.Item{}); s.load(s.item(name), item) {
+			items = append(items, item)
+		}
+	}
+	return items
 }
 
 // precedesFork reports whether a write that is in force was already so when an item was written.
@@ -156,19 +184,24 @@ func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
 func (s *source) isOtherUse(r *idempotencyRecord, item *shardpb.Item) bool {
 	return s.precedesFork(r, item) || slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.seq), func(remade *shardpb.Item) bool {
 		return remade.State == replayed && s.different(remade, item) &&
-			(r.fingerprint == item.Write.Fingerprint || s.original(remade).Write.Seq < s.original(item).Write.Seq)
+			(r.fingerprint == item.Write.Fingerprint || writtenBefore(s.original(remade), s.original(item)))
 	})
 }
 
-// outlived reports whether a commit repeats an open item that was written after the write which has its key here. The other
-// region had let the key expire, so the commit is the retry of the item, and must not get the answer of the older write.
+// outlived reports whether a commit repeats an item that is not in force, and was written after the write which has its key here. The other
+// region had let the key expire, so the commit is the retry of the item, and must not get the answer of the older write or of its replay.
 func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, first *idempotencyRecord) bool {
-	if c.state.StrandedOpen == 0 {
+	if !l.filed.mayHold(0, hashKey(r.Tenant, r.IdempotencyKey)) {
 		return false
 	}
-	return slices.ContainsFunc(l.openRepeats(c, &shardpb.Entry{Tenant: r.Tenant, Fingerprint: fingerprint}, r.IdempotencyKey, nil), func(name []byte) bool {
-		item := &shardpb.Item{}
-		return c.load(c.item(name), item) && c.isOtherUse(first, item)
+	namesakes := c.namesakesOf(r.Tenant, r.IdempotencyKey)
+	return slices.ContainsFunc(namesakes, func(item *shardpb.Item) bool {
+		if item.Write.Fingerprint != fingerprint || item.State != open && item.State != discarded {
+			return false
+		}
+		return item.State == open && c.precedesFork(first, item) || slices.ContainsFunc(namesakes, func(older *shardpb.Item) bool {
+			return older.State == replayed && older.RemadeBy == first.seq && writtenBefore(c.original(older), c.original(item)) && c.different(older, item)
+		})
 	})
 }
 
