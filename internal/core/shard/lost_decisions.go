@@ -108,7 +108,7 @@ func (a *audit) setAsideSetting(s *shardpb.Setting, t *row, unixMs int64) {
 		return
 	}
 	item := a.withLogs(&shardpb.Entry{Kind: s.Kind, UnixMs: unixMs, Tenant: s.Tenant, Settings: []*shardpb.Setting{s}})
-	if item.FirstEpoch, item.FirstHome = t.firstEpoch, t.firstHome; s.Kind == shardpb.Kind_KIND_QUOTA {
+	if item.FirstEpoch, item.FirstHome, item.Creation = t.firstEpoch, t.firstHome, t.creation; s.Kind == shardpb.Kind_KIND_QUOTA {
 		item.Write.MaxBytes = t.quota.maxBytes()
 	} else {
 		item.Write.Handovers = []*shardpb.Handover{{Tenant: s.Tenant, Home: t.home}}
@@ -124,7 +124,7 @@ func (a *audit) setAsideDiscard(item *shardpb.Item) {
 }
 
 func isForTenant(decision *shardpb.Item, t *row) bool {
-	return t.firstEpoch == decision.FirstEpoch && t.firstHome == decision.FirstHome
+	return t.firstEpoch == decision.FirstEpoch && t.identity() == identity{decision.FirstHome, decision.Creation}
 }
 
 // isStillToMake reports whether a replica's decision is not in force, and nothing has replaced it.

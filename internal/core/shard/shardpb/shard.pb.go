@@ -3186,6 +3186,7 @@ type Item struct {
 	// Of a setting: what its tenant was created with.
 	FirstEpoch    uint64            `protobuf:"varint,212,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
 	FirstHome     homeportv1.Region `protobuf:"varint,213,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	Creation      uint64            `protobuf:"fixed64,182,opt,name=creation,proto3" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3358,6 +3359,13 @@ func (x *Item) GetFirstHome() homeportv1.Region {
 		return x.FirstHome
 	}
 	return homeportv1.Region(0)
+}
+
+func (x *Item) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
+	}
+	return 0
 }
 
 // Watch is kept for a tenant from a takeover until none of its stranded writes is open.
@@ -5118,7 +5126,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\"1\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb3\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd0\x06\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -5144,7 +5152,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vfirst_epoch\x18\xd4\x01 \x01(\x04R\n" +
 	"firstEpoch\x123\n" +
 	"\n" +
-	"first_home\x18\xd5\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHomeB\x16\n" +
+	"first_home\x18\xd5\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
+	"\bcreation\x18\xb6\x01 \x01(\x06R\bcreationB\x16\n" +
 	"\x14_stranded_discard_by\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +

@@ -1210,6 +1210,7 @@ func (m *Item) CloneVT() *Item {
 	r.Keys = m.Keys.CloneVT()
 	r.FirstEpoch = m.FirstEpoch
 	r.FirstHome = m.FirstHome
+	r.Creation = m.Creation
 	if rhs := m.ReplayOf; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -4870,6 +4871,14 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Creation != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Creation))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xb1
+	}
 	if m.Emptied {
 		i--
 		if m.Emptied {
@@ -7795,6 +7804,9 @@ func (m *Item) SizeVT() (n int) {
 	}
 	if m.Emptied {
 		n += 3
+	}
+	if m.Creation != 0 {
+		n += 10
 	}
 	if m.Known != nil {
 		if size, ok := interface{}(m.Known).(interface {
@@ -15444,6 +15456,16 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Emptied = bool(v != 0)
+		case 182:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Known", wireType)
@@ -26020,6 +26042,16 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Emptied = bool(v != 0)
+		case 182:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Creation", wireType)
+			}
+			m.Creation = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 210:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Known", wireType)
