@@ -131,5 +131,6 @@ func TestATokenOutlivesTheReplayOfItsTenantsCreation(t *testing.T) {
 	c.awaitOwner("acme", west)
 	c.bringBack(east)
 	equal(c, "what was refused", c.replayAll(west), "")
+	c.converge()
 	equal(c, "the record", string(c.must(west, alice(get("shop", "bank", ""))).GetGet().Value), `"alice"`)
 }
