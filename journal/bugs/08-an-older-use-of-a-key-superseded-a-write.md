@@ -20,13 +20,15 @@ So in a cut the owner holds the five generations that it had when the first expi
 The other region may have such a write all the same, or receive it later. Those keys now expire by their age, and in the receiver first (`shard/key_ages.go`). A write carries the age of its shard, and so does a batch, so the receiver
 knows how old a key is when it arrives. After 61 minutes it answers from the key only for a tenant that it owns, and if it takes over, its entry is an expiry of all such keys. The writer waits for 77 minutes, where it still has the key.
 
-**What the model of the ledger found.** All three need two stranded uses of one key (`shard/namesakes.go`).
+**What the model of the ledger found.** The seeds are kept in its test.
 
 | What went wrong | Now |
 |---|---|
 | The second use was replayed while the first was still open, and its retry then made it again | Only the replay of an *earlier* use is passed over |
 | The second was discarded and the first replayed, and a retry of the second was judged by that replay | A discarded item counts as an open one does, so the retry is a new write |
 | A replay of the first was stranded together with the second, and the next replay closed both | A write that follows the same write in its own branch is a new use, whichever branch the first came from |
+| A re-seeded region lacked the keys that were due in the survivor, and let one be used again before the survivor had announced that | A takeover lets the keys that are due expire |
+| An item was replayed over an hour after a takeover, and its client's stranded retry was filed hours later. That stayed open, and could be made again | A replay's idempotency record is kept for as long as its tenant is watched |
 
 **What is open.** A shard ages only while it has a leader. One that was down cannot tell a minute from two hours, and no calendar can be trusted to tell it. So it may still answer from a key that the other region has let expire, if it takes over before the two have met.
 And a takeover must end the wait for an expiry, since the deposed region may have received it and used the key again. If it had not, and takes over in turn without hearing of that, it too has the key still.

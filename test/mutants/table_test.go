@@ -1192,7 +1192,7 @@ var mutants = []mutant{
 	},
 	{
 		"take over with the keys that the other region has let expire",
-		[]edit{{"shard/takeover.go", " KeysThrough: oldInboxKeys(c.state),", ""}},
+		[]edit{{"shard/takeover.go", " KeysThrough: keysInDoubt(c.state),", ""}},
 		catcher{"internal/core", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged"},
 	},
 	{

@@ -83,6 +83,11 @@ func oldInboxKeys(state *shardpb.State) *shardpb.LogEnds {
 	}
 }
 
+// keysInDoubt is what a takeover lets expire. It includes the keys that are due here, since a peer shard that was re-seeded did not take those.
+func keysInDoubt(state *shardpb.State) *shardpb.LogEnds {
+	return furthest(oldInboxKeys(state), state.KeysDue)
+}
+
 // sendersKeys is what a batch says of its sender's keys.
 type sendersKeys struct{ ageSeconds, shared uint64 }
 

@@ -84,7 +84,7 @@ func (s *ledgerStory) repeatedByLaterUse(in *intent) bool {
 }
 
 func TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger(t *testing.T) {
-	seeds := []uint64{10417, 20239, 20398, 20960, 30421} // Each has shown a bug.
+	seeds := []uint64{10417, 20239, 20398, 20960, 30421, 100314, 200135, 200142, 200988} // Each has shown a bug.
 	for seed := range *ledgerStories {
 		seeds = append(seeds, *firstStory+seed)
 	}
@@ -100,7 +100,7 @@ func TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger(t *testing.T)
 				case n < 11:
 					s.retryInTime()
 				case n < 14:
-					s.pass([]time.Duration{4, 20, 64, 80, 80}[s.random.IntN(5)]*time.Minute, s.random.IntN(3) == 0)
+					s.pass(time.Duration([]int{4, 20, 64, 80, 80}[s.random.IntN(5)])*time.Minute, s.random.IntN(3) == 0)
 				case n < 16:
 					s.replaySome()
 				case n < 17:

@@ -175,7 +175,7 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	a.Term, a.Phase, a.Halted, a.NeedsEpochBump = uint64(term), ownership.Phase_PHASE_SOUND, false, false
 	c.state.Alarm, c.state.Loss = "", nil
 	rc.confirm(c)
-	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, KeysThrough: oldInboxKeys(c.state), Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, KeysThrough: keysInDoubt(c.state), Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}
 	e.ForgottenEpochs = forgotten
 	for _, t := range c.allTenants() {
 		if name := t.name; t.owner != c.here || wasDeposed {
