@@ -31,6 +31,7 @@ type intent struct {
 	first     int               // when it was first acknowledged
 	last      int               // when it last was as a new write
 	firstTerm int
+	follows   []made // what was in force before it
 	discarded bool
 
 	// Of the stories in which time passes.
@@ -99,7 +100,7 @@ func (s *ledgerStory) tenant() *pb.Tenant {
 }
 
 func (s *ledgerStory) write() {
-	in := &intent{number: len(s.intents) + 1, documents: map[string]string{}, first: s.now + 1, firstTerm: s.term, sentAt: s.clock}
+	in := &intent{number: len(s.intents) + 1, documents: map[string]string{}, first: s.now + 1, firstTerm: s.term, follows: slices.Clone(s.inForce), sentAt: s.clock}
 	if s.intents = append(s.intents, in); s.random.IntN(4) > 0 {
 		in.key = fmt.Sprint("key-", in.number)
 	}
@@ -163,7 +164,9 @@ func (s *ledgerStory) replay(item *pb.StrandedWrite, force bool) bool {
 				last = &m
 			}
 		}
-		if last != nil && last.firstTerm < in.firstTerm {
+		// A rival's branch spans terms. A write that it made itself, and still had in force, was stranded with this one.
+		sameBranch := func(m made) bool { return m.intent == last.intent && m.term == last.firstTerm }
+		if last != nil && last.firstTerm < in.firstTerm && !slices.ContainsFunc(in.follows, sameBranch) {
 			s.require(last.retriedAt < in.last, "the replay of write %d has undone a later retry of write %d", in.number, last.number)
 		}
 	}
