@@ -255,6 +255,7 @@ what that cost and which test shows it.
 - [80. Nobody was told that a region with stopped clocks had written too late](bugs/80-nobody-was-told-of-stopped-clocks.md)
 - [87. An export of the ledger dropped line breaks](bugs/87-an-export-dropped-line-breaks.md)
 - [88. Deleted documents stayed in the ledger for ever](bugs/88-deleted-documents-stayed-in-the-ledger.md)
+- [94. A leader that was forgotten and heard at once blocked every election](bugs/94-a-forgotten-leader-blocked-every-election.md)
 
 ## Old words and new
 

@@ -316,6 +316,11 @@ var mutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestOneSnapshotIsEnoughUnderLoad"},
 	},
 	{
+		"miss a leader that returns in the turn in which it was forgotten",
+		[]edit{{"raft/replica/turn.go", " || pl.elector.leaderReturned()", ""}},
+		catcher{"internal/core/raft/replica", "TestAReplicaThatHearsItsLeaderJustAfterForgettingItStillVotes"},
+	},
+	{
 		"keep a torn segment for a missing follower",
 		[]edit{{"raft/replica/retire.go", "max(from-1, gap)", "from-1"}},
 		catcher{"internal/core/raft/replica", "TestATornSegmentIsRetiredThoughAVoterIsMissing"},

@@ -78,7 +78,7 @@ func (pl *pipeline) collect() {
 	ready := pl.node.Ready()
 	term := pl.term()
 	pl.persist(ready)
-	if ready.SoftState != nil || pl.term() != term {
+	if ready.SoftState != nil || pl.term() != term || pl.elector.leaderReturned() {
 		pl.elector.changeRole(pl.term() != term)
 	}
 	pl.confirmBarriers(ready.ReadStates)
