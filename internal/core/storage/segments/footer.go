@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/core/storage/durable"
 )
@@ -86,32 +87,26 @@ func (s *Space) readFooter(segment uint64) (root numbers, pages block) {
 // brought back. Any other may be of a later change whose own root is damaged, or of the keys that a snapshot was about to replace.
 // To go on without it would be to delete it on a guess.
 func (s *Space) readFooters(names []string) *version {
-	onDisk, described := s.segmentsAmong(names), map[blockPlace]page{}
-	var newestRoot numbers
-	for _, number := range onDisk {
-		root, pages := s.readFooter(number)
-		if len(root) > 0 {
-			newestRoot = root
-		}
-		var c cursor
-		for c.seek(pages, nil); c.valid; c.next() {
-			p := decodePage(c.key, numbers(c.payload))
-			described[p.newest()] = p
-		}
-	}
-	if newestRoot == nil {
+	last, root := s.newestRoot(names)
+	if root == nil {
 		return nil
 	}
-	v := &version{space: s, segments: newestRoot.segments()}
-	for range newestRoot.next() {
-		emptied := newestRoot.next()
+	v, onDisk := &version{space: s, segments: root.segments()}, s.segmentsAmong(names)
+	for range root.next() {
+		emptied := root.next()
 		onDisk = slices.DeleteFunc(onDisk, func(number uint64) bool { return number == emptied })
 	}
 	if !slices.Equal(slices.Sorted(maps.Keys(v.segments)), onDisk) {
 		return nil
 	}
-	for len(newestRoot) > 0 {
-		p, found := described[blockPlace{newestRoot.next(), uint32(newestRoot.next())}]
+	// While those are still there the change may never have ended, and a power loss may have kept its root without its blocks.
+	whole := func(path string) bool { return v.segments[last].matches(unopened{s.store.fs, path}, func() {}) }
+	if len(onDisk) < len(s.segmentsAmong(names)) && !slices.ContainsFunc(s.segmentPaths(last, true), whole) {
+		return nil
+	}
+	described := s.describedPages(v)
+	for len(root) > 0 {
+		p, found := described[blockPlace{root.next(), uint32(root.next())}]
 		if !found {
 			return nil
 		}
@@ -120,4 +115,32 @@ func (s *Space) readFooters(names []string) *version {
 	v.pages[0].low = nil
 	v.complete()
 	return v
+}
+
+// newestRoot passes over a segment that has no mirror. That may be one of values, whose last bytes are a caller's.
+func (s *Space) newestRoot(names []string) (segment uint64, root numbers) {
+	mirrors := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, mirrorSuffix) })
+	for _, number := range slices.Backward(s.segmentsAmong(mirrors)) {
+		if root, _ := s.readFooter(number); len(root) > 0 {
+			return number, root
+		}
+	}
+	return 0, nil
+}
+
+// describedPages returns all that the footers of a version's segments describe, whether or not they are still in force.
+func (s *Space) describedPages(v *version) map[blockPlace]page {
+	described := map[blockPlace]page{}
+	for _, number := range slices.Sorted(maps.Keys(v.segments)) {
+		if !v.segments[number].mirrored {
+			continue
+		}
+		_, pages := s.readFooter(number)
+		var c cursor
+		for c.seek(pages, nil); c.valid; c.next() {
+			p := decodePage(c.key, numbers(c.payload))
+			described[p.newest()] = p
+		}
+	}
+	return described
 }

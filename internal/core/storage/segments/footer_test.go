@@ -2,6 +2,7 @@ package segments
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"testing"
@@ -73,5 +74,36 @@ func TestTheSegmentsAloneGiveNoVersionThatLeavesOneOfThemOut(t *testing.T) {
 				t.Fatalf("the files %q became %q", before, after)
 			}
 		})
+	}
+}
+
+// A segment of values has no footer, so its last bytes are a caller's.
+func TestAValueIsNeverTakenForAFooter(t *testing.T) {
+	disk := memfs.New()
+	s := newSubject(t, 1, disk)
+	s.churn(100, 100)
+	forged := append(s.value(s.store.tuning.largeBytes), 100) // the length of a root that is not there
+	forged = binary.LittleEndian.AppendUint32(forged, 1)
+	forged = binary.LittleEndian.AppendUint32(forged, s.space.footerChecksum(s.space.lastSegment.Load()+1, forged[len(forged)-5:]))
+	s.save(Edit{Pairs: map[string][]byte{record(500): forged}})
+	s.spoilManifests(disk)
+	s = s.reopened(disk)
+	s.holds(s.space, s.model)
+}
+
+// The power fails while a change syncs its last segment. The footer has reached the disk, and the blocks have not.
+func TestAChangeThatWasTornDoesNotCostTheSegmentsThatItWouldHaveEmptied(t *testing.T) {
+	disk := memfs.NewCrashable()
+	s := newSubject(t, 1, disk)
+	s.save(Edit{Pairs: map[string][]byte{record(1): s.value(100)}})
+	s.save(Edit{Pairs: map[string][]byte{record(1): s.value(100)}})
+	disk = disk.CrashClone(memfs.Crash{})
+	for _, path := range s.space.segmentPaths(s.space.lastSegment.Load(), true) {
+		s.must(disk.Spoil(path, func(data []byte) { clear(data[:100]) }))
+	}
+	s.spoilManifests(disk)
+	s.reopened(disk)
+	if _, err := disk.Stat(s.space.segmentPath(1)); err != nil {
+		t.Fatalf("the only whole version was deleted: %v", err)
 	}
 }
