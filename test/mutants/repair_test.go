@@ -18,6 +18,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core/storage/segments", "TestUnreadableFilesCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast"},
 	},
 	{
+		"repair: replay a write whose creation is set aside",
+		[]edit{{"shard/lostitems.go", "s.metHidden = s.metHidden || hidden", ""}},
+		catcher{"internal/core/shard", "TestNoWriteEntersAnothersTenantWhileItsCreationIsSetAside"},
+	},
+	{
 		"repair: go on from footers that leave a segment out",
 		[]edit{{"storage/segments/footer.go", "if !slices.Equal(slices.Sorted(maps.Keys(v.segments)), onDisk) {", "if _ = maps.Clone(v.segments); false {"}},
 		catcher{"internal/core/storage/segments", "TestTheSegmentsAloneGiveNoVersionThatLeavesOneOfThemOut"},

@@ -86,7 +86,7 @@ func (s *source) firstOfEachEpoch(tenant string, visit func(name, stored []byte)
 // strandedEpoch returns the highest epoch among a tenant's items of the ledger, open or closed.
 func (s *source) strandedEpoch(tenant string) (epoch uint64) {
 	s.firstOfEachEpoch(tenant, func(name, _ []byte) { epoch = epochOf(name) })
-	return epoch
+	return max(epoch, s.hiddenEpoch(tenant))
 }
 
 // replayCreation creates the tenant again. This region owns it, whatever its home, as it does the

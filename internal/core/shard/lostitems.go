@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // No replica can apply a command that reads a lost item of the ledger. A client's would be made void and cost only itself, but the
@@ -55,7 +56,27 @@ func (l *ledger) setAside(c *change, items []*shardpb.LostValue) {
 
 // hides reports whether a key is that of an item which is set aside. Only commands are kept from those.
 func (s *source) hides(key []byte) bool {
-	return s.applying.GetItemsSetAside() && bytes.HasPrefix(key, s.item(nil)) && s.get(s.local(lackingKey(s.portable(key)))) != nil
+	hidden := s.applying.GetItemsSetAside() && bytes.HasPrefix(key, s.item(nil)) && s.get(s.local(lackingKey(s.portable(key)))) != nil
+	s.metHidden = s.metHidden || hidden
+	return hidden
+}
+
+// errRestsOnHidden refuses a decision whose checks have met such an item. It may be the creation that makes the write another tenant's.
+func errRestsOnHidden() *pb.Error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that depends on another of the tenant's stranded writes, which was lost to damage; "+
+		"try again once the alarm has ended, or have an admin force or discard this one")
+}
+
+// hiddenEpoch returns the highest epoch among a tenant's items that are set aside. Their names have it.
+func (s *source) hiddenEpoch(tenant string) (epoch uint64) {
+	if s.applying.GetItemsSetAside() {
+		start, end := s.ofTenant(tableLedger, tenant)
+		s.scan(s.local(lackingKey(s.portable(start))), s.local(lackingKey(s.portable(end))), func(key, _ []byte) bool {
+			epoch = epochOf(s.rest(key))
+			return true
+		})
+	}
+	return epoch
 }
 
 // scanUnhidden is scan for a source that may hide some items.

@@ -19,9 +19,10 @@ func withAStrandedWrite(t *testing.T) (east, west *lone) {
 	return east, west
 }
 
-// setItemAside does that for the ledger's only item, and returns what would bring it back.
+// setItemAside does that for the ledger's first item, and returns what would bring it back.
 func (l *lone) setItemAside() *shardpb.Restore {
-	name, _, _ := parseItemID(l.ledger()[0].Id)
+	listed, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: pb.KindAny}}})
+	name, _, _ := parseItemID(listed.GetListStranded().GetItems()[0].Id)
 	key, value := l.keys.portable(l.keys.item(name)), bytes.Clone(l.source(l.group.Store()).get(l.keys.item(name)))
 	l.do(&shardpb.Command{Body: &shardpb.Command_SetAside{SetAside: &shardpb.SetAside{Items: []*shardpb.LostValue{lostValue(key, engine.ChecksumOf(value))}}}})
 	return &shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}}
@@ -56,5 +57,58 @@ func TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileItsItemWasSetAside(t *testin
 	west.restore(found)
 	if got := west.do(replay).GetResolved().GetState(); got != superseded || west.write("next") != seq+1 {
 		t.Fatalf("the item is %v, and the write was made again", got)
+	}
+}
+
+// withAStrandedTenant returns a survivor whose ledger has East's creation of "newco", which is set aside, and a write to that tenant.
+func withAStrandedTenant(t *testing.T) (west *lone, write *pb.StrandedWrite) {
+	east, west := peerShards(t)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "newco", Home: pb.East}}})
+	east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "newco", Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}}})
+	west.takeOver()
+	east.rejoin(west)
+	write = west.ledger()[0]
+	west.setItemAside()
+	return west, write
+}
+
+// Only the creation says that the write was to another tenant of that name.
+func TestNoWriteEntersAnothersTenantWhileItsCreationIsSetAside(t *testing.T) {
+	west, write := withAStrandedTenant(t)
+	west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "newco", Home: pb.West}}})
+	theirs := resolveCommand(&pb.ResolveRequest{Id: write.Id, Discard: true})
+	theirs.Scope = &pb.TenantScope{FirstHome: pb.West}
+	for _, command := range []*shardpb.Command{resolveCommand(&pb.ResolveRequest{Id: write.Id}), resolveCommand(&pb.ResolveRequest{Id: write.Id, Force: true}), theirs} {
+		if response := west.do(command); response.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
+			t.Errorf("%v was answered with %v", command, response)
+		}
+	}
+	west.discard(write)
+}
+
+func TestATenantIsCreatedAboveTheEpochOfACreationThatIsSetAside(t *testing.T) {
+	const imported = 1 << 60
+	east, west := peerShards(t)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "newco", Home: pb.East, AfterEpoch: imported}}})
+	west.takeOver()
+	east.rejoin(west)
+	west.setItemAside()
+	west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "newco", Home: pb.East, AboveStranded: true}}})
+	if epoch := parseRow(west.source(west.group.Store()).get(west.keys.named(tableTenants, "newco"))).epoch; epoch <= imported {
+		t.Fatalf("the new tenant has epoch %d", epoch)
+	}
+}
+
+// A takeover strands the entry that filed the item, so the rejoin files it once more.
+func TestARescuedItemThatIsSetAsideIsNotFiledAgain(t *testing.T) {
+	east, west := peerShards(t)
+	rescued := &shardpb.Item{Origin: pb.East, Offset: 1, Write: &shardpb.Entry{Tenant: "acme", Fingerprint: 1, Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}}
+	east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{rescued}}}})
+	found := east.setItemAside()
+	west.takeOver()
+	east.rejoin(west)
+	east.restore(found)
+	if here, there := east.State().StrandedOpen, west.State().StrandedOpen; here != 1 || there != 1 {
+		t.Fatalf("East counts %d open items, and West %d", here, there)
 	}
 }

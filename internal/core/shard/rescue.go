@@ -347,7 +347,7 @@ func (l *ledger) wasRescued(c *change, item *shardpb.Item) bool {
 // enactRescue is never undone, and is repeated if a takeover strands the entry.
 func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 	for _, item := range e.Rescued {
-		if item = item.CloneVT(); c.get(c.item(nameOf(item))) == nil {
+		if item = item.CloneVT(); c.get(c.item(nameOf(item))) == nil && !c.hides(c.item(nameOf(item))) {
 			c.restated = true
 			stamp(item.Write, itemPosition(item))
 			l.addItem(c, item)

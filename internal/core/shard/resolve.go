@@ -26,7 +26,7 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 		return refused(e)
 	}
 	item := &shardpb.Item{}
-	if !c.load(c.item(name), item) || c.foreignItems(scope, tenant, c.current(tenant))(item) {
+	if c.metHidden = false; !c.load(c.item(name), item) || c.foreignItems(scope, tenant, c.current(tenant))(item) {
 		if !c.shardState.LedgerComplete() { // The deposed region lists its stranded writes before it has sent them here.
 			return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the ledger has no write with that id yet, but %s has not finished rejoining; try again", c.here.Other().Name()))
 		}
@@ -36,6 +36,8 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 		return refused(NoSuchItem())
 	}
 	switch {
+	case c.metHidden:
+		return refused(errRestsOnHidden())
 	case item.State == open && r.Request.Discard:
 		rs.discard(c, item, r.Actor)
 	case item.State == open:
@@ -93,7 +95,10 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 		judge = c.judgeRetry // whatever the records hold would be overridden, so they need not be read
 	}
 	w, v := item.Write, judge(item, c)
+	anothers := !v.made && !isCreation(item) && c.mayBeAnothersTenant(item, c.current(w.Tenant))
 	switch {
+	case c.metHidden:
+		return errRestsOnHidden()
 	case v.made:
 		rs.close(c, v.superseding(name, r.Actor))
 		return nil
@@ -105,7 +110,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
 	case isCreation(item) && r.Request.IfCurrent != "":
 		return pb.Errorf(pb.Code_CODE_INVALID, "a creation has no records, and takes no if_current")
-	case !isCreation(item) && c.mayBeAnothersTenant(item, c.current(w.Tenant)):
+	case anothers:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "tenant %q was created again, and may be somebody else's; "+
 			"this write cannot enter it until its stranded creation, which GET /v1/stranded?kind=creation lists, is replayed by force", w.Tenant)
 	case isCreation(item):

@@ -13,8 +13,10 @@ type source struct {
 	dictionaries *dictionaries
 	// applying is the state, if the reads are a command's (lostitems.go).
 	applying *shardpb.State
-	err      error
-	fetched  int // bytes, by get
+	// metHidden says that one of them has taken an item that is set aside for missing.
+	metHidden bool
+	err       error
+	fetched   int // bytes, by get
 }
 
 func (s *source) check(err error) {
