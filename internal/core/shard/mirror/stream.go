@@ -143,7 +143,8 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	if s.ended {
 		return
 	}
-	if (!s.flowing() || !s.heardWithin(searchAfter) || !s.lossesShared() || s.shard.CannotSeed()) && s.m.Now().Sub(s.greeted) >= helloPeriod {
+	mayGiveWay := s.shard.CannotSeed() || s.shard.ShardState().HaltedBehind() // which only the answer to a hello can decide
+	if (!s.flowing() || !s.heardWithin(searchAfter) || !s.lossesShared() || mayGiveWay) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
 	}
 	s.probeOutbox()

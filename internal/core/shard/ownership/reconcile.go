@@ -51,7 +51,7 @@ const (
 //	is in an earlier term             (any)                                   Surrender  surrendered
 //	is being re-seeded                is in the same term                     Surrender  surrendered
 //	lacks entries (see lacks)         is in the same term, not being seeded   Surrender  surrendered
-//	has halted while it is behind     is in the same term, not being seeded   Surrender  surrendered
+//	has halted while it is behind     is in the same term, and can re-seed it Surrender  surrendered
 //	awaits confirmation, and is not   answers this incarnation                Confirm    no longer waiting
 //	  being re-seeded
 //	(any)                             (any)                                   CarryOn    unchanged
@@ -79,7 +79,7 @@ func (a *ShardState) Reconcile(b *ShardState, fresh bool) Verdict {
 	case b.Term > a.Term:
 		// The peer shard has seen this region rejoin that term, or make it. This disk is from before.
 		return Surrender
-	case b.Term == a.Term && (a.reseeding() || !b.reseeding() && (a.lacks(b) || a.Halted && a.Behind())):
+	case b.Term == a.Term && (a.reseeding() || !b.reseeding() && (a.lacks(b) || a.HaltedBehind() && b.CanReseed(a))):
 		// A halted inbox will never regain what it has forgotten, and no takeover may strand that.
 		return Surrender
 	}

@@ -34,3 +34,17 @@ func TestARestartedSurvivorGivesWayOnlyToAPeerShardThatWentOnWithoutItsTakeover(
 		}
 	}
 }
+
+// West has halted while it is behind. East has come back on old disks too, and lacks entries of West's that West may have trimmed.
+func TestAHaltedShardDoesNotGiveWayToOneThatLacksWhatItHasTrimmed(t *testing.T) {
+	log := func(end, trimmed uint64) *Log {
+		return &Log{End: end, Trimmed: trimmed, Spans: []*Span{{First: 1, Incarnation: 1, Term: uint64(FirstTerm)}}}
+	}
+	for trimmed, givesWay := range map[uint64]bool{5: true, 6: false} {
+		west := &ShardState{Region: pb.West, Term: uint64(FirstTerm), Halted: true, MayHaveShown: 20, Outbox: log(10, trimmed), Inbox: log(10, 0)}
+		east := &ShardState{Region: pb.East, Term: uint64(FirstTerm), Waiting: true, Outbox: log(20, 0), Inbox: log(5, 0)}
+		if got := west.Reconcile(east, true); (got == Surrender) != givesWay {
+			t.Errorf("East has 5 of West's entries, and West has trimmed %d: West's verdict is %v", trimmed, got)
+		}
+	}
+}

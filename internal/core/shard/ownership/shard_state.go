@@ -34,6 +34,9 @@ func (a *ShardState) Regaining() bool { return a.Inbox.End < a.MayHaveShown }
 // Behind reports whether the inbox may lack entries that it had acknowledged before it restarted, and is to be sent them again.
 func (a *ShardState) Behind() bool { return a.Regaining() && !a.ForgotNothing }
 
+// HaltedBehind reports whether it is behind, and will never catch up.
+func (a *ShardState) HaltedBehind() bool { return a.Halted && a.Behind() }
+
 // MayBeOld reports whether the records would do for a takeover, but that they may lack what the shard once had.
 func (a *ShardState) MayBeOld() bool {
 	return a.MayTakeOver() && (a.Behind() || a.Waiting && !a.Proved || a.Phase == Phase_PHASE_SURRENDERED)
