@@ -338,6 +338,14 @@ func haltedWhileBehind(t *testing.T) (*cluster, string) {
 	c.Run(3 * time.Second)
 	c.adoptDictionary(west, "sku-66427") // which has the same ID
 	c.heal()
+	c.awaitHaltInWest()
+	c.kill(east)
+	c.Run(30 * time.Second)
+	return c, document
+}
+
+func (c *cluster) awaitHaltInWest() {
+	c.Helper()
 	halted := func() bool {
 		for _, n := range c.nodes[west] {
 			for s := range n.core.Replicas {
@@ -349,9 +357,6 @@ func haltedWhileBehind(t *testing.T) (*cluster, string) {
 		return false
 	}
 	equal(c, "that West has halted", c.RunUntil(time.Minute, halted), true)
-	c.kill(east)
-	c.Run(30 * time.Second)
-	return c, document
 }
 
 func TestAHaltedShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad(t *testing.T) {

@@ -1,6 +1,6 @@
 # 60. Damage to one thing stopped a whole shard, or a rejoin, for ever
 
-Still open, in one form: an unsent write that no copy of the index locates, on any of the three replicas.
+Still open, in four forms, which the end of this page lists. Each stops a shard in one region, and none gives a wrong answer.
 
 | How it showed | The cause | The fix | The test |
 |---|---|---|---|
@@ -19,19 +19,33 @@ To pass over it would let its retry be forgotten, so a write that has its idempo
 
 Meanwhile the item cannot be replayed or discarded, the ledger is not called complete, and the leader goes through the shard's records once a minute, as it does for a stand-in.
 A region that took the decision without the item goes on counting it as open. While a node is down, the item is written off only after a minute, and no step of the matching is proposed until then.
-A batch that reads the item before it is set aside still holds the shard until that node starts, since it may have applied the batch.
+
+Missing is not always a harmless answer. With a tenant's stranded creation set aside, its writes could be replayed into somebody else's tenant of that name, or be discarded with that tenant's token,
+and the name could be created again under a lower epoch. A rescued item was also filed a second time by a rejoin. So a decision whose checks meet such an item is now refused, and the other two go by the item's note.
+An admin's discard checks nothing, and still works. `shard/lostitems_test.go` has all three.
 
 **Footers.** Each segment that has blocks of the index ends with a description of their pages, and the last that a change writes also lists the segments and the pages that are in force (`segments/footer.go`). A start that has no manifest
 puts the exact version together from those, and writes both manifests again. So the shard needs no re-seed, and a returning disk gives the ledger its outbox.
 We did not search the files for blocks instead. That needs no new format, but it cannot tell a page that was dropped from one in force, so deleted keys would come back.
 
 Our first version demanded that the disk have just the segments that the footer lists. A power loss brings back those that the last change deleted, so the footer now names them too.
-It costs about 5 bytes for each page and 16 for each segment, twice, at each checkpoint, and some 40 for each page that is written. The scrub does not read footers. Segments from before have none, and are read as ever.
+It costs about 5 bytes for each page and 16 for each segment, twice, at each checkpoint, and some 40 for each page that is written. Segments from before have none, and are read as ever.
+
+It had two more faults. It looked for a footer at the end of every segment, though one of values ends in a caller's bytes, which could crash the start (`TestAValueIsNeverTakenForAFooter`).
+And it took the footer of a checkpoint that a power loss had torn, and deleted the segments of the one before (`TestAChangeThatWasTornDoesNotCostTheSegmentsThatItWouldHaveEmptied`).
+If every file of the later checkpoints is gone, the footers give an older version. The Raft log shows that it is old, as for any old disk (`TestAnOlderVersionFromTheFootersDoesNotPassForTheCurrentOne`).
+
+The scrub does not read footers. That breaks no promise: a footer is checked whenever it is used, and a damaged one is needed only after both manifests, which every checkpoint writes anew, are lost too.
 
 **What is open.** The footers do not help if one that is needed is damaged in both its files, or if the node died in the middle of a checkpoint, which leaves a segment that no footer names. Nor do they help with a page that is destroyed in both files, since only the page has its keys.
 If that happens on all three replicas, to the part that locates an unsent write which has left the Raft log, the shard stays stopped in that region. To give way would be to give the write up on a guess. So the shard keeps all that it has, with an alarm, until
 [an operator chooses](../../docs/runbooks/damaged-data.md#a-shard-is-stopped-on-all-three-nodes). The write's bytes may still be in a segment, but we have not written a search for them.
-`TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite` shows it, and is expected to fail.
+`TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite` shows it, and is expected to fail. So are the tests of three more forms:
+
+- While a node is down, a batch that reads a lost item before it is set aside holds the shard, since that node may have applied the batch (`TestTheDiscardOfALostItemDoesNotStopAShardWhoseThirdNodeIsDown`).
+  The wait ends when the node starts, on an empty disk if need be. The shard may then be re-seeded, with a possible loss.
+- [Replicas that cannot be merged](../findings/loose-ends-repair.md#replicas-that-cannot-be-merged-and-cannot-give-way) stay stopped if the other region cannot re-seed them (`TestReplicasAreMergedThoughTheOlderCannotApplyItsLog`).
+- [A shard that has given way](../findings/loose-ends-repair.md#a-shard-that-has-given-way-stops-if-the-other-region-then-loses-its-disks) stays stopped if the other region then loses its disks (`TestAShardThatHasGivenWayServesAgainThoughTheOtherRegionForgetsForGood`).
 
 If the node that has reassembled a shard dies just after its marker, the shard waits for it, with an alarm that names it. That needs two faults, and ends when the node starts, on an empty disk if need be:
 `TestAShardIsReassembledAgainIfTheNodeThatDidSoLosesItsDisk`.
