@@ -39,3 +39,4 @@ The other region cannot tell a loss of disks from a move that it has not heard o
 - The re-seed waited a fixed time for the witness, which went on renewing the first East's lease if West could not reach it.
 - A shard took over for a re-seed on the seats alone, between two sites or if its directory had missed a takeover. That directory could then meet the first East's, and both regions wrote.
 - A drain went on in a cut, and cost the region its lease.
+- A new leader answers before it has looked up its seats, and a survivor recorded it without any. No later founding could displace that, so after a power loss in each region both waited for a word (seed 1062014377). Such a message now names no founding (`TestAFoundingIsNotRecordedWithoutItsSeats`).

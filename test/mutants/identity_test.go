@@ -28,6 +28,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestARegionThatHasMovedUnseenWaitsForTheLinkOrAWord"},
 	},
 	{
+		"identity: record a founding that has told of no seats",
+		[]edit{{"region/lease/founding.go", "len(f.GetSeats()) == 0 || asked", "f == nil || asked"}},
+		catcher{"internal/core", "TestAFoundingIsNotRecordedWithoutItsSeats"},
+	},
+	{
 		"identity: trust the seats on disks that may be old",
 		[]edit{{"region/lease/founding.go", "return !witnessed && !k.confirmedDown()", "return witnessed && false"}},
 		catcher{"internal/core", "TestOldDisksDoNotTakeASecondFoundingForTheFirst"},

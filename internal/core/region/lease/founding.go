@@ -105,12 +105,13 @@ func (k *keeper) counts(asked machine.Instant, a *leasepb.RegionAnswer) bool {
 
 // hearFounding notes who has replied to what this keeper sent at an instant. A message that is merely late may be from a founding
 // that has since been replaced. Only a reply to one sent after the last change shows that its sender has outlived that.
+// A new leader has no seats to tell of until its first beat. If it were recorded so, no later founding could displace it.
 func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits bool) {
 	named := k.leaseRecord.GetRemoteFounding()
-	if f == nil || asked <= max(k.named, k.answererAsked) {
+	if len(f.GetSeats()) == 0 || asked <= max(k.named, k.answererAsked) {
 		return
 	}
-	if named != nil && f.GetIncarnation() == named.GetIncarnation() && (len(f.GetSeats()) == 0 || slices.Equal(f.GetSeats(), named.GetSeats())) {
+	if named != nil && f.GetIncarnation() == named.GetIncarnation() && slices.Equal(f.GetSeats(), named.GetSeats()) {
 		if k.dealsWith(k.answerer.GetIncarnation()) {
 			k.answerer = nil
 		}
