@@ -256,6 +256,9 @@ what that cost and which test shows it.
 - [87. An export of the ledger dropped line breaks](bugs/87-an-export-dropped-line-breaks.md)
 - [88. Deleted documents stayed in the ledger for ever](bugs/88-deleted-documents-stayed-in-the-ledger.md)
 - [94. A leader that was forgotten and heard at once blocked every election](bugs/94-a-forgotten-leader-blocked-every-election.md)
+- [95. A retry under a lower epoch is made twice](bugs/95-a-retry-under-a-lower-epoch-was-made-twice.md)
+- [100. A rotation of a name that the region lacks is not called provisional](bugs/100-a-rotation-of-an-unknown-name-was-not-provisional.md)
+- [101. Two foundings meet, and both regions stop](bugs/101-two-foundings-met-and-both-regions-stopped.md)
 
 ## Old words and new
 
