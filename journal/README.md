@@ -259,6 +259,7 @@ what that cost and which test shows it.
 - [95. A retry under a lower epoch is made twice](bugs/95-a-retry-under-a-lower-epoch-was-made-twice.md)
 - [100. A rotation of a name that the region lacks is not called provisional](bugs/100-a-rotation-of-an-unknown-name-was-not-provisional.md)
 - [101. Two foundings meet, and both regions stop](bugs/101-two-foundings-met-and-both-regions-stopped.md)
+- [102. An abandoned log counts as delivered](bugs/102-an-abandoned-log-counted-as-delivered.md)
 
 ## Old words and new
 
