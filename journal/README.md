@@ -260,6 +260,8 @@ what that cost and which test shows it.
 - [100. A rotation of a name that the region lacks is not called provisional](bugs/100-a-rotation-of-an-unknown-name-was-not-provisional.md)
 - [101. Two foundings meet, and both regions stop](bugs/101-two-foundings-met-and-both-regions-stopped.md)
 - [102. An abandoned log counts as delivered](bugs/102-an-abandoned-log-counted-as-delivered.md)
+- [104. An item that is filed while its tenant moves stays open, though its retry is in force](bugs/104-an-item-filed-during-a-move-stayed-open.md)
+- [105. A follower takes more than it can save, and stops](bugs/105-a-follower-took-more-than-it-could-save.md)
 
 ## Old words and new
 
