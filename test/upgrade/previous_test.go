@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "d614bee5183fc732222121577216743113de0205"
+const previousRelease = "7013907a3441018de2e8b8150452200be96a415e"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
