@@ -1,6 +1,6 @@
 # 13. A returning replica was erased with its unsent writes
 
-Still open in one form, which takes two destroyed pages of the returning disk's index: see the end.
+Still open in two forms: see the end. One takes two destroyed pages of the returning disk's index, and the other concerns the settings of a tenant whose creation was lost.
 
 **How it showed.** East took writes in a cut, started once with its volumes not mounted, and was re-seeded. Its real disks were then put back, and each was erased.
 One run lost 17,847 acknowledged writes that were on an undamaged disk. Founders that returned first on empty disks did the same, and so did a mistaken `vouch disks`.
@@ -29,7 +29,16 @@ and stays until the leader's lineage has grown (`replica/rival.go`). That costs 
 
 **Quotas, homes and discards** are made again by the tenant's owner, as after a takeover ([bug 23](23-a-takeover-undid-decisions.md)). To do so blindly could overwrite a later quota, and the logs that would show that may be trimmed.
 So each tenant's quota and home now name the entry that set them, and a replica's decision replaces only one that its own logs had (`shard/lost_decisions.go`). To compare values would not do: after an operator has removed a restored quota, the next disk would set it again.
-A move is made again only as a change of home, so no tenant changes hands on an old disk's word. A creation that is filed carries its tenant's quota.
+A move is made again only as a change of home, so no tenant changes hands on an old disk's word. A creation that is filed carries its tenant's quota and home.
+
+**Holes in that,** each with a test in `internal/core/older_decisions_test.go`:
+
+- A move that had `failed` was carried out when its disk returned. A move that hands a tenant over is now made again only if the disk shows that the other region took it, and it is not `done` until its own replicas have recorded that. This costs one more commit in each shard.
+- A discard that an election had overruled was made, so a stranded write could no longer be replayed. The replica knew a write's Raft entry by a hash of its request, which a discard or a move does not have. It now notes which Raft entry makes each entry of the outbox.
+- A lost move undid a later one that had left the home as it was. Every move now names itself in its tenants' settings, so one that finds them in place writes an entry too. A failback decides no home, and does not.
+- Once a quota had been made again, no later one that was lost could replace it, since no log had its name. A decision now also names the entry that made it again, and has its term. Of two that were lost, that of the later term stands.
+
+A quota, a discard or a move within its owner whose answer was `unknown` can still be made late, if a restart that lists a loss followed it at once. Nobody can tell that it was not acknowledged ([bug 21](21-the-ledger-was-given-writes-in-force.md)), and `unknown` allows it.
 
 **A delete that has left every log** shows only as a missing record. A replica whose logs lack entries that it owes sets aside a list of its records. The leader files a delete for each record of its own that is not in the list,
 if the replica's logs had the write that put it (`shard/lost_deletes.go`). That takes eight bytes for each record, and the leader reads the shard once, and once more for each thousand deletes.
@@ -44,3 +53,6 @@ The files are kept, with an alarm, and a loss window covers the write, but no co
 
 Keys, lengths and checksums are only in the pages. We considered searching the bare segments for bytes that parse as an entry. Nothing would say which offset it had, and so whether it is in force, and a tenant could put such bytes in a document,
 and have a write filed in another's name. It would take segments that frame and seal each value, as the Raft log does with proposals, and we have not built that.
+
+A lost creation is filed once, with the quota and the home that the first disk to return knew. A later disk's are only logged, as they are if the creation has left every log, and the runbook says to set them by hand.
+To keep them would take an entry that amends an item of the ledger. To hold the disk's file until the creation is decided would hold up its writes too. The marked test is `TestTheQuotaOfALostCreationIsSetThoughAnOlderDiskReturnedFirst`.

@@ -11,6 +11,6 @@ To add that second write lazily would have cost no time, but would only have nar
 
 **The test** is `TestAStandingWordDoesNotCoverTheLastWriteThatWasAcknowledged`. Three tests of bug 55 make a tear by spoiling a write after its sync. They now also take away the write that followed it.
 
-**What it cost.** With `vouch-after`, each write waits for two syncs in place of one, and each sync adds 540 bytes to the log. Under load the second is the next write, so only an idle node syncs more often. We have not timed it. Without the setting nothing changes.
+**What it cost.** With `vouch-after`, each write waits for two syncs in place of one, and each sync adds 540 bytes to the log. Under load the second is the next write, so only an idle node syncs more often. We have not timed it on real disks. In simulation, with syncs of up to 2.5 s, a group still elected leaders and took writes. Without the setting nothing changes.
 
 **What stands.** Damage that blanks a write together with all that follows it leaves a log that is exactly an older one. That is a disk which drops synced writes, and the word says that there is none.

@@ -7,6 +7,7 @@ A replica that gives up a rival history has a further loss listed, whether it is
 If its disk is lost before it returns, no loss is listed, and no design could list one. Take two runs. In one, the missing node went on with an old disk on a false word, and acknowledged writes in a cut. In the other it was simply down.
 If every disk of that history is gone and nothing crossed the link, each surviving node has seen just the same in both. The loss that the survivors listed when they went on without it is all that can be said.
 A disk that fails in the seconds between its return and the new loss's entry is treated alike. Its first report may have been heard by then, and we make no use of that.
+That breaks no promise: a rival history takes a false word, or disks that were rolled back, and whoever goes on without a node has already listed a possible loss. To act on the report would only move the moment before which the disk must not fail.
 
 ## Calendars do not decide what is filed
 
@@ -33,4 +34,6 @@ We listed each call that removes, renames or replaces a file, drops entries of a
 
 One place did judge for itself. A shard that had lost its state deleted its spare bank, and guessed which that was ([bug 85](../bugs/85-a-shard-that-lost-its-state-took-the-wrong-bank.md)). It now leaves that to `releaseOldBank`.
 
-The directory's replicas go through `destroy` too, but have no ledger, and set nothing aside.
+The directory's replicas go through `destroy` too, but have no ledger, and set nothing aside. They hold no tenant's writes or settings, and nothing of theirs is promised to outlast a region's disks.
+A revocation that the other region lacks was answered `provisional`, and [the runbook](../../docs/runbooks/possible-loss.md) says to repeat it. An operation must not run again ([bug 38](../bugs/38-a-finished-move-ran-again.md)), and placements are found anew.
+What does go with such a replica is the part of the audit trail that only it had.

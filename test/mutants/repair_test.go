@@ -404,8 +404,18 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: let a lost quota replace one that its replica never saw",
-		[]edit{{"shard/lost_decisions.go", "known.Log(now.Origin).Has(now.Incarnation, now.Offset) && ", ""}},
+		[]edit{{"shard/lost_decisions.go", " && (had(now) || had(now.Again))", ""}},
+		catcher{"internal/core", "TestALostQuotaDoesNotReplaceALaterOneOfItsTerm"},
+	},
+	{
+		"repair: let a lost quota replace one of a later term",
+		[]edit{{"shard/lost_decisions.go", "now.Term < lost.Term && (had(now) || now.Again != nil)", "true"}},
 		catcher{"internal/core", "TestALostQuotaDoesNotReplaceALaterOne"},
+	},
+	{
+		"repair: make a move again that never arrived",
+		[]edit{{"shard/lost_decisions.go", "d.Offset <= a.own.UndoFloor", "true"}},
+		catcher{"internal/core", "TestAReturningDiskDoesNotCarryOutAMoveThatHasFailed"},
 	},
 	{
 		"repair: take a record that a returning replica never had for deleted",

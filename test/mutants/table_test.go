@@ -540,7 +540,7 @@ var mutants = []mutant{
 	},
 	{
 		"acknowledge a write for both regions before its delivery is recorded",
-		[]edit{{"frontdoor/router/write.go", "delivered && j.GetRequest().GetCommit() != nil", "false"}},
+		[]edit{{"frontdoor/router/write.go", "(j.GetRequest().GetCommit() != nil || j.GetMove().GetDecidesHomes())", "j.GetMove().GetDecidesHomes()"}},
 		catcher{"internal/core", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},
 	},
 	{

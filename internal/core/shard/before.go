@@ -119,7 +119,8 @@ func (s *Shard) Delivered(offset uint64) {
 }
 
 // RecordDelivery tells the replicas at once that the other region has an entry of that term. If that region should forget
-// the entry, and be vouched for, only this record shows that it must give way (yieldsTo in package ownership).
+// the entry, and be vouched for, only this record shows that it must give way (yieldsTo in package ownership). Nor does anything else show
+// that a move on a returning disk was done (lost_decisions.go).
 func (s *Shard) RecordDelivery(term ownership.Term, offset uint64, done func(recorded bool)) {
 	recorded := func() bool { return s.ShardState().Term == uint64(term) && s.ShardState().UndoFloor >= offset }
 	if recorded() {

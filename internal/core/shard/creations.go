@@ -102,8 +102,12 @@ func (rs *resolver) replayCreation(c *change, name []byte, item *shardpb.Item, a
 	used := item.Write.Epoch + c.epochsOfTakeovers()
 	epoch := ownership.NextEpoch(used, c.here)
 	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch, Creation: identityOf(item.Write).creation}, done)
-	if maxBytes := item.Write.MaxBytes; maxBytes != nil { // A returning replica knew its quota.
+	// A returning replica may have known its quota, and a later home.
+	if maxBytes := item.Write.MaxBytes; maxBytes != nil {
 		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: tenant, MaxBytes: maxBytes})
+	}
+	if home, t := lastOf(item.Write.Handovers, 1)[0].Home, c.current(tenant); home != t.home {
+		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: []*shardpb.Handover{t.handOver(tenant, home, t.owner, t.epoch)}})
 	}
 }
 

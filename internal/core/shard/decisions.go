@@ -62,8 +62,11 @@ func (l *ledger) countSettings(c *change, e *shardpb.Entry, sign int64) {
 	case e.Kind == shardpb.Kind_KIND_QUOTA:
 		count(e.Tenant, sign, 0)
 	case e.Kind == shardpb.Kind_KIND_MOVE:
+		for _, s := range e.Settings {
+			count(s.Tenant, 0, sign)
+		}
 		for _, h := range e.Handovers {
-			if h.Home != h.WasHome {
+			if h.Home != h.WasHome && len(e.Settings) == 0 { // The entry is from before settings were listed.
 				count(h.Tenant, 0, sign)
 			}
 		}

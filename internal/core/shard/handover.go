@@ -100,11 +100,12 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 		done.Offset = c.shardState.Outbox.End // an earlier move may have given the tenants up, and still be on its way
 	}
 	// An order that finds its tenants gone is remembered too, or a repeat of it would give up those that have come back since.
-	if m.DryRun || len(handovers) == 0 && (m.Term == 0 || m.To == c.here) {
+	homes := c.homesDecidedBy(m)
+	if m.DryRun || len(handovers)+len(homes) == 0 && (m.Term == 0 || m.To == c.here) {
 		return done
 	}
-	if len(handovers) > 0 {
-		if offset := w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers}); m.To != c.here {
+	if len(handovers)+len(homes) > 0 {
+		if offset := w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers, Settings: homes}); m.To != c.here {
 			done.Offset = offset
 		}
 	}

@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A returning replica may have the only copy of an operator's decision: a quota, a home or a discard. As after a takeover (decisions.go),
@@ -17,8 +19,8 @@ import (
 //  2. One of its real disks returns, and the quota is set again. An operator then removes it.
 //  3. The second disk returns. The tenant looks just as it did before step 1, and must stay so.
 //
-// So each setting names the decision that is in force. A replica's decision replaces only one that its own logs had, and that came
-// before it. The replica keeps its file until its leader sees that nothing is left to do, since the owner may change meanwhile.
+// So each setting names the decision that is in force. A replica's decision replaces only one that came before it: one that its
+// own logs had, or that was lost in an earlier term. The replica keeps its file until its leader sees that nothing is left to do, since the owner may change meanwhile.
 //
 // A move is made again only as a change of home. The tenant stays with its owner until a failback.
 
@@ -42,31 +44,45 @@ func (c *change) setDecision(s *shardpb.Setting, d *shardpb.Decision) {
 	}
 }
 
-// nameSettings lists what the outbox's next entry changes. If that makes a decision again, it comes with the settings of the original.
+// homesDecidedBy lists the settings of a move's tenants that this region owns. Where it leaves a home as it is, it still outranks a lost move.
+func (c *change) homesDecidedBy(m *shardpb.Move) (homes []*shardpb.Setting) {
+	for _, tenant := range slices.Compact(slices.Sorted(slices.Values(m.Tenants))) {
+		if m.DecidesHomes && c.current(tenant).owner == c.here {
+			homes = append(homes, &shardpb.Setting{Tenant: tenant})
+		}
+	}
+	return homes
+}
+
+// nameSettings lists what the outbox's next entry decides. If that makes a decision again, it comes with the settings of the original.
 func (c *change) nameSettings(e *shardpb.Entry) {
 	if e.Kind != shardpb.Kind_KIND_QUOTA && e.Kind != shardpb.Kind_KIND_MOVE {
 		return
 	}
+	var tenants []string
 	original := map[string]*shardpb.Decision{}
 	for _, s := range e.Settings {
-		original[s.Tenant] = s.Decision
-	}
-	e.Settings = nil
-	add := func(tenant string) {
-		s := &shardpb.Setting{Tenant: tenant, Kind: e.Kind, Decision: original[tenant]}
-		if s.Was = c.decisionOn(s); s.Decision == nil {
-			a := c.shardState
-			s.Decision = &shardpb.Decision{Origin: c.here, Incarnation: a.Incarnation, Offset: a.Outbox.End + 1, Serial: s.Was.GetSerial() + 1}
+		if original[s.Tenant] = s.Decision; !e.Restored {
+			tenants = append(tenants, s.Tenant)
 		}
-		e.Settings = append(e.Settings, s)
-	}
-	if e.Kind == shardpb.Kind_KIND_QUOTA {
-		add(e.Tenant)
 	}
 	for _, h := range e.Handovers {
-		if h.Home != h.WasHome || e.Restored {
-			add(h.Tenant)
+		if _, listed := original[h.Tenant]; e.Restored || !listed && h.Home != h.WasHome {
+			tenants = append(tenants, h.Tenant)
 		}
+	}
+	if e.Settings = nil; e.Kind == shardpb.Kind_KIND_QUOTA {
+		tenants = []string{e.Tenant}
+	}
+	for _, tenant := range tenants {
+		a, s := c.shardState, &shardpb.Setting{Tenant: tenant, Kind: e.Kind, Decision: original[tenant].CloneVT()}
+		this := &shardpb.Decision{Origin: c.here, Incarnation: a.Incarnation, Offset: a.Outbox.End + 1, Term: a.Term}
+		if s.Was = c.decisionOn(s); s.Decision != nil {
+			s.Decision.Again = this
+		} else {
+			s.Decision, this.Serial = this, s.Was.GetSerial()+1
+		}
+		e.Settings = append(e.Settings, s)
 	}
 }
 
@@ -86,7 +102,7 @@ func (a *audit) setAsideSettings(e *shardpb.Entry) {
 	}
 	for _, s := range e.Settings {
 		t := a.oldRow(s.Tenant)
-		t.quota, t.home = quotaOf(e.MaxBytes), changed[s.Tenant].GetHome()
+		t.quota, t.home = quotaOf(e.MaxBytes), cmp.Or(changed[s.Tenant].GetHome(), s.Decision.Origin) // or else it found the tenant there
 		a.setAsideSetting(s, t, e.UnixMs)
 	}
 }
@@ -104,7 +120,7 @@ func (a *audit) auditSettings() {
 }
 
 func (a *audit) setAsideSetting(s *shardpb.Setting, t *row, unixMs int64) {
-	if !t.exists() {
+	if !t.exists() || s.Kind == shardpb.Kind_KIND_MOVE && t.home != s.Decision.Origin && !a.arrived(s.Decision) {
 		return
 	}
 	item := a.withLogs(&shardpb.Entry{Kind: s.Kind, UnixMs: unixMs, Tenant: s.Tenant, Settings: []*shardpb.Setting{s}})
@@ -114,6 +130,22 @@ func (a *audit) setAsideSetting(s *shardpb.Setting, t *row, unixMs int64) {
 		item.Write.Handovers = []*shardpb.Handover{{Tenant: s.Tenant, Home: t.home}}
 	}
 	a.setAside(item)
+}
+
+// arrived reports whether the other region took a move that handed a tenant over. If not, the move was never done, and may have been said to have failed.
+func (a *audit) arrived(d *shardpb.Decision) bool {
+	log := a.own.Log(d.Origin)
+	return d.Again != nil || log.StrandingOf(d.Incarnation, d.Offset) == nil && (d.Origin != a.own.Region || d.Offset <= a.own.UndoFloor)
+}
+
+// settledHome leaves out a move that did not arrive.
+func (a *audit) settledHome(tenant string, t *row) pb.Region {
+	s := a.source
+	d := s.decisionOn(&shardpb.Setting{Tenant: tenant, Kind: shardpb.Kind_KIND_MOVE})
+	if a.survives(s.err) && d != nil && !a.arrived(d) {
+		return d.Origin
+	}
+	return t.home
 }
 
 func (a *audit) setAsideDiscard(item *shardpb.Item) {
@@ -138,10 +170,11 @@ func (s *source) isStillToMake(decision *shardpb.Item, t *row) bool {
 	if now == nil || !isForTenant(decision, t) {
 		return isForTenant(decision, t)
 	}
-	// A decision that a takeover stranded may have a higher serial than a later one of the survivor's.
-	stranded := known.Log(lost.Origin).StrandingOf(lost.Incarnation, lost.Offset) != nil
-	return known.Log(now.Origin).Has(now.Incarnation, now.Offset) && now.Serial < lost.Serial &&
-		(!stranded || known.Position(now.Origin, now.Offset).Term <= known.Position(lost.Origin, lost.Offset).Term)
+	had := func(d *shardpb.Decision) bool { return d != nil && known.Log(d.Origin).Has(d.Incarnation, d.Offset) }
+	if now.Term != lost.Term { // Serials say nothing across a takeover or a re-seed, and of two lost decisions the later stands.
+		return now.Term < lost.Term && (had(now) || now.Again != nil)
+	}
+	return now.Serial < lost.Serial && (had(now) || had(now.Again))
 }
 
 // lostDecisions returns those among some items that are still to be made.

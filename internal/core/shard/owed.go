@@ -2,8 +2,8 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -56,14 +56,18 @@ func covers(group, replica *ownership.ShardState) bool {
 	return group.Outbox.Extends(replica.Outbox) && group.Inbox.Extends(replica.Inbox) && !anyGaps(group)
 }
 
+// place names an entry of the outbox.
+type place struct{ incarnation, offset uint64 }
+
 // audit goes through old keys for the writes that a group lacks.
 type audit struct {
 	source
 	own, group *ownership.ShardState
 	decompress func(*shardpb.Item)
 	yield      func(order uint64, write []byte)
-	// orders has the place in the Raft log of each request, or zero if it is there twice.
-	orders map[uint64]uint64
+	// orders has the place in the Raft log of each entry of the outbox since the checkpoint. resolvedAt has those that closed items, by their names.
+	orders     map[place]uint64
+	resolvedAt map[string]place
 	// unreadable has the places that the group lacks, and whose entries are damaged here.
 	unreadable map[ownership.Position]bool
 	// deleted has the records whose deletes are known from a log.
@@ -78,17 +82,18 @@ type audit struct {
 
 func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error) {
 	a := &audit{group: s.decodeState(holdings), yield: yield, unreadable: map[ownership.Position]bool{}}
+	a.orders, a.resolvedAt = map[place]uint64{}, map[string]place{}
 	a.source = source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
 	// A command has no place until it has been applied.
 	loaded := old.Entries != nil && a.survives(s.Load()) && s.work.holes == nil
-	if s.work.auditing = true; loaded && a.survives(s.Apply(old.Batch, old.Entries)) {
+	if s.work.auditing = true; loaded && a.survives(s.Apply(old.Batch, a.notingOrders(&s.work, old.Entries))) {
 		a.from, a.keys, a.own = old.Batch, s.bank(s.work.state), s.work.state.ShardState
 	} else {
 		a.partial = true
+		clear(a.orders)
 		a.openCheckpoint(s, old.Summary)
 	}
 	a.decompress = a.decompressor(a.storedDictionary)
-	a.findOrders(old.Proposals)
 	trimmed := false
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		a.auditLog(origin)
@@ -198,10 +203,16 @@ func (a *audit) auditLog(origin pb.Region) {
 			a.partial, a.unreadable[p] = true, true
 			continue
 		}
+		for _, r := range e.Resolutions {
+			if origin == a.own.Region && e.Kind == shardpb.Kind_KIND_RESOLUTION {
+				a.resolvedAt[string(r.Item)] = place{p.Incarnation, offset}
+			}
+		}
 		if a.setAsideSettings(e); e.Kind == shardpb.Kind_KIND_CREATION {
 			e.Tenant, e.Epoch = e.Handovers[0].Tenant, e.Handovers[0].Epoch
 			if t := a.oldRow(e.Tenant); t.firstEpoch == e.Epoch {
 				e.MaxBytes = t.quota.maxBytes()
+				e.Handovers = append(e.Handovers, &shardpb.Handover{Tenant: e.Tenant, Home: a.settledHome(e.Tenant, t)})
 			}
 		} else if e.Kind != shardpb.Kind_KIND_WRITE {
 			continue
@@ -326,33 +337,37 @@ func (a *audit) setAside(item *shardpb.Item) {
 	}
 }
 
-func (a *audit) findOrders(proposals []replica.Proposal) {
-	a.orders = map[uint64]uint64{}
-	for _, p := range proposals {
-		var command shardpb.Command
-		if command.UnmarshalVTUnsafe(p.Data) != nil {
-			continue
-		}
-		tenant := cmp.Or(command.GetCommit().GetTenant(), command.GetCreate().GetTenant(), command.GetSetQuota().GetRequest().GetTenant())
-		q := requestOf(&shardpb.Entry{Tenant: tenant, IdempotencyKey: command.GetCommit().GetIdempotencyKey(), Fingerprint: command.Fingerprint, UnixMs: command.UnixMs})
-		if _, twice := a.orders[q]; twice {
-			a.orders[q] = 0
-		} else if tenant != "" {
-			a.orders[q] = p.Order
+// notingOrders passes some Raft entries on to be applied, and notes which of them made each entry of the outbox.
+func (a *audit) notingOrders(w *workspace, entries iter.Seq2[uint64, replica.Entry]) iter.Seq[replica.Entry] {
+	return func(yield func(replica.Entry) bool) {
+		for order, e := range entries {
+			end := w.state.ShardState.Outbox.End
+			if !yield(e) {
+				return
+			}
+			// A re-seed brings entries that it did not make, and begins an incarnation.
+			now := w.state.ShardState
+			for offset := now.Outbox.End; offset > end && now.Outbox.Has(now.Incarnation, offset); offset-- {
+				a.orders[place{now.Incarnation, offset}] = order
+			}
 		}
 	}
 }
 
-// orderOf returns zero for a write of the other region, which may have acknowledged it whatever became of the batch that brought it.
+// orderOf returns zero for an entry of the other region, which may have acknowledged it whatever became of the batch that brought it.
 func (a *audit) orderOf(item *shardpb.Item) uint64 {
-	w, origin := item.Write, item.Origin
-	if len(w.Settings) > 0 {
-		origin = w.Settings[0].Decision.Origin
+	origin, p := item.Origin, place{item.LogIncarnation, item.LogOffset}
+	switch w := item.Write; {
+	case w.Kind == shardpb.Kind_KIND_RESOLUTION:
+		origin, p = a.own.Region, a.resolvedAt[string(w.Resolutions[0].Item)]
+	case len(w.Settings) > 0:
+		d := w.Settings[0].Decision
+		origin, p = d.Origin, place{d.Incarnation, d.Offset}
 	}
-	if origin != a.own.Region || w.UnixMs == 0 {
+	if origin != a.own.Region {
 		return 0
 	}
-	return a.orders[requestOf(w)]
+	return a.orders[p]
 }
 
 // withLogs makes an item of what is no write. It has the place of the inbox's last entry, so that the leader waits for what may yet arrive.

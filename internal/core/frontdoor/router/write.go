@@ -266,7 +266,7 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 			}
 		}
 		w.mirror.AwaitDelivery(s.ID, result.Term, result.Offset, by, func(delivered bool) {
-			if delivered && j.GetRequest().GetCommit() != nil {
+			if delivered && (j.GetRequest().GetCommit() != nil || j.GetMove().GetDecidesHomes()) {
 				s.RecordDelivery(result.Term, result.Offset, answer)
 			} else {
 				answer(delivered)

@@ -48,7 +48,7 @@ type Auditor interface {
 	HasGaps(holdings []byte) bool
 	// Owed yields the writes of some old keys that the holdings lack, in the form that Rescue takes. It blocks, and leaves the state machine
 	// unfit for anything but Load. It reports whether it has accounted for all that the keys and the entries ever wrote. It goes on past
-	// damage that will last, and returns any other error. With each write it gives the Order of the proposal by which this region
+	// damage that will last, and returns any other error. With each write it gives the Order of the entry by which this region
 	// accepted it, or zero if that is not certain.
 	Owed(old OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error)
 }
@@ -56,7 +56,8 @@ type Auditor interface {
 // OldKeys is a replica that is about to be destroyed. The store has its last checkpoint.
 type OldKeys struct {
 	// Entries follow that checkpoint, and may be applied to Batch, which is never committed. They are nil if they are not known.
-	Entries iter.Seq[Entry]
+	// Each comes with the Order of the first proposal of its Raft entry.
+	Entries iter.Seq2[uint64, Entry]
 	Batch   storage.Batch
 	// Proposals are all that its log has.
 	Proposals []Proposal
@@ -153,7 +154,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 //
 // Some may never have been committed. Any history that parts from them has a Branch or a Restart there, so the state machine
 // does not take what it makes of them for what it made of others.
-func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) (iter.Seq[Entry], map[uint64]*replicapb.Source) {
+func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) (iter.Seq2[uint64, Entry], map[uint64]*replicapb.Source) {
 	applied := &replicapb.Applied{}
 	if value, err := er.keys.Get(er.id.appliedKey()); err != nil || applied.UnmarshalVT(value) != nil || applied.Marker != nil {
 		return nil, nil
@@ -173,10 +174,10 @@ func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) (
 	if last != (position{applied.Term, applied.Index}) {
 		return nil, nil
 	}
-	return func(yield func(Entry) bool) {
+	return func(yield func(uint64, Entry) bool) {
 		job := &applyJob{group: er.Group, applied: applied.CloneVT()}
 		for _, e := range slices.Backward(entries) {
-			if !job.take(e, yield) {
+			if !job.take(e, func(taken Entry) bool { return yield(e.GetIndex()<<placeBits, taken) }) {
 				return
 			}
 		}

@@ -1009,7 +1009,9 @@ type Move struct {
 	// With term: the last order that the shard had carried out by this one's dry run, or zero.
 	LastOrder uint64 `protobuf:"fixed64,7,opt,name=last_order,json=lastOrder,proto3" json:"last_order,omitempty"`
 	// The shard is never to carry the order out, unless it has already.
-	Cancel        bool `protobuf:"varint,8,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,8,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// It decides the homes of the tenants that it names, even of those that it leaves as they are. See lost_decisions.go.
+	DecidesHomes  bool `protobuf:"varint,9,opt,name=decides_homes,json=decidesHomes,proto3" json:"decides_homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1096,6 +1098,13 @@ func (x *Move) GetLastOrder() uint64 {
 func (x *Move) GetCancel() bool {
 	if x != nil {
 		return x.Cancel
+	}
+	return false
+}
+
+func (x *Move) GetDecidesHomes() bool {
+	if x != nil {
+		return x.DecidesHomes
 	}
 	return false
 }
@@ -2709,7 +2718,10 @@ type Decision struct {
 	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Offset      uint64                 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	// One more than that of the decision which it replaced.
-	Serial        uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
+	Term   uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// The entry that last made it again, if any. It has no serial.
+	Again         *Decision `protobuf:"bytes,6,opt,name=again,proto3" json:"again,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2770,6 +2782,20 @@ func (x *Decision) GetSerial() uint64 {
 		return x.Serial
 	}
 	return 0
+}
+
+func (x *Decision) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Decision) GetAgain() *Decision {
+	if x != nil {
+		return x.Again
+	}
+	return nil
 }
 
 // KeyList has all the records that a replica had in a range of keys. See lost_deletes.go.
@@ -4928,7 +4954,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
-	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\xdb\x01\n" +
+	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\x80\x02\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
@@ -4938,7 +4964,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"last_order\x18\a \x01(\x06R\tlastOrder\x12\x16\n" +
-	"\x06cancel\x18\b \x01(\bR\x06cancel\"}\n" +
+	"\x06cancel\x18\b \x01(\bR\x06cancel\x12#\n" +
+	"\rdecides_homes\x18\t \x01(\bR\fdecidesHomes\"}\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
@@ -5090,12 +5117,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
 	"\bdecision\x18\x03 \x01(\v2\x18.homeport.shard.DecisionR\bdecision\x12*\n" +
-	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\x89\x01\n" +
+	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xcd\x01\n" +
 	"\bDecision\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
-	"\x06serial\x18\x04 \x01(\x04R\x06serial\"I\n" +
+	"\x06serial\x18\x04 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\x12.\n" +
+	"\x05again\x18\x06 \x01(\v2\x18.homeport.shard.DecisionR\x05again\"I\n" +
 	"\aKeyList\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -5448,47 +5477,48 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	25, // 52: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
 	25, // 53: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
 	51, // 54: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	51, // 55: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	51, // 56: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	51, // 57: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	51, // 58: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	51, // 59: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	57, // 60: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	30, // 61: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	23, // 62: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	51, // 63: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	57, // 64: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	30, // 65: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	54, // 66: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	26, // 67: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	51, // 68: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	33, // 69: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	34, // 70: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	54, // 71: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	43, // 72: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	44, // 73: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	46, // 74: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	45, // 75: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	42, // 76: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	41, // 77: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	38, // 78: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	38, // 79: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	38, // 80: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	39, // 81: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	39, // 82: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	56, // 83: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	37, // 84: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 85: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	40, // 86: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	38, // 87: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	56, // 88: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	58, // 89: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	46, // 90: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	91, // [91:91] is the sub-list for method output_type
-	91, // [91:91] is the sub-list for method input_type
-	91, // [91:91] is the sub-list for extension type_name
-	91, // [91:91] is the sub-list for extension extendee
-	0,  // [0:91] is the sub-list for field type_name
+	25, // 55: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	51, // 56: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	51, // 57: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	51, // 58: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	51, // 59: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	51, // 60: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	57, // 61: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	30, // 62: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	23, // 63: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	51, // 64: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	57, // 65: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	30, // 66: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	54, // 67: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	26, // 68: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	51, // 69: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	33, // 70: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	34, // 71: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	54, // 72: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	43, // 73: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	44, // 74: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	46, // 75: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	45, // 76: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	42, // 77: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	41, // 78: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	38, // 79: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	38, // 80: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	38, // 81: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	39, // 82: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	39, // 83: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	56, // 84: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	37, // 85: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 86: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	40, // 87: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	38, // 88: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	56, // 89: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	58, // 90: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	46, // 91: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	92, // [92:92] is the sub-list for method output_type
+	92, // [92:92] is the sub-list for method input_type
+	92, // [92:92] is the sub-list for extension type_name
+	92, // [92:92] is the sub-list for extension extendee
+	0,  // [0:92] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }

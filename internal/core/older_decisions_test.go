@@ -1,0 +1,176 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
+)
+
+func (c *cluster) wantHome(tenant string, want pb.Region) {
+	c.Helper()
+	for _, region := range []pb.Region{east, west} {
+		equal(c, "the home in "+region.Name(), c.tenant(region, tenant).GetHome(), want)
+	}
+}
+
+// The later move leaves the home where the loss has put it.
+func TestALostMoveDoesNotUndoALaterOneThatKeptTheHome(t *testing.T) {
+	for name, before := range map[string]func(*cluster){
+		"it finds the tenant there": func(*cluster) {},
+		"it brings the tenant there": func(c *cluster) {
+			c.strand("acme")
+			c.bringBack(east)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := stocked(t)
+			disks := c.loseInBothRegions(func() { c.ended(east, c.begin(east, move(west, "acme")), "done") })
+			before(c)
+			owner := c.tenant(east, "acme").Owner
+			c.ended(owner, c.begin(owner, move(east, "acme")), "done")
+			c.handOver(0, disks[0])
+			c.wantHome("acme", east)
+		})
+	}
+}
+
+// West never hears of the move. The shard's machines then start on empty folders, and the directory reports that it has failed.
+func TestAReturningDiskDoesNotCarryOutAMoveThatHasFailed(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover, func(c *core.Config) { c.Shards = 4 })
+	tenant, machines := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.converge()
+	o := c.cutAsTenantsAreGivenUp(east, tenant)
+	disk := machines[0].synced()
+	for _, n := range machines {
+		n.kill()
+	}
+	for _, n := range machines {
+		c.startNode(east, n, memfs.NewCrashable())
+	}
+	c.heal()
+	c.ended(east, o, "failed")
+	c.converge()
+	c.wantHome(tenant, east)
+	c.handOver(slices.Index(c.nodes[east], machines[0]), disk)
+	c.wantHome(tenant, east)
+}
+
+// overrule has East's leader stop with a request that no follower has. The others elect another and write. Only then do they
+// list a possible loss, and the old leader returns.
+func (c *cluster) overrule(request *pb.Request) {
+	leader, others := c.leaderOf(east, "acme")
+	c.Blocked = func(from, to machine.Peer) bool { return (from == leader.peer) != (to == leader.peer) }
+	leader.core.Submit("test", []*pb.Request{request}, func(*pb.Response) {})
+	c.Run(100 * time.Millisecond)
+	leader.kill()
+	c.heal()
+	c.Run(5 * time.Second)
+	c.must(east, put("acme", "b", "1", ""))
+	c.kill(east)
+	for _, n := range others {
+		c.putBack(n, n.disk)
+	}
+	c.Run(5 * time.Second)
+	c.must(east, vouch("disks"))
+	c.Run(20 * time.Second)
+	c.putBack(leader, leader.disk)
+	c.Run(30 * time.Second)
+}
+
+func TestADiscardThatAnElectionOverruledIsNotMade(t *testing.T) {
+	c := oneShard(t)
+	c.strand("acme", put("acme", "refund", "100", ""))
+	c.bringBack(east)
+	c.ended(west, c.begin(west, failback(east)), "done")
+	c.converge()
+	c.overrule(resolve(c.ledger(east)[0].Id, true))
+	c.wantLedger("refund:open")
+}
+
+func TestAQuotaThatAnElectionOverruledIsNotSet(t *testing.T) {
+	c := oneShard(t)
+	c.overrule(setQuota("acme", new(uint64(1<<30))))
+	c.wantQuota("acme", 0)
+}
+
+// loseQuota has East set one in a cut and lose its disks, which it returns. East then owns the tenant again.
+func (c *cluster) loseQuota(maxBytes uint64) []*memfs.FS {
+	disks := c.loseInACut(func() { c.must(east, setQuota("acme", &maxBytes)) })
+	c.ended(west, c.begin(west, failback(east)), "done")
+	c.converge()
+	return disks
+}
+
+// No takeover comes between, so all three quotas are of one term.
+func TestALostQuotaDoesNotReplaceALaterOneOfItsTerm(t *testing.T) {
+	c := stocked(t)
+	disks := c.loseInBothRegions(func() {
+		c.must(east, setQuota("acme", new(uint64(3<<30))))
+		c.must(east, setQuota("acme", new(uint64(1<<30))))
+	})
+	c.must(east, setQuota("acme", new(uint64(2<<30))))
+	c.handOver(0, disks[0])
+	c.wantQuota("acme", 2<<30)
+}
+
+// No log has the entry that the first quota is named for.
+func TestALostQuotaReplacesOneThatWasSetAgainBeforeIt(t *testing.T) {
+	c := stocked(t)
+	c.handOver(0, c.loseQuota(1 << 30)[0])
+	c.wantQuota("acme", 1<<30)
+	disks := c.loseInBothRegions(func() { c.must(east, setQuota("acme", new(uint64(2<<30)))) })
+	c.handOver(0, disks[0])
+	c.wantQuota("acme", 2<<30)
+}
+
+func TestTheQuotaOfTheLaterOfTwoLossesStandsWhicheverDiskReturnsFirst(t *testing.T) {
+	for name, order := range map[string][]int{"the older": {0, 1}, "the newer": {1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			c := stocked(t)
+			disks := []*memfs.FS{c.loseQuota(1 << 30)[0], c.loseQuota(2 << 30)[1]}
+			for _, i := range order {
+				c.handOver(i, disks[i])
+			}
+			c.wantQuota("acme", 2<<30)
+		})
+	}
+}
+
+func TestALostCreationIsReplayedWithItsLatestHome(t *testing.T) {
+	c := oneShard(t)
+	disks := c.loseInBothRegions(func() {
+		c.create("shop", east)
+		c.ended(east, c.begin(east, move(west, "shop")), "done")
+	})
+	c.handOver(0, disks[0])
+	list := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: pb.KindAny, Tenant: "shop"}}}
+	c.must(east, resolve(c.must(east, list).GetListStranded().Items[0].Id, false))
+	c.converge()
+	c.wantHome("shop", west)
+}
+
+// The first disk to return stopped between the creation and the quota, so the creation is filed without it.
+func TestTheQuotaOfALostCreationIsSetThoughAnOlderDiskReturnedFirst(t *testing.T) {
+	knownissue.Expect(t, 13, "the quota in east")
+	c := stocked(t)
+	var older *memfs.FS
+	disks := c.loseInACut(func() {
+		c.must(east, creation("shop", east))
+		c.Run(time.Second)
+		older = c.disks(east)[0]
+		c.must(east, setQuota("shop", new(uint64(1<<30))))
+		c.Run(time.Second)
+	})
+	c.handOver(0, older)
+	c.handOver(1, disks[1])
+	c.replayAll(west)
+	c.converge()
+	c.wantQuota("shop", 1<<30)
+}
