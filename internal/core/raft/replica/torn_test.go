@@ -85,6 +85,7 @@ func TestAStandingWordDoesNotCoverALastWriteThatTheWatermarkShowsSynced(t *testi
 	c.isolate(third)
 	store, log := b.host.logs, b.lists[0].group.log
 	last := log.last().index
+	b.syncTime = 20 * time.Millisecond // so that it dies before the write that follows, and its log reaches the watermark
 	c.burst(0, 1)
 	c.await("b to log the value", time.Second, func() bool { return log.last().index > last && store.readable(log.slot(last+1).at) })
 	at := log.slot(last + 1).at
