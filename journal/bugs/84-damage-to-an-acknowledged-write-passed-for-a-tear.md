@@ -10,7 +10,7 @@ A possible loss was listed, and the write reached the ledger only if the missing
 To add that second write lazily would have cost no time, but would only have narrowed the window. To write the end of each write twice would not do either: a disk may keep any sectors of a torn write, so only a later write shows that a sync had ended.
 
 **The test** is `TestAStandingWordDoesNotCoverTheLastWriteThatWasAcknowledged`. Three tests of bug 55 make a tear by spoiling a write after its sync. They now also take away the write that followed it.
-That alone let the test of the watermark pass for the wrong reason, since the log then fell short of it. Its process now dies between the two syncs.
+That alone let the test of the watermark pass for the wrong reason, since the log then fell short of it. Its process now dies between the two syncs. And the further writes took the damage of a fourth test out of the last segment, so that its planted bug survived. It now checks where that lies.
 
 **What it cost.** With `vouch-after`, each write waits for two syncs in place of one, and each sync adds 540 bytes to the log. Under load the second is the next write, so only an idle node syncs more often. We have not timed it on real disks. In simulation, with syncs of up to 2.5 s, a group still elected leaders and took writes. Without the setting nothing changes.
 

@@ -1119,7 +1119,7 @@ var mutants = []mutant{
 	{
 		"take a standing word for proof",
 		[]edit{{"raft/replica/absent.go", "len(vf.lacking(proved, voters))", "len(vf.lacking(presumed, voters))"}},
-		catcher{"internal/core/raft/replica", "TestAStandingWordGoesOnAfterAPowerLossAndSaysSo"},
+		catcher{"internal/core/raft/replica", "TestAStandingWordIsNoProofThoughAllReturn"},
 	},
 	{
 		"give a learner entries that are not committed",

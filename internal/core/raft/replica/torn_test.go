@@ -18,7 +18,11 @@ func spoilAWriteOfB(t *testing.T, more bool) (c *cluster, a, b, third *node) {
 	c.await("b to log the value", time.Second, func() bool { return log.last().index > last && store.readable(log.slot(last+1).at) })
 	at := log.slot(last + 1).at
 	if more {
+		store.segmentBytes = 1 << 20
 		c.write(2)
+	}
+	if store.written.segment != at.segment {
+		t.Fatal("the write was to lie in the last segment, since no other can be torn")
 	}
 	c.kill(c.nodes...)
 	c.heal()
@@ -144,4 +148,13 @@ func TestAStandingWordCoversAReplicaThatHasCaughtUpSinceATornWrite(t *testing.T)
 		t.Fatal("b was to find the gap again")
 	}
 	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil && b.lists[0].group.status.Ready })
+}
+
+// No voter is missing, so only the want of proof says that entries may be lost.
+func TestAStandingWordIsNoProofThoughAllReturn(t *testing.T) {
+	c, _, _, _ := armed(t, 2*time.Second)
+	c.kill(c.nodes...)
+	c.start(c.nodes...)
+	c.write(1)
+	c.wantLossy(1)
 }
