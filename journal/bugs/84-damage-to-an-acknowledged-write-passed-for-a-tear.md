@@ -12,6 +12,9 @@ To add that second write lazily would have cost no time, but would only have nar
 **The test** is `TestAStandingWordDoesNotCoverTheLastWriteThatWasAcknowledged`. Three tests of bug 55 make a tear by spoiling a write after its sync. They now also take away the write that followed it.
 That alone let the test of the watermark pass for the wrong reason, since the log then fell short of it. Its process now dies between the two syncs. And the further writes took the damage of a fourth test out of the last segment, so that its planted bug survived. It now checks where that lies.
 
+**A hole in the fix.** A start may acknowledge the records that it has recovered from a torn write. Later starts knew that tear only by where it began, so damage to those records passed for it until the segment was retired.
+The verdict now counts them (`TestLaterDamageToTheRestOfATornWriteIsNoTear`). A tear that an earlier release had judged counts as damage.
+
 **What it cost.** With `vouch-after`, each write waits for two syncs in place of one, and each sync adds 540 bytes to the log. Under load the second is the next write, so only an idle node syncs more often. We have not timed it on real disks. In simulation, with syncs of up to 2.5 s, a group still elected leaders and took writes. Without the setting nothing changes.
 
 **What stands.** Damage that blanks a write together with all that follows it leaves a log that is exactly an older one. That is a disk which drops synced writes, and the word says that there is none.

@@ -51,7 +51,7 @@ type logStore struct {
 	written  location   // every record before it can be read from its file
 	replayed location   // where the log ended when it was opened
 	lastGap  uint32     // the last segment in which a gap was found then, or zero
-	tears    []location // where the gaps begin that are only torn writes (torn.go)
+	tears    []tear     // where the gaps begin that are only torn writes (torn.go)
 	damaged  bool       // some other gap was found
 	fresh    int        // bytes appended since segments were last retired
 	appended int64      // bytes, since it was opened
@@ -203,7 +203,7 @@ func (s *logStore) startSegment(number uint32, after *segment) *segment {
 	next := &segment{number: number, salt: saltOf(s.secret, number)}
 	s.segments = append(s.segments, next)
 	s.record(recordStart, 0, func(b []byte) []byte {
-		return appendNumbers(b, uint64(after.size), s.secret, uint64(number-after.number), s.tornAt(after.number))
+		return appendNumbers(b, uint64(after.size), s.secret, uint64(number-after.number), s.verdictOn(after.number))
 	})
 	return next
 }

@@ -68,7 +68,7 @@ type replayed struct {
 type segmentStart struct {
 	before location // where the log ended
 	secret uint64
-	tornAt uint64 // see logStore.tornAt
+	tornAt uint64 // see logStore.verdictOn
 }
 
 // openLogStore reads every record that is intact. Bad bytes with nothing intact after them are the torn end of
@@ -306,7 +306,7 @@ func (r *replay) readSegment(seg *segment, end uint32, known bool, tornAt uint64
 		r.watch.spoiled = true
 	}
 	first := r.watch.first
-	r.judgeGaps(whole && (seg == r.store.segments[len(r.store.segments)-1] || first != nil && tornAt == uint64(first.offset)+1))
+	r.judgeGaps(whole && (seg == r.store.segments[len(r.store.segments)-1] || first != nil && tornAt == tear{*first, r.watch.recovered}.verdict()))
 	return nil
 }
 

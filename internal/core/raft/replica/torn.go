@@ -15,7 +15,8 @@ import (
 // That must not cover a write which was acknowledged. So a node that has the standing word counts a write as durable only once another has
 // followed it, and ended a sector further on. Under load that is the next write in any case.
 //
-// The next segment's first record repeats the verdict. Later damage to a write that a start has once seen whole is no tear.
+// The next segment's first record repeats the verdict. Later damage to a write that a start has once seen whole is no tear, and nor is damage to
+// the records that it recovered beyond the gap, so the verdict counts those.
 
 // endWrite appends the record that ends a write.
 func (s *logStore) endWrite(w *write) {
@@ -36,13 +37,25 @@ type tearWatch struct {
 	first *location // where its first gap begins
 	// ended says that a write has ended since the first gap, and spoiled that some gap is known to lie before the last write.
 	ended, spoiled bool
+	recovered      uint32 // intact records since the first gap
 }
+
+// tear is where a torn gap begins, and how many intact records follow it.
+type tear struct {
+	location
+	recovered uint32
+}
+
+// verdict is not zero.
+func (t tear) verdict() uint64 { return uint64(t.recovered)<<32 | (uint64(t.offset) + 1) }
 
 // see is given each intact record. Padding that ends no write is all zeros.
 func (r *replay) see(body []byte) {
 	d, w := decoder{rest: body}, &r.watch
 	kind, _ := d.number(), d.number()
-	w.spoiled = w.spoiled || w.ended
+	if w.spoiled = w.spoiled || w.ended; w.first != nil {
+		w.recovered++
+	}
 	if began := d.number(); kind == recordPadding && began != 0 {
 		r.marksWrites = true
 		if w.first != nil {
@@ -56,7 +69,7 @@ func (r *replay) judgeGaps(mayBeTorn bool) {
 	switch w := r.watch; {
 	case w.first == nil:
 	case mayBeTorn && r.marksWrites && !w.spoiled:
-		r.store.tears = append(r.store.tears, *w.first)
+		r.store.tears = append(r.store.tears, tear{*w.first, w.recovered})
 	default:
 		r.store.damaged = true
 	}
@@ -73,10 +86,18 @@ func (s *logStore) tornAt(segment uint32) uint64 {
 	return 0
 }
 
+// verdictOn returns that of a segment's tear, or zero if it has none.
+func (s *logStore) verdictOn(segment uint32) uint64 {
+	if i := slices.IndexFunc(s.tears, func(t tear) bool { return t.segment == segment }); i >= 0 {
+		return s.tears[i].verdict()
+	}
+	return 0
+}
+
 // tornSince reports whether a gap passes for torn in the segment of some position, or in a later one. Each start begins a segment,
 // so a process that reached that position had seen any earlier tear, and went on without what it lacked.
 func (s *logStore) tornSince(position uint64) bool {
-	return slices.ContainsFunc(s.tears, func(t location) bool { return location{segment: t.segment + 1}.position() > position })
+	return slices.ContainsFunc(s.tears, func(t tear) bool { return location{segment: t.segment + 1}.position() > position })
 }
 
 // mayDropTorn reports whether the standing word lets a replica stop waiting for silent nodes to fill a gap. That is so if the fragment

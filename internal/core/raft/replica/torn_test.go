@@ -2,8 +2,14 @@ package replica
 
 import (
 	"encoding/binary"
+	"errors"
+	"log/slog"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
 // spoilAWriteOfB has only a and b log some values, cuts the power, and damages b's last write of an entry. It is the last write of b's log
@@ -157,4 +163,42 @@ func TestAStandingWordIsNoProofThoughAllReturn(t *testing.T) {
 	c.start(c.nodes...)
 	c.write(1)
 	c.wantLossy(1)
+}
+
+// A start has recovered the later records of a torn write, and may have acknowledged them.
+func TestLaterDamageToTheRestOfATornWriteIsNoTear(t *testing.T) {
+	fs := memfs.New()
+	restart := func(write func(*logStore)) *logStore {
+		s, _, err := openLogStore(fs, "/", 1<<20, func() uint64 { return 1 }, slog.New(slog.DiscardHandler))
+		if err != nil {
+			t.Fatal(err)
+		}
+		write(s)
+		sync, _ := s.seal()
+		if err := errors.Join(sync(), s.close()); err != nil {
+			t.Fatal(err)
+		}
+		return s
+	}
+	var records []location
+	s := restart(func(s *logStore) {
+		for i := range uint64(4) {
+			records = append(records, s.writeEntry(0, &raftpb.Entry{Index: new(i + 1), Term: new(uint64(1))}, 1))
+		}
+	})
+	spoil := func(at location) {
+		if err := fs.Spoil(s.path(at.segment), func(data []byte) { data[at.offset] ^= 1 }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	spoil(records[1])
+	for range 2 {
+		if s := restart(func(*logStore) {}); s.damaged || len(s.tears) != 1 {
+			t.Fatal("the gap was to pass for a tear")
+		}
+	}
+	spoil(records[3])
+	if !restart(func(*logStore) {}).damaged {
+		t.Fatal("the damage passed for the tear")
+	}
 }
