@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -35,6 +36,8 @@ type parcels struct {
 	// receipted is how far a receipt has shown the peer shard's inbox to reach.
 	receipted uint64
 	posted    machine.Instant
+	// unpacking says that a parcel's batch is being proposed.
+	unpacking bool
 }
 
 // arrived returns how far the peer shard is known to have the outbox, by either way.
@@ -60,6 +63,7 @@ func (s *stream) postMove() {
 		batch.Entries, batch.InboxKey = batch.Entries[:min(uint64(len(batch.Entries)), last+1-first)], s.peerShardInboxKey
 		contents := &mirrorpb.ParcelContents{Shard: s.shard.ID, Batch: batch, Founding: mr.lease.Founding(), ParcelKey: mr.parcelKey}
 		mr.post(s.peer.address.Address, s.peerKey, contents)
+		s.posted = now.Add(2 * limits.TimeForSize(batch.SizeVT())) // there are two hops, and repeats must not fill the way that the leases take
 	})
 }
 
@@ -70,11 +74,27 @@ func (mr *Mirror) receiveParcel(_ machine.Sender, p *leasepb.Parcel) {
 	case contents.Batch == nil:
 		s.hearReceipt(contents)
 	case !mr.lease.Disowns(contents.Founding) && s.shard.Space().Room.Inbox >= 0:
-		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: contents.Batch}}, func(shard.Result) {
-			if a := s.shard.ShardState(); !s.ended && a.Readable() {
-				receipt := &mirrorpb.ParcelContents{Shard: s.shard.ID, Term: a.Term, InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation}
-				mr.post(p.GetAddress(), contents.ParcelKey, receipt)
-			}
+		s.takeParcel(p.GetAddress(), contents)
+	}
+}
+
+// takeParcel proposes one batch at a time, and only the one that comes next. Otherwise a witness that repeated a parcel could fill the Raft log.
+func (s *stream) takeParcel(from string, contents *mirrorpb.ParcelContents) {
+	receipt := func() {
+		if a := s.shard.ShardState(); !s.ended && a.Readable() {
+			r := &mirrorpb.ParcelContents{Shard: s.shard.ID, Term: a.Term, InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation}
+			s.mirror.post(from, contents.ParcelKey, r)
+		}
+	}
+	switch a, b := s.shard.ShardState(), contents.Batch; {
+	case s.unpacking:
+	case b.Term != a.Term || b.InboxKey != a.InboxKey || b.First != a.Inbox.End+1:
+		receipt()
+	default:
+		s.unpacking = true
+		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: b}}, func(shard.Result) {
+			s.unpacking = false
+			receipt()
 		})
 	}
 }

@@ -1,0 +1,82 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// cutBehind has a cut catch acme's move, and that write before it.
+func cutBehind(t *testing.T, write *pb.Request, configure ...func(*core.Config)) *cluster {
+	c := newCluster(t, append(configure, func(config *core.Config) { config.Shards, config.MemoryBytes = 1, 64<<20 })...)
+	c.create("acme", east)
+	c.create("bolt", east)
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.must(east, write)
+	c.begin(east, move(west, "acme"))
+	c.eventually("East gives acme up", func() bool { return c.tenant(east, "acme").GetOwner() == west })
+	c.sever()
+	return c
+}
+
+func TestAWitnessThatRepeatsAParcelAddsNothingToTheLog(t *testing.T) {
+	c := cutBehind(t, put("acme", "a", noise(0, 20<<10), ""))
+	var parcel []byte
+	var receiver machine.Peer
+	replicated := 0
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if topic == machine.TopicParcel && to.Site == machine.West && parcel == nil {
+			parcel, receiver = slices.Clone(body), to
+		}
+		if topic == machine.TopicRaft && from.Site == machine.West {
+			replicated += len(body)
+		}
+	}
+	c.awaitOwner("acme", west)
+	replicated = 0
+	for range 100 {
+		c.witness.Send(receiver, machine.TopicParcel, slices.Clone(parcel))
+		c.Run(10 * time.Millisecond)
+	}
+	if replicated > 2*len(parcel) {
+		t.Fatalf("West replicated %d bytes for the repeats of a parcel of %d", replicated, len(parcel))
+	}
+	c.heal()
+	c.converge()
+}
+
+// The way to the witness carries 4 Mbit/s, and both leases depend on it.
+func TestALargeParcelIsNotRepeatedWhileItIsOnItsWay(t *testing.T) {
+	c := cutBehind(t, fourMegabytes(0))
+	c.narrowLink(512 << 10)
+	queue, large := c.Sent, 0
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if queue(from, to, topic, body); topic == machine.TopicParcel && from.Site == machine.East && len(body) > 1<<20 {
+			large++
+		}
+	}
+	c.awaitOwner("acme", west)
+	equal(c, "the times that it was sent", large, 1)
+}
+
+// The parcels are lost until East has given up the part of its log that they would carry.
+func TestNoParcelSkipsALogThatWasAbandoned(t *testing.T) {
+	c := cutBehind(t, put("acme", "a", "1", ""), func(config *core.Config) { config.LogRetention, config.LogBudgetBytes = 2*time.Second, 1000 })
+	cut, lost, isParcel := c.Blocked, true, false
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		isParcel = topic == machine.TopicParcel
+	}
+	c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || lost && isParcel }
+	c.overspend(east, "bolt")
+	c.Run(20 * time.Second)
+	lost = false
+	c.Run(20 * time.Second)
+	c.heal()
+	c.converge()
+	c.must(c.tenant(east, "acme").Owner, get("acme", "a", ""))
+	c.must(west, get("bolt", "19", ""))
+}
