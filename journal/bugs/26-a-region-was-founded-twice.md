@@ -1,5 +1,7 @@
 # 26. A region was founded twice, and both foundings got leases
 
+Still open in part.
+
 **How it showed.** East had moved to new machines. While those were away, its founders started on empty disks and founded East again. West re-seeded that, and so took its tenants over. The first East came back, got a lease from the witness, and wrote under the old epoch.
 
 **Cause.** West and the witness granted leases to whoever spoke for East. A re-seed's takeover waited for no lease, since the shard that asked for it had fenced itself.
@@ -19,7 +21,10 @@ The other region cannot tell a loss of disks from a move that it has not heard o
 - It keeps the seats that the other region has recorded, those that it has told of without an answer, and those that the witness has noted. A directory that could have a quorum without any one of these sets grants itself no lease. The witness may still serve it.
 - It makes no move that the other region has not heard of, and that would cost it its lease, by itself, nor to replace a dead machine. A drain makes one only while the witness renews the lease, and otherwise waits. A change of address cannot be held back.
 
-**Tests.** `founding_test.go`, `second_founding_test.go`, `unseen_move_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
+Former machines that start on *copies* of their disks look like a power loss, after which nothing is re-seeded. So the witness notes the seats of each region's last lease holder, or survivor. A directory that waits to be confirmed,
+and sits elsewhere, goes on waiting until that lease is over (`namesakeWrites`).
+
+**Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `unseen_move_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
 
 **Cost.** [The runbook](../../docs/runbooks/needs-a-human.md) has each wait and its end.
 
@@ -28,9 +33,16 @@ The other region cannot tell a loss of disks from a move that it has not heard o
 - If one region loses all its disks and the other restarts on unproved disks before they meet, with no witness that ran throughout, an operator must give that word too. The operators of the simulator and of the lease's random faults give it in that state alone.
 - A region that has moved its directory unseen and then lost power is a stranger. With `manual-failover`, between two sites, or if both regions lost power, it waits for `vouch region` or a failover.
 - Out of contact, a second dead machine of the directory is not replaced, and without a witness a second is not drained.
-- The lease record, a founding and the answers have more fields.
+- A region that starts on other machines than it last ran on waits until its last lease is over, and for as long as the witness hears the earlier machines write.
+- The lease record, a founding, the ask and the answers have more fields.
 
-**What the rules do not cover.** [The arguments](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) say why: a false `vouch` for a second founding, and a whole second cluster, made of old or empty disks in both regions, that runs apart from the first East.
+**What is left.** Each case needs a first East that has moved and still runs, out of reach, and disks that were put back. Each has a test in `copied_founding_test.go` that is expected to fail.
+
+- East moves during a cut, and keeps its lease from the witness. Its former machines start on copies, and neither they nor West reach the witness. Refusing the witness's lease after an unseen move would close this, and hold up more drains. It was not tried.
+- Both regions start on old or empty disks, and no witness hears both Easts. That [looks just like](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) a power loss or a new cluster, so the only fix is an operator's word after every power loss of both regions.
+- West's directory goes back to before it replaced the first East, while a shard keeps the re-seed's takeover. It then grants the first East a lease, and both write until the two shards meet. The shard would have to record which founding it took over from, and tell its directory. It was not tried.
+
+A false `vouch` for a second founding gives two writers too, as any false word may.
 
 **What failed.**
 

@@ -4,14 +4,14 @@ Doubts about the lease and the witness, and what came of each.
 
 ## What a region cannot know of a second founding
 
-These are the limits of [the rules on foundings](../bugs/26-a-region-was-founded-twice.md). Each is argued, and none has a test.
+These are the limits of [the rules on foundings](../bugs/26-a-region-was-founded-twice.md). The second is listed there as open, with a test. The others are only argued.
 
 **A second founding that is vouched for.** `vouch region` says that the region's disks are current, which is false while an earlier founding runs. Between two sites the second founding then grants its own lease, whatever West does.
 It sees just what it would if the earlier machines were gone, where the word is true and must be obeyed. Its status warns against the word beforehand, and has an alarm while it rests on it.
 
 **A second cluster.** East has moved to new machines and grants its own lease, out of everyone's reach. Its former machines start on copies of their disks from before the move, and so do West's.
 Those six machines are then exactly as they would be after a power loss in both regions, from which a cluster must recover by itself. The same goes for empty disks in both regions, which is how a new cluster starts.
-No message distinguishes the runs, so only an operator's word for every such start could. After old disks, both regions list a possible loss.
+No message distinguishes the runs, so only an operator's word for every such start could. After old disks, both regions list a possible loss. A witness that hears both Easts does distinguish them, and the second then waits.
 
 **What the witness says of seats** is as good as its memory. It could mislead a region on old disks in two ways, if the other region is a survivor that has moved and been founded again as well:
 an earlier boot of the witness answers after it was replaced, or the survivor first tells the witness of its move between the witness's answer and its reading of the replacement.

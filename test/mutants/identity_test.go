@@ -9,7 +9,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let the witness serve a founding that was replaced",
-		[]edit{{"region/witness/witness.go", " || w.boot.disowned(region, ask)", ""}},
+		[]edit{{"region/witness/witness.go", "; w.boot.disowned(region, ask)", "; false"}},
 		catcher{"internal/core", "TestOnlyOneFoundingOfARegionHoldsTheLease"},
 	},
 	{
@@ -33,6 +33,21 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAFoundingIsNotRecordedWithoutItsSeats"},
 	},
 	{
+		"identity: end the wait while another founding of the region has a lease",
+		[]edit{{"region/lease/amend.go", " || k.namesakeWrites(now)", ""}},
+		catcher{"internal/core", "TestCopiesOfARegionsDisksWaitOutTheLeaseOfItsMovedSelf"},
+	},
+	{
+		"identity: overlook a survivor that was replaced and still runs",
+		[]edit{{"region/witness/boot.go", "!ask.GetWaiting() && t.IsSurvivor(r)", "false && t.IsSurvivor(r)"}},
+		catcher{"internal/core", "TestASecondClusterWaitsWhileTheWitnessHearsTheFirstEast"},
+	},
+	{
+		"identity: propose a parcel's batch as often as it comes",
+		[]edit{{"shard/mirror/parcel.go", " || b.First != a.Inbox.End+1", ""}},
+		catcher{"internal/core", "TestAWitnessThatRepeatsAParcelAddsNothingToTheLog"},
+	},
+	{
 		"identity: trust the seats on disks that may be old",
 		[]edit{{"region/lease/founding.go", "return !witnessed && !k.confirmedDown()", "return witnessed && false"}},
 		catcher{"internal/core", "TestOldDisksDoNotTakeASecondFoundingForTheFirst"},
@@ -44,7 +59,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: forget the seats that were told of without an answer",
-		[]edit{{"region/lease/seats.go", " || hasQuorumBeyond(seats, k.leaseRecord.GetToldSeats())", ""}},
+		[]edit{{"region/lease/seats.go", " || HasQuorumBeyond(seats, k.leaseRecord.GetToldSeats())", ""}},
 		catcher{"internal/core", "TestAMoveWhoseAnswerWasLostCountsAsRecorded"},
 	},
 	{

@@ -143,7 +143,7 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 		"if the disks of the shards that wait may be old, do not vouch for the region %s; if %s is down, see `homeport failover --confirm-down`", here, other)
 	raise(standing.Stranger, "%[2]s has been founded again, and %[1]s ignores that while the earlier machines may still be running; "+
 		"if it has only moved and lost power, see `homeport vouch`; otherwise start the earlier ones, or if they are down and no witness votes, see `homeport failover --confirm-down`", here, other)
-	raise(standing.Disowned, "%[2]s knows another directory of %[1]s than this one, and gives this one no lease; "+
+	raise(standing.Disowned, "%[2]s or the witness knows another directory of %[1]s than this one, so this one gets no lease; "+
 		"do not vouch for %[1]s unless that directory's machines are stopped for good", here, other)
 	raise(standing.MovedUnseen && !standing.RemoteDirectoryUp, "%[1]s has moved its directory off the machines that %[2]s knows, and takes writes only while a witness renews its lease; "+
 		"mend the link or start %[2]s, or if the former machines will stay stopped or keep their disks until then, see `homeport vouch`", here, other)

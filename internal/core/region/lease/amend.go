@@ -126,7 +126,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 // even for a survivor whose vote it holds: it knows nothing of what the region wrote after these disks were copied.
 func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	// The witness or a node may know of a failover term that both directories have missed.
-	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) {
+	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) || k.namesakeWrites(now) {
 		return nil
 	}
 	k.confirm(c)

@@ -52,6 +52,8 @@ type foundings struct {
 	witnessTold bool
 	// disownedUntil is a little after the other region last answered that it deals with another founding than this.
 	disownedUntil machine.Instant
+	// namesakeUntil is when the lease of another founding of this region is over, as of the witness's latest word of one.
+	namesakeUntil machine.Instant
 	// remoteStamp is that of its latest answer.
 	remoteStamp *leasepb.Stamp
 }
@@ -185,6 +187,16 @@ func (k *keeper) confirmedDown() bool {
 	return k.order != nil && k.order.rehearsed && (k.order.word == WitnessStoppedToo || k.order.word == RegionDown && k.twoSites())
 }
 
+// namesakeWrites reports whether the witness has heard from a founding of this region on other machines that may still hold a lease.
+// This directory then goes on waiting, though the other region would confirm it:
+//
+//  1. East moves its directory, and West has not heard of that, or has forgotten it with its disks.
+//  2. East's former machines start on copies of their disks from before the move. To West, East has only lost power.
+//  3. Nothing is re-seeded, so nothing else waits for the first East's lease.
+func (k *keeper) namesakeWrites(now machine.Instant) bool {
+	return k.waiting() && now < k.namesakeUntil
+}
+
 // strangerAnswers reports whether a stranger has lately answered in the other region's name.
 func (k *keeper) strangerAnswers(now machine.Instant) bool {
 	return k.isStranger() && now.Sub(k.answererAsked) < contactTimeout
@@ -211,7 +223,7 @@ func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb
 	if b.Stranger = k.strangerAnswers(now); b.Stranger {
 		b.Disowned = append(b.Disowned, k.answerer.GetIncarnation())
 	}
-	b.IsDisowned = now < k.disownedUntil && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout
+	b.IsDisowned = now < k.disownedUntil && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout || k.namesakeWrites(now)
 	return b
 }
 

@@ -121,6 +121,7 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 		LeaseRecord: k.leaseRecord,
 		Waiting:     k.waiting(),
 		Founding:    k.ownFounding(),
+		Seats:       k.seats,
 		RemoteEcho:  k.remoteStamp,
 		Deaf:        now.Sub(max(k.awake, k.remoteHeard, k.witnessHeard)) >= k.config.Length.Gap(),
 		VoteRequest: k.voteRequest(now),
@@ -210,6 +211,9 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	k.witness, k.witnessHeard = a, asked
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
 	k.noteWitnessTold()
+	if left := time.Duration(a.GetNamesakeOutstanding()); left > 0 {
+		k.namesakeUntil = now.Add(left)
+	}
 	if a.GetGranted() && k.registered() {
 		k.share.extend(asked, k.config.Length.lasts())
 		k.share.extendUptime(asked, uptimeLasts)

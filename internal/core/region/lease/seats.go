@@ -25,11 +25,11 @@ import (
 
 // movedUnseen reports whether this directory could outlive a founding at the seats that the other region knows.
 func (k *keeper) movedUnseen() bool {
-	return k.isUnseen(k.seats) || !k.twoSites() && hasQuorumBeyond(k.seats, k.leaseRecord.GetWitnessSeats())
+	return k.isUnseen(k.seats) || !k.twoSites() && HasQuorumBeyond(k.seats, k.leaseRecord.GetWitnessSeats())
 }
 
 func (k *keeper) isUnseen(seats []string) bool {
-	return hasQuorumBeyond(seats, k.leaseRecord.GetKnownSeats()) || hasQuorumBeyond(seats, k.leaseRecord.GetToldSeats())
+	return HasQuorumBeyond(seats, k.leaseRecord.GetKnownSeats()) || HasQuorumBeyond(seats, k.leaseRecord.GetToldSeats())
 }
 
 // witnessedSeats returns all that the witness has heard the other region's directory to have, or nil if it cannot say.
@@ -81,7 +81,8 @@ func (k *keeper) witnessRenews(now machine.Instant) bool {
 	return !k.twoSites() && k.witness.GetGranted() && k.witnessUp(now)
 }
 
-func hasQuorumBeyond(seats, known []string) bool {
+// HasQuorumBeyond reports whether a directory with those seats could have a quorum without any of the known ones.
+func HasQuorumBeyond(seats, known []string) bool {
 	return len(known) > 0 && 2*countBeyond(seats, known) > len(seats)
 }
 

@@ -49,6 +49,21 @@ type side struct {
 	replacements uint64
 	// seats are all that the region's directories have told this boot of, sorted. See lease/seats.go.
 	seats []string
+	// writerSeats are those of the region's founding that was last seen to have a lease, which is over by writerUntil.
+	writerSeats []string
+	writerUntil machine.Instant
+}
+
+// noteWriter runs for an ask from a founding that may hold a lease. See namesakeWrites in lease/founding.go.
+func (s *side) noteWriter(now machine.Instant, ask *leasepb.Ask) {
+	s.writerSeats, s.writerUntil = ask.GetSeats(), now.Add(lease.Announced(ask.GetLength()).WaitOut())
+}
+
+// noteSurvivor runs for every ask. A survivor grants its own lease, even if the other region has replaced it.
+func (l *boot) noteSurvivor(now machine.Instant, r pb.Region, ask *leasepb.Ask) {
+	if t := ask.GetLeaseRecord().GetFailoverTerm(); !ask.GetWaiting() && t.IsSurvivor(r) && !l.failoverTerm.Follows(t) {
+		l.side(r).noteWriter(now, ask)
+	}
 }
 
 // mostSeats bounds those.
@@ -130,6 +145,12 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		}
 		a.Voted = s.voted // no late ask can release it now
 		a.Replacements, a.Seats = s.replacements, s.noteSeats(ask.GetFounding().GetSeats())
+	}
+	if a.Granted {
+		s.noteWriter(now, ask)
+	}
+	if ask.GetWaiting() && now < s.writerUntil && lease.HasQuorumBeyond(s.writerSeats, ask.GetSeats()) {
+		a.NamesakeOutstanding = int64(s.writerUntil.Sub(now))
 	}
 	if ask.GetWaiting() && l.active() {
 		a.OtherSeats = other.seats

@@ -49,7 +49,10 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 		w.boot.side(region).pinged = w.m.Now()
 		w.m.Send(from.Peer, machine.TopicGrant, codec.Encode(&leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: e.GetPing()}}))
 	}
-	if ask == nil || !region.Valid() || w.boot.disowned(region, ask) {
+	if ask == nil || !region.Valid() {
+		return
+	}
+	if w.boot.noteSurvivor(w.m.Now(), region, ask); w.boot.disowned(region, ask) {
 		return
 	}
 	if w.boot.displaced(region, ask) {

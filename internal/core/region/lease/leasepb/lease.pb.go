@@ -903,7 +903,9 @@ type Ask struct {
 	// The directory's own. Its lease record has an earlier incarnation while it waits.
 	Founding *Founding `protobuf:"bytes,50,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The stamp of the other region's latest answer.
-	RemoteEcho    *Stamp `protobuf:"bytes,51,opt,name=remote_echo,json=remoteEcho,proto3" json:"remote_echo,omitempty"`
+	RemoteEcho *Stamp `protobuf:"bytes,51,opt,name=remote_echo,json=remoteEcho,proto3" json:"remote_echo,omitempty"`
+	// The addresses of the directory's voters. The founding has only those that the other region may be told of.
+	Seats         []string `protobuf:"bytes,52,rep,name=seats,proto3" json:"seats,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1006,13 @@ func (x *Ask) GetFounding() *Founding {
 func (x *Ask) GetRemoteEcho() *Stamp {
 	if x != nil {
 		return x.RemoteEcho
+	}
+	return nil
+}
+
+func (x *Ask) GetSeats() []string {
+	if x != nil {
+		return x.Seats
 	}
 	return nil
 }
@@ -1186,10 +1195,12 @@ type WitnessAnswer struct {
 	// As in the latest of the asker's lease records that the witness has read. It tells of none unless it believes the ask.
 	Replacements uint64 `protobuf:"varint,50,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	// The seats in the ask, if the witness has noted them. And, if it is active, all that it has noted of the other region.
-	Seats         []string `protobuf:"bytes,51,rep,name=seats,proto3" json:"seats,omitempty"`
-	OtherSeats    []string `protobuf:"bytes,52,rep,name=other_seats,json=otherSeats,proto3" json:"other_seats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Seats      []string `protobuf:"bytes,51,rep,name=seats,proto3" json:"seats,omitempty"`
+	OtherSeats []string `protobuf:"bytes,52,rep,name=other_seats,json=otherSeats,proto3" json:"other_seats,omitempty"`
+	// To a directory that waits: nanoseconds for which another founding of its own region, on other machines, may still hold a lease.
+	NamesakeOutstanding int64 `protobuf:"varint,53,opt,name=namesake_outstanding,json=namesakeOutstanding,proto3" json:"namesake_outstanding,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WitnessAnswer) Reset() {
@@ -1318,6 +1329,13 @@ func (x *WitnessAnswer) GetOtherSeats() []string {
 		return x.OtherSeats
 	}
 	return nil
+}
+
+func (x *WitnessAnswer) GetNamesakeOutstanding() int64 {
+	if x != nil {
+		return x.NamesakeOutstanding
+	}
+	return 0
 }
 
 type ShareAsk struct {
@@ -1832,7 +1850,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pong\x12\x1f\n" +
 	"\vholds_lease\x18\t \x01(\bR\n" +
 	"holdsLeaseB\x06\n" +
-	"\x04body\"\xbc\x03\n" +
+	"\x04body\"\xd2\x03\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12>\n" +
 	"\flease_record\x18\x02 \x01(\v2\x1b.homeport.lease.LeaseRecordR\vleaseRecord\x12\x18\n" +
@@ -1845,7 +1863,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	" \x01(\x03R\x06length\x124\n" +
 	"\bfounding\x182 \x01(\v2\x18.homeport.lease.FoundingR\bfounding\x126\n" +
 	"\vremote_echo\x183 \x01(\v2\x15.homeport.lease.StampR\n" +
-	"remoteEchoB\n" +
+	"remoteEcho\x12\x14\n" +
+	"\x05seats\x184 \x03(\tR\x05seatsB\n" +
 	"\n" +
 	"\b_backlog\"\xbf\x04\n" +
 	"\fRegionAnswer\x12+\n" +
@@ -1863,7 +1882,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vknown_seats\x186 \x03(\tR\n" +
 	"knownSeats\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
-	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\"\x8b\x04\n" +
+	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\"\xbe\x04\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1879,7 +1898,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x182 \x01(\x04R\freplacements\x12\x14\n" +
 	"\x05seats\x183 \x03(\tR\x05seats\x12\x1f\n" +
 	"\vother_seats\x184 \x03(\tR\n" +
-	"otherSeatsB\v\n" +
+	"otherSeats\x121\n" +
+	"\x14namesake_outstanding\x185 \x01(\x03R\x13namesakeOutstandingB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlog\"\xae\x02\n" +
 	"\bShareAsk\x12+\n" +

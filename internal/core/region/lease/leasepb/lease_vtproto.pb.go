@@ -296,6 +296,11 @@ func (m *Ask) CloneVT() *Ask {
 		tmpVal := *rhs
 		r.Backlog = &tmpVal
 	}
+	if rhs := m.Seats; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Seats = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -356,6 +361,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.Quiet = m.Quiet
 	r.Outstanding = m.Outstanding
 	r.Replacements = m.Replacements
+	r.NamesakeOutstanding = m.NamesakeOutstanding
 	if rhs := m.Replaces; rhs != nil {
 		tmpVal := *rhs
 		r.Replaces = &tmpVal
@@ -1329,6 +1335,17 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Seats) > 0 {
+		for iNdEx := len(m.Seats) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Seats[iNdEx])
+			copy(dAtA[i:], m.Seats[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Seats[iNdEx])))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if m.RemoteEcho != nil {
 		size, err := m.RemoteEcho.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1633,6 +1650,13 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NamesakeOutstanding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamesakeOutstanding))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.OtherSeats) > 0 {
 		for iNdEx := len(m.OtherSeats) - 1; iNdEx >= 0; iNdEx-- {
@@ -2599,6 +2623,12 @@ func (m *Ask) SizeVT() (n int) {
 		l = m.RemoteEcho.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.Seats) > 0 {
+		for _, s := range m.Seats {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2720,6 +2750,9 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.NamesakeOutstanding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamesakeOutstanding))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4949,6 +4982,38 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 52:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Seats", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Seats = append(m.Seats, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5786,6 +5851,25 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OtherSeats = append(m.OtherSeats, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 53:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesakeOutstanding", wireType)
+			}
+			m.NamesakeOutstanding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NamesakeOutstanding |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
