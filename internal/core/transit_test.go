@@ -102,6 +102,9 @@ func TestTheWitnessPassesOnTheLogUpToAMoveAndCannotReadOrChangeIt(t *testing.T) 
 	equal(c, "that parcels were passed on", parcels > 0, true)
 	equal(c, "the tenants in transit, while those are changed", c.status(east).TenantsInTransit, 1)
 	c.expect(pb.Code_CODE_NOT_FOUND, west, get("acme", "secret-0", ""))
+	for _, region := range []pb.Region{east, west} {
+		equal(c, "that a timeout has given acme a writer", c.do(region, put("acme", "a", "0", "")).GetCommit() != nil, false)
+	}
 
 	spoil = false
 	c.awaitOwner("acme", west)
