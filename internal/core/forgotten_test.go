@@ -305,6 +305,29 @@ func TestATenantThatBeganAtAHighEpochIsRaisedToo(t *testing.T) {
 	c.demandHigherEpochs(east, forgotten)
 }
 
+// Only East's processes die, so it needs no word to deal with West's empty disks. No takeover then raises an epoch, and the epoch bump alone must.
+func TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot(t *testing.T) {
+	for name, after := range map[string]uint64{"new tenants": 0, "tenants that began at a high epoch": 5 * epochsPerBump} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, twoSites)
+			for tenant, home := range map[string]pb.Region{"acme": east, "bolt": west} {
+				create := &pb.CreateTenantRequest{Tenant: tenant, Home: home, AfterEpoch: after}
+				c.must(home, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})
+			}
+			c.converge()
+			c.Run(time.Second)
+			c.crash(east)
+			forgotten := c.takeOverAfterAStall(west)
+			forgottenTenant := c.createAndWrite(west, "cogs")
+			c.restartWith(west, nil)
+			c.start(east)
+			c.demandHigherEpochs(east, forgotten)
+			c.converge()
+			equal(c, "that a tenant which is created again has a higher epoch", c.createAndWrite(east, "cogs") > forgottenTenant, true)
+		})
+	}
+}
+
 func TestOneRegionsPowerLossRaisesTheEpochsOnce(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)

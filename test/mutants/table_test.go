@@ -681,7 +681,7 @@ var mutants = []mutant{
 	{
 		"trust that no takeover was forgotten",
 		[]edit{{"region/lease/epoch_bump.go", "return k.waiting() && (k.remoteUnsure", "return false && (k.remoteUnsure"}},
-		catcher{"internal/core", "TestNoEpochFallsThoughATakeoverIsForgotten"},
+		catcher{"internal/core", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
 	},
 	{
 		"use an epoch bump that the other region has not agreed",
@@ -761,7 +761,7 @@ var mutants = []mutant{
 	{
 		"take a restored tenant's first epoch for a raise",
 		[]edit{{"shard/raise.go", "(r.epoch-r.firstEpoch)/", "r.epoch/"}},
-		catcher{"internal/core", "TestATenantThatBeganAtAHighEpochIsRaisedToo"},
+		catcher{"internal/core", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
 	},
 	{
 		"leave a tenant that was on its way unraised",
