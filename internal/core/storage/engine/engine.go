@@ -26,6 +26,9 @@ type Config struct {
 	NewJob func() (rest func())
 	// Saved lists spaces that are known to have been saved. If only some files of one are left, it is damaged, and not an unfinished first save.
 	Saved []SpaceID
+	// Labelled, if set, names the keys whose values can be found without the index. Secret seals their labels, and is the same at every start.
+	Labelled func(key []byte) bool
+	Secret   uint64
 }
 
 // Stats say how an engine is coping.

@@ -148,12 +148,11 @@ func (st *step) move(key []byte, p payload) payload {
 	if st.moved++; st.moved%restEvery == 0 {
 		st.rest()
 	}
-	at := p.location()
-	value, err := st.victims.read(st.from, key, at)
+	value, err := st.victims.read(st.from, key, p.location())
 	if !st.readable(err) {
 		return p
 	}
-	st.release(at)
+	st.releaseValue(p)
 	return st.store(key, value)
 }
 

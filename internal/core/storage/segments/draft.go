@@ -35,7 +35,7 @@ type draft struct {
 	low     []byte
 	hot     bool
 
-	payload, cutBuffer []byte
+	payload, cutBuffer, labelBuffer []byte
 }
 
 // newDraft begins a version with another's segments and no pages. A small one goes into a single segment.
@@ -110,6 +110,8 @@ func (d *draft) store(key, value []byte) payload {
 	switch {
 	case value == nil:
 		return nil
+	case d.space.labels(key):
+		d.payload = d.storeLabelled(key, value)
 	case len(value) <= mostInlineBytes:
 		d.payload = append(append(d.payload[:0], 0), value...)
 	case len(key) <= sectionBytes:
@@ -131,7 +133,9 @@ func (d *draft) release(at location) {
 
 func (d *draft) releaseValue(p payload) {
 	if p.located() {
-		d.release(p.location())
+		at := p.location()
+		at.size += p.labelBytes()
+		d.release(at)
 	}
 }
 

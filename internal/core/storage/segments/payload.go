@@ -7,7 +7,7 @@ import "encoding/binary"
 const mostInlineBytes = 64
 
 // payload is what the index has for a key. It is empty for a key that a delta deletes, a zero and then the
-// value for one that is inline, and otherwise the value's location.
+// value for one that is inline, and otherwise the value's location, and the length of its label if it has one (label.go).
 type payload []byte
 
 func (p payload) deleted() bool { return len(p) == 0 }
@@ -17,6 +17,14 @@ func (p payload) located() bool { return len(p) > 0 && p[0] != 0 }
 func (p payload) location() location {
 	n := numbers(p)
 	return n.location()
+}
+
+func (p payload) labelBytes() uint32 {
+	n := numbers(p)
+	if n.location(); len(n) == 0 {
+		return 0
+	}
+	return uint32(n[0])
 }
 
 // location is where a value or a block lies, and what its checksum is. Segments are numbered from one.

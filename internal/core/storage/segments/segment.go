@@ -12,7 +12,7 @@ import (
 )
 
 // segment is a file of values and blocks, as one version sees it. It has no keys, no checksums and no framing
-// of its own but a footer (footer.go): only the index says what is where.
+// of its own but a footer (footer.go) and the labels of some values (label.go): only the index says what is in force.
 type segment struct {
 	file       file
 	size, live int64

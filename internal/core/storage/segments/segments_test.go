@@ -138,7 +138,7 @@ func (s *subject) audit() {
 		var keys overlay
 		for keys.seek(blocks[0], blocks[1], nil); keys.skipDeleted(); keys.next() {
 			if p := keys.at.payload; p.located() {
-				live[p.location().segment] += int64(p.location().size)
+				live[p.location().segment] += int64(p.location().size + p.labelBytes())
 			}
 		}
 	}

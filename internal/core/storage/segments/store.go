@@ -25,6 +25,9 @@ type Store struct {
 	tuning tuning
 	newJob func() (rest func())
 	wall   func() time.Time
+	// labelled and secret are for label.go.
+	labelled func(key []byte) bool
+	secret   uint64
 
 	cache   cache
 	written atomic.Uint64
@@ -61,6 +64,7 @@ func tuningFor(c engine.Config) tuning {
 // It reads the manifests, and the segments only of a space that has lost both.
 func Open(c engine.Config) (*Store, error) {
 	st := &Store{fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*Space{}}
+	st.labelled, st.secret = c.Labelled, c.Secret
 	if st.cache.room = c.MemoryBytes; st.newJob == nil {
 		st.newJob = func() func() { return func() {} }
 	}

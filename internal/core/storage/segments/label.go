@@ -1,0 +1,88 @@
+package segments
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io/fs"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/core/storage/durable"
+	"tidewell.dev/homeport/internal/core/storage/engine"
+)
+
+// Only the index says where a value lies and whose it is. Some values may be the only copy of a write, and must outlive the index.
+// Those that engine.Config.Labelled names are never inline, and each follows a label:
+//
+//	tag (4)  seal (8)  length of the value (4)  length of the key (1)  the key, without its space's bytes
+//
+// The seal is a hash of all that follows it, with the value. Both it and the tag come from a secret that never leaves this disk.
+// Otherwise a tenant could put a label in a document, and have a write filed in another tenant's name.
+//
+// A label does not say whether its value is still in force. It is live for as long as the value is, and its payload has its length.
+
+const (
+	tagBytes        = 4
+	sealedFrom      = tagBytes + 8
+	labelFixedBytes = sealedFrom + 4 + 1
+	spaceBytes      = 2
+	// mostLabelledKeyBytes lets a label's length fit in a byte.
+	mostLabelledKeyBytes = 128
+)
+
+func (s *Space) labels(key []byte) bool {
+	return s.store.labelled != nil && len(key) <= mostLabelledKeyBytes && s.store.labelled(key)
+}
+
+func (s *Space) salt() uint64 { return xxh3.HashSeed(s.id.Span().Start, s.store.secret) }
+func (s *Space) tag() []byte  { return binary.LittleEndian.AppendUint32(nil, uint32(s.salt())) }
+
+// storeLabelled writes a label and its value together, so that they lie in one segment.
+func (d *draft) storeLabelled(key, value []byte) payload {
+	b := binary.LittleEndian.AppendUint64(append(d.labelBuffer[:0], d.space.tag()...), 0)
+	b = append(binary.LittleEndian.AppendUint32(b, uint32(len(value))), byte(len(key)-spaceBytes))
+	b = append(b, key[spaceBytes:]...)
+	labelBytes := len(b)
+	b = append(b, value...)
+	binary.LittleEndian.PutUint64(b[tagBytes:], xxh3.HashSeed(b[sealedFrom:], d.space.salt()))
+	d.labelBuffer = b
+	at, sum := d.write(d.values, b), engine.ChecksumOf(value)
+	at.offset, at.size, at.crc = at.offset+uint32(labelBytes), sum.Size, sum.CRC
+	return append(at.appendTo(d.payload[:0]), byte(labelBytes))
+}
+
+// SearchLabels yields every whole value that has a label in any of the space's files, and does not read the index. A key may come
+// many times, and with values that have since been overwritten or deleted. It blocks, as does every change to the space meanwhile.
+func (s *Space) SearchLabels(yield func(key, value []byte)) error {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	tag := s.tag()
+	for _, path := range s.pathsOnDisk() {
+		data, err := durable.ReadFile(s.store.fs, path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for at := bytes.Index(data, tag); at >= 0; at = bytes.Index(data, tag) {
+			if key, value := s.openLabel(data[at:]); key != nil {
+				yield(key, value)
+			}
+			data = data[at+1:]
+		}
+	}
+	return nil
+}
+
+// openLabel returns nothing unless the data begins with a label and its value, both whole.
+func (s *Space) openLabel(data []byte) (key, value []byte) {
+	if len(data) < labelFixedBytes {
+		return nil, nil
+	}
+	start := labelFixedBytes + int(data[labelFixedBytes-1])
+	end := start + int(binary.LittleEndian.Uint32(data[sealedFrom:]))
+	if end > len(data) || xxh3.HashSeed(data[sealedFrom:end], s.salt()) != binary.LittleEndian.Uint64(data[tagBytes:]) {
+		return nil, nil
+	}
+	return slices.Concat(s.id.Span().Start[:spaceBytes], data[labelFixedBytes:start]), data[start:end:end]
+}
