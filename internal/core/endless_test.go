@@ -12,7 +12,6 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // Each of these stories once ended in a stop that nothing could end.
@@ -271,7 +270,6 @@ func TestAShardThatHasLostItsManifestsHandsOverAnUnsentWrite(t *testing.T) {
 
 // The same, but the footers that would do in the manifests' place are damaged too, in both files on every node.
 func TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite(t *testing.T) {
-	knownissue.Expect(t, 60, "never: both regions at rest")
 	c := stocked(t)
 	c.cut()
 	c.must(east, put("acme", "x", scrambled("x"), ""))

@@ -912,17 +912,3 @@ func TestASnapshotLeavesAReplicaItsRemainsOfALostRecord(t *testing.T) {
 	c.checkpoint()
 	c.spoilText(behind, scrambled("a")[30:])
 }
-
-// The write has not crossed the link, and has left the Raft log. Its document is intact in three stores, where nothing locates it.
-func TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach(t *testing.T) {
-	c := stocked(t)
-	c.cut()
-	c.putEach("x")
-	c.pushOutOfTheRaftLog()
-	sound := c.disks(east)
-	c.spoilManifestsAndFooters()
-	c.start(east)
-	c.heal()
-	c.keepsAll(sound)
-	c.readsEverywhere(west, "x", scrambled("new x"))
-}

@@ -13,7 +13,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // The old disk's records are intact, but not the state that says which incarnations they are of. Its Raft log has a summary of that.
@@ -156,7 +155,6 @@ func TestAReturningDiskThatHasLostItsIndexKeepsItsFiles(t *testing.T) {
 
 // The pages with the keys of the write's entry and of its record are both destroyed. Their values are intact, and nothing says where they lie.
 func TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger(t *testing.T) {
-	knownissue.Expect(t, 13, "neither in force .* nor in the ledger")
 	c := stocked(t)
 	c.must(east, put("acme", "small", `"the only page"`, ""))
 	c.checkpoint()

@@ -1,6 +1,6 @@
 # 13. A returning replica was erased with its unsent writes
 
-Still open in two forms: see the end. One takes two destroyed pages of the returning disk's index, and the other concerns the settings of a tenant whose creation was lost.
+Still open in two forms: see the end. In one a write's entry is gone and the index is destroyed too, and the other concerns the settings of a tenant whose creation was lost.
 
 **How it showed.** East took writes in a cut, started once with its volumes not mounted, and was re-seeded. Its real disks were then put back, and each was erased.
 One run lost 17,847 acknowledged writes that were on an undamaged disk. Founders that returned first on empty disks did the same, and so did a mistaken `vouch disks`.
@@ -48,11 +48,13 @@ if the replica's logs had the write that put it (`shard/lost_deletes.go`). That 
 The tests of these three are in `internal/core/lost_decisions_test.go` and `returning_test.go`. An entry of a quota or a move is some 50 bytes longer for each tenant, and the store has a new table.
 A decision from before that table has no name, and is not made again.
 
-**What is left.** A write is not filed if the page that locates its entry and the one that locates its record are each destroyed in both copies, and it has left the Raft log. The same goes if both manifests and a footer are lost.
-The files are kept, with an alarm, and a loss window covers the write, but no command reads them. The marked test is `TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger`.
+**Entries that no index locates.** A write was not filed if the pages that located its entry and its record were both destroyed. To search the bare segments for bytes that parse as an entry would have let a tenant put such bytes in a document,
+and have a write filed in another's name. Runs of the logs now have [sealed labels](60-damage-to-one-thing-stopped-a-shard.md), by which the replica finds them (`shard/unindexed.go`). Their items have `may_be_in_force`, since a file may still have a run of an abandoned branch.
+The test is `TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger`.
 
-Keys, lengths and checksums are only in the pages. We considered searching the bare segments for bytes that parse as an entry. Nothing would say which offset it had, and so whether it is in force, and a tenant could put such bytes in a document,
-and have a write filed in another's name. It would take segments that frame and seal each value, as the Raft log does with proposals, and we have not built that.
+**What is left.** Records and items of the ledger have no labels. So a write is not filed if the index that locates those is destroyed in both copies, and its entry is gone too: destroyed, or trimmed because the other region had it, before both regions lost it.
+Nor is a quota or a move made again if the page with its tenant is destroyed. The files are kept, with an alarm, and a loss window covers the write, but no command reads them.
+The marked test is `TestATrimmedWriteThatBothRegionsHaveLostIsFiledFromADiskWithNoIndex`. Labels on records would mend that, for some 45 bytes each, and a further read of each that is now kept in its page. We have not built that.
 
 A lost creation is filed once, with the quota and the home that the first disk to return knew. A later disk's are only logged, as they are if the creation has left every log, and the runbook says to set them by hand.
 To keep them would take an entry that amends an item of the ledger. To hold the disk's file until the creation is decided would hold up its writes too. The marked test is `TestTheQuotaOfALostCreationIsSetThoughAnOlderDiskReturnedFirst`.

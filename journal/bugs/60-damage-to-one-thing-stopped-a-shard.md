@@ -1,6 +1,6 @@
 # 60. Damage to one thing stopped a whole shard, or a rejoin, for ever
 
-Still open, in four forms, which the end of this page lists. Each stops a shard in one region, and none gives a wrong answer.
+Still open, in three forms, which the end of this page lists. Each stops a shard in one region, and none gives a wrong answer.
 
 | How it showed | The cause | The fix | The test |
 |---|---|---|---|
@@ -9,6 +9,7 @@ Still open, in four forms, which the end of this page lists. Each stops a shard 
 | The sender of a re-seed had lost a part of a large item. The re-seed never ended | A snapshot could not go without such a part | It can, and the part is [sought afterwards](17-a-reseed-deleted-what-its-snapshot-lacked.md). Meanwhile the item is `incomplete`, and its replay is refused | `TestAReseedGoesOnWithoutALostPartOfAnItem` |
 | An item was lost on all six replicas. A batch with a decision on it was made void and sent again for ever, so the link stopped. If it was open, the matching after a takeover never ended, and the deposed region was not reinstated | No replica could apply a command that read the item | The item is set aside: see below | `TestTheDiscardOfAnItemThatBothRegionsHaveLostDoesNotStopTheLink`, `TestAnItemThatBothRegionsHaveLostDoesNotHoldUpAReinstatement`, `TestAnItemThatBothRegionsHaveLostDoesNotStopTheSurvivorOfATakeover` |
 | All three replicas lost both manifests of a shard that had an unsent write. The shard stayed stopped, though every segment was intact | Only the manifest said where the pages of the index lay | Segments end in a footer: see below | `TestAShardThatHasLostItsManifestsHandsOverAnUnsentWrite` |
+| No copy of the index located an unsent write, on any replica. The shard stayed stopped. Seed 1061003835 came to that with one ruined store, the newest of a region's old disks | Only the index knew where an entry lay, and the shard would not give way without it | Entries have labels, and the shard gives way: see below | `TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite`, and `internal/core/unindexed_test.go` |
 
 The review's story of the lost item demanded that its discard be acknowledged in a cut, which [it no longer is](23-a-takeover-undid-decisions.md). The test only has it saved.
 
@@ -37,10 +38,21 @@ If every file of the later checkpoints is gone, the footers give an older versio
 
 The scrub does not read footers. That breaks no promise: a footer is checked whenever it is used, and a damaged one is needed only after both manifests, which every checkpoint writes anew, are lost too.
 
-**What is open.** The footers do not help if one that is needed is damaged in both its files, or if the node died in the middle of a checkpoint, which leaves a segment that no footer names. Nor do they help with a page that is destroyed in both files, since only the page has its keys.
-If that happens on all three replicas, to the part that locates an unsent write which has left the Raft log, the shard stays stopped in that region. To give way would be to give the write up on a guess. So the shard keeps all that it has, with an alarm, until
-[an operator chooses](../../docs/runbooks/damaged-data.md#a-shard-is-stopped-on-all-three-nodes). The write's bytes may still be in a segment, but we have not written a search for them.
-`TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite` shows it, and is expected to fail. So are the tests of three more forms:
+**Labels.** The footers do not help if one that is needed is damaged in both its files, or with a page that is. So each run of the outbox and the inbox now follows a label with its key, sealed with the secret of the node's Raft log
+(`segments/label.go`). A shard gives way even if no index locates some unsent entries. Before a replica's keys are replaced, it searches its files for those entries, sets them aside for the ledger, and keeps a copy of the files, with an alarm,
+just as [a returning disk does](13-a-returning-replica-was-erased-with-its-unsent-writes.md). A reassembled state claims only the entries that the other region has, so the followers know to do that too (`Holdings` in `shard/owed.go`).
+A loss window is listed. If an entry's bytes are destroyed on every replica, to wait would not bring them back.
+
+We did not put what is found into the reassembled state. A label cannot say that its run is in force, and a run of an abandoned branch would take another write's token. So the writes are filed as `outcome_unknown`, with `may_be_in_force`.
+One whose records could still be read is listed twice: `incomplete` under its token, and whole.
+
+A label takes 27 bytes for each run, and a short run is no longer kept in its page. Each replica with a damaged index reads all its files and needs room to copy them, even if the others turn out to have had all that it hid.
+Runs from before labels are found only through the index, so their files are kept and their writes are not filed.
+
+`TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach` demanded the stop, and the tests above have taken its place. The labels gave the seed another course, in which no shard is reassembled.
+With no value labelled it keeps its course up to the stop, gives way there, and passes.
+
+**What is open.** The tests of three forms are expected to fail:
 
 - While a node is down, a batch that reads a lost item before it is set aside holds the shard, since that node may have applied the batch (`TestTheDiscardOfALostItemDoesNotStopAShardWhoseThirdNodeIsDown`).
   The wait ends when the node starts, on an empty disk if need be. The shard may then be re-seeded, with a possible loss.

@@ -23,9 +23,35 @@ import (
 // place: its region, incarnation and offset. The replica leaves out the places that its leader's logs have. The leader judges the rest
 // again as it files them (rescue.go), since by then the other region may have brought them back.
 
-// Holdings implements replica.Auditor, as do HasGaps and Owed.
+// Holdings implements replica.Auditor, as do HasGaps, Lacks and Owed. A reassembled state may name entries that it does not have,
+// so it claims only those that the other region has.
 func (s *Shard) Holdings() []byte {
-	return codec.Encode(&ownership.ShardState{Region: s.region, Outbox: s.ShardState().Outbox, Inbox: s.ShardState().Inbox})
+	a := s.ShardState()
+	outbox, inbox := a.Outbox, a.Inbox
+	if e := a.Entrusted; s.state.Replay != nil || a.Damaged {
+		outbox = logThrough(outbox, e.GetOutboxIncarnation(), e.GetOutboxOffset())
+		inbox = logThrough(inbox, e.GetInboxIncarnation(), e.GetInboxOffset())
+	}
+	return codec.Encode(&ownership.ShardState{Region: s.region, Outbox: outbox, Inbox: inbox})
+}
+
+// logThrough describes a log that ends with one entry, as well as another version of that log can.
+func logThrough(l *ownership.Log, incarnation, offset uint64) *ownership.Log {
+	through := &ownership.Log{End: offset, Spans: l.Spans}
+	if l.SpanAt(offset).Incarnation != incarnation {
+		through.Spans = []*ownership.Span{{First: 1, Incarnation: incarnation}}
+	}
+	through.Strandings = slices.DeleteFunc(slices.Clone(l.Strandings), func(s *ownership.Stranding) bool { return s.Last > offset && !hasGaps(s) })
+	return through
+}
+
+// Lacks looks only at the last entry of each log. Holdings that have it and lack an earlier one have gaps.
+func (s *Shard) Lacks(holdings, summary []byte) bool {
+	group, own := s.decodeState(holdings), s.decodeState(summary)
+	return slices.ContainsFunc([]pb.Region{pb.East, pb.West}, func(origin pb.Region) bool {
+		l := own.Log(origin)
+		return l.End > l.Trimmed && !accountsFor(group.Log(origin), l.Head().Incarnation, l.End)
+	})
 }
 
 func (s *Shard) decodeState(encoded []byte) *ownership.ShardState {
@@ -70,6 +96,8 @@ type audit struct {
 	resolvedAt map[string]place
 	// unreadable has the places that the group lacks, and whose entries are damaged here.
 	unreadable map[ownership.Position]bool
+	// found has the writes whose entries were found without the index.
+	found map[foundWrite]bool
 	// deleted has the records whose deletes are known from a log.
 	deleted []string
 	// stateless says that the logs are described by a summary, which may be of a later state than the keys.
@@ -81,7 +109,7 @@ type audit struct {
 }
 
 func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error) {
-	a := &audit{group: s.decodeState(holdings), yield: yield, unreadable: map[ownership.Position]bool{}}
+	a := &audit{group: s.decodeState(holdings), yield: yield, unreadable: map[ownership.Position]bool{}, found: map[foundWrite]bool{}}
 	a.orders, a.resolvedAt = map[place]uint64{}, map[string]place{}
 	a.source = source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
 	// A command has no place until it has been applied.
@@ -100,6 +128,9 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 		trimmed = trimmed || a.firstOwed(origin) <= a.own.Log(origin).Trimmed
 	}
 	lacksEntries := trimmed || len(a.unreadable) > 0 || a.endUnknown
+	if len(a.unreadable) > 0 || a.endUnknown {
+		a.auditUnindexed(old.SearchUnindexed)
+	}
 	if lacksEntries {
 		a.auditRecords()
 	}
@@ -208,13 +239,7 @@ func (a *audit) auditLog(origin pb.Region) {
 				a.resolvedAt[string(r.Item)] = place{p.Incarnation, offset}
 			}
 		}
-		if a.setAsideSettings(e); e.Kind == shardpb.Kind_KIND_CREATION {
-			e.Tenant, e.Epoch = e.Handovers[0].Tenant, e.Handovers[0].Epoch
-			if t := a.oldRow(e.Tenant); t.firstEpoch == e.Epoch {
-				e.MaxBytes = t.quota.maxBytes()
-				e.Handovers = append(e.Handovers, &shardpb.Handover{Tenant: e.Tenant, Home: a.settledHome(e.Tenant, t)})
-			}
-		} else if e.Kind != shardpb.Kind_KIND_WRITE {
+		if a.setAsideSettings(e); !a.becomesItem(e) {
 			continue
 		}
 		inLedger := log.StrandingOf(p.Incarnation, offset) != nil && a.get(a.item(itemName(p, e))) != nil
@@ -222,6 +247,19 @@ func (a *audit) auditLog(origin pb.Region) {
 			a.setAside(placedItem(p, e))
 		}
 	}
+}
+
+// becomesItem reports whether an entry is a write or a creation. It gives a creation what its item needs.
+func (a *audit) becomesItem(e *shardpb.Entry) bool {
+	if e.Kind != shardpb.Kind_KIND_CREATION {
+		return e.Kind == shardpb.Kind_KIND_WRITE
+	}
+	e.Tenant, e.Epoch = e.Handovers[0].Tenant, e.Handovers[0].Epoch
+	if t := a.oldRow(e.Tenant); t.firstEpoch == e.Epoch {
+		e.MaxBytes = t.quota.maxBytes()
+		e.Handovers = append(e.Handovers, &shardpb.Handover{Tenant: e.Tenant, Home: a.settledHome(e.Tenant, t)})
+	}
+	return true
 }
 
 func (a *audit) isEmptied(name []byte) bool {
@@ -232,10 +270,18 @@ func (a *audit) isEmptied(name []byte) bool {
 // auditRecords is for keys whose logs have trimmed or lost entries that the group lacks. The records that one of those wrote are all
 // that is left of it.
 func (a *audit) auditRecords() {
+	firstOwed := map[pb.Region]uint64{}
+	if !anyGaps(a.group) { // A summary may not name the incarnation of a gap.
+		firstOwed[pb.East], firstOwed[pb.West] = a.firstOwed(pb.East), a.firstOwed(pb.West)
+	}
 	a.scanPastDamage(tableRecords, func(key, value []byte) {
 		r := parseRecord(value)
 		if !r.origin.Valid() {
 			return // It is a stand-in.
+		}
+		tenant, name, _ := strings.Cut(string(a.rest(key)), "\x00")
+		if r.offset < firstOwed[r.origin] || a.found[foundWrite{r.origin, tenant, r.place()}] {
+			return
 		}
 		p, log := a.own.Position(r.origin, r.offset), a.own.Log(r.origin)
 		if r.offset > log.End && a.stateless {
@@ -244,7 +290,6 @@ func (a *audit) auditRecords() {
 		if log.Trimmed < r.offset && r.offset <= log.End && !a.unreadable[p] || !a.owes(p) {
 			return
 		}
-		tenant, name, _ := strings.Cut(string(a.rest(key)), "\x00")
 		item := placedItem(p, &shardpb.Entry{
 			Tenant: tenant, Epoch: r.epoch, Seq: r.seq, Ops: []*pb.Op{{Key: name, Value: bytes.Clone(r.compressed)}},
 			Fingerprint: xxh3.HashString(p.ETag() + name), Incomplete: true,

@@ -28,10 +28,10 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 		return
 	}
 	a := c.shardState
+	a.Entrusted = &ownership.Entrusted{}
+	c.check(a.Entrusted.UnmarshalVT(c.holes.Entrusted))
 	if stateLost {
-		entrusted := &ownership.Entrusted{}
-		c.check(entrusted.UnmarshalVT(c.holes.Entrusted))
-		c.state.SecondBank = secondBankInUse(c.prefix, entrusted.SecondBank, c.hasKeys)
+		c.state.SecondBank = secondBankInUse(c.prefix, a.Entrusted.SecondBank, c.hasKeys)
 		rc.banks.openBank(c)
 		start, end := c.table(tableRecords)
 		c.scan(start, end, func(_, value []byte) bool { // The logs reach at least as far as the entries that wrote them.

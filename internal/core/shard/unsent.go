@@ -40,12 +40,14 @@ type unsentEntries struct {
 	kept      engine.Range
 	summaries []*ownership.ShardState
 	entrusted []byte
+	holdings  []byte
 }
 
 // Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. Each summary is the shard state of one checkpoint.
 func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownership.ShardState) replica.Checklist {
 	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[table]*offsetRange{}, dictionaries: map[compression.ID]bool{}}
 	u.summaries, u.entrusted = summaries, codec.Encode(ownership.Entrust(peer, summaries))
+	u.holdings = codec.Encode(&ownership.ShardState{Region: peer.Region.Other(), Outbox: peer.Inbox, Inbox: peer.Outbox})
 	for t, origin := range map[table]pb.Region{tableEastLog: pb.East, tableWestLog: pb.West} {
 		for _, a := range summaries {
 			first, last := a.Log(origin).Common(peer.Log(origin))+1, a.Log(origin).End
@@ -91,12 +93,15 @@ func (u *unsentEntries) See(key, value []byte) {
 	}
 }
 
-// Complete also demands a dictionary that no entry has carried yet, since the writes that are only in the Raft log may need it.
-func (u *unsentEntries) Complete() bool {
+func (u *unsentEntries) Complete() bool { return len(u.missing) == 0 }
+
+// Readable also demands a dictionary that no entry has carried yet, since the writes that are only in the Raft log may need it.
+func (u *unsentEntries) Readable() bool {
 	lacksDictionary := func(a *ownership.ShardState) bool {
 		return a.UnsentDictionary != 0 && !u.dictionaries[compression.ID(a.UnsentDictionary)]
 	}
-	return len(u.missing) == 0 && !u.unreadable && !slices.ContainsFunc(u.summaries, lacksDictionary)
+	return !u.unreadable && !slices.ContainsFunc(u.summaries, lacksDictionary)
 }
 
 func (u *unsentEntries) Entrusted() []byte { return u.entrusted }
+func (u *unsentEntries) Holdings() []byte  { return u.holdings }

@@ -244,7 +244,11 @@ func (er *eraser) startOver() {
 
 // replaceKeys puts other keys in the replica's place, or none, and applies the log from the entry after theirs.
 func (er *eraser) replaceKeys(with *segments.Builder, applied *replicapb.Applied) {
-	er.destroy(successor{keys: with}, func(destroyed bool) {
+	er.replaceKeysBy(successor{keys: with}, applied)
+}
+
+func (er *eraser) replaceKeysBy(next successor, applied *replicapb.Applied) {
+	er.destroy(next, func(destroyed bool) {
 		if er.repairer.merge, er.repairer.reassembly = nil, nil; !destroyed {
 			return
 		}

@@ -46,6 +46,8 @@ type Config struct {
 	CanReseed func(_ GroupID, summary []byte) bool
 	// Unsent must be set with CanReseed, and follows that. It lists what replicas with these summaries had, and the other region lacks.
 	Unsent func(_ GroupID, summaries [][]byte) Checklist
+	// Labelled, if set, names the keys of a shard whose values an Auditor must be able to find without the index. See unindexed.go.
+	Labelled func(id GroupID, key []byte) bool
 	// Recall, if set, yields what another replica of a shard may hold under a key, for values that are kept differently here. See repair.go.
 	Recall func(id GroupID, keys storage.Reader, key []byte, size int) iter.Seq[[]byte]
 	// Splice, if set, returns a shard's value without what another replica has put under the key before it, which may be nil. See merge.go.

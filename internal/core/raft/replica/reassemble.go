@@ -34,7 +34,9 @@ import (
 // is any other replica that must.
 //
 // This drops the bytes that no replica can read, so it never begins while a disk might yet return them. Nor does it unless the
-// other region is known to have every entry that any replica has trimmed, and the replica has all the later ones that it lacks.
+// other region is known to have every entry that any replica has trimmed. A later entry that no index locates is missing from the
+// reassembled state, and is not lost by that: before a replica's keys are replaced, it searches its files for such entries,
+// sets them aside for the ledger, and keeps a copy of the files (unindexed.go).
 
 const (
 	// stuckAfter is how long a replica goes without repair before it expects none. A void or a snapshot is found within a few rounds.
@@ -108,6 +110,10 @@ type Checklist interface {
 	// See takes the keys in order. The value is nil if it is damaged, and a sound copy of that key may follow.
 	See(key, value []byte)
 	Complete() bool
+	// Readable reports whether the keys have all that it takes to read what they hand over.
+	Readable() bool
+	// Holdings are the other region's, in the form that an Auditor takes.
+	Holdings() []byte
 	// Entrusted describes what the replica need not have, because the other region has it. The state machine finds it in Holes.
 	Entrusted() []byte
 }
@@ -270,7 +276,7 @@ func (r *reassembly) next(err error) {
 	}
 	if len(r.todo) == 0 {
 		h.offLoop(func() error {
-			if r.catchUp(g.id.holesKey()); !r.unsent.Complete() {
+			if r.catchUp(g.id.holesKey()); !r.unsent.Readable() {
 				return errUnsentOutOfReach
 			}
 			r.builder.Set(g.id.holesKey(), r.holes.encode())
@@ -308,7 +314,7 @@ func (r *reassembly) stillWanted() bool {
 
 var (
 	errDonorChanged     = errors.New("a replica did not answer, has saved another checkpoint, or has a disk that refuses reads")
-	errUnsentOutOfReach = errors.New("no index locates some writes that the other region lacks, so the shard keeps all that it has")
+	errUnsentOutOfReach = errors.New("no index locates a dictionary that unsent writes may need, so the shard keeps all that it has")
 )
 
 // take replicas a piece, and notes what is left of its stretch. It blocks.
@@ -377,7 +383,14 @@ func (r *reassembly) mark(err error) {
 		case h.closed:
 		case r.stillWanted() && g.log.holds(marker) && g.log.holds(position{r.applied.Term, r.applied.Index}):
 			r.builder.KeepUnindexedIn(h.folder.path(fmt.Sprintf("%s/%d-%d", unindexedFolder, g.id, marker.index)))
-			g.eraser.replaceKeys(r.builder, r.applied)
+			next := successor{keys: r.builder}
+			if !g.eraser.abandoned() { // Abandoned keys set aside all that they have.
+				next.holdings = r.unsent.Holdings()
+			}
+			if !r.unsent.Complete() {
+				g.logger().Error("no index locates some writes that the other region lacks; each replica searches its files for them, and keeps a copy of those")
+			}
+			g.eraser.replaceKeysBy(next, r.applied)
 		default:
 			r.abort(nil)
 		}

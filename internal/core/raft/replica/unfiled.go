@@ -46,6 +46,8 @@ type Auditor interface {
 	Holdings() []byte
 	// HasGaps reports whether a state with these holdings has gone on without some writes of its own history.
 	HasGaps(holdings []byte) bool
+	// Lacks reports whether a state with these holdings lacks an entry that keys with this summary have not trimmed.
+	Lacks(holdings, summary []byte) bool
 	// Owed yields the writes of some old keys that the holdings lack, in the form that Rescue takes. It blocks, and leaves the state machine
 	// unfit for anything but Load. It reports whether it has accounted for all that the keys and the entries ever wrote. It goes on past
 	// damage that will last, and returns any other error. With each write it gives the Order of the entry by which this region
@@ -63,6 +65,8 @@ type OldKeys struct {
 	Proposals []Proposal
 	// Summary is the checkpoint's, as the log has it.
 	Summary []byte
+	// SearchUnindexed yields the values that have labels, in force or not, if the index has been found damaged.
+	SearchUnindexed func(yield func(key, value []byte)) error
 }
 
 func (er *eraser) holdings() []byte {
@@ -73,13 +77,17 @@ func (er *eraser) holdings() []byte {
 }
 
 // mayOwe reports whether the keys may have writes that the holdings lack. Keys of the group's own history have only what the
-// group has applied too, so they owe nothing unless it has lost some of that.
+// group has applied too, so they owe nothing unless it has lost some of that. A reassembly does so if no index locates an
+// entry, and cannot yet say which (reassemble.go). So keys whose index is in doubt owe whatever their successor is not sure to have.
 func (er *eraser) mayOwe(holdings []byte) bool {
 	a, can := er.state.(Auditor)
 	if er.abandoned() {
 		return can
 	}
-	return can && (er.applied.Index != 0 || er.log.last().index != 0) && a.HasGaps(holdings)
+	if !can || er.applied.Index == 0 && er.log.last().index == 0 {
+		return false
+	}
+	return a.HasGaps(holdings) || holdings != nil && er.indexInDoubt() && a.Lacks(holdings, er.log.state.GetSummary())
 }
 
 // setAsideOwed writes what the keys owe to a file. The replica must be out of Raft and not ready.
@@ -100,7 +108,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 		}
 		reader, file, whole := h.logs.reader(), h.newUnfiled(er.id), false
 		var unindexed string
-		old := OldKeys{Summary: l.state.GetSummary()}
+		old := OldKeys{Summary: l.state.GetSummary(), SearchUnindexed: er.searchUnindexed}
 		er.keys.Rewind()
 		er.occupy(h.m.Go, func() (err error) {
 			var fragments []*fragment

@@ -7,11 +7,26 @@ import (
 	"slices"
 )
 
-// Keys that have lost their index, or a page of it, cannot say all that they owe (unfiled.go), though the writes may be intact in their
-// segments. So those are copied before the keys are destroyed. No node reads or deletes the copy, and an alarm names it until it is taken away.
+// Keys that have lost their index, or a page of it, cannot say all that they owe (unfiled.go). Their segments are searched for the values
+// that have labels. What is left of other writes may be there too, so the segments are also copied before the keys are destroyed.
+// No node reads or deletes the copy, and an alarm names it until it is taken away.
 
 // unindexedInfix is in the name of each such copy, after its group. They are folders in unfiledFolder.
 const unindexedInfix = "-unindexed-"
+
+// indexInDoubt also holds while a scrub is yet to tell.
+func (er *eraser) indexInDoubt() bool {
+	keys := er.repairer.savedKeys()
+	return keys.Unchecked() || keys.Damaged(nil)
+}
+
+// searchUnindexed blocks.
+func (er *eraser) searchUnindexed(yield func(key, value []byte)) error {
+	if keys := er.repairer.savedKeys(); keys.Damaged(nil) {
+		return keys.SearchLabels(yield)
+	}
+	return nil
+}
 
 // copyIfUnindexed returns the copy's folder, or nothing if none is needed. It blocks.
 func (er *eraser) copyIfUnindexed() (string, error) {
