@@ -17,7 +17,7 @@ A command that exported those keys would make that choice cheaper. We have not w
 ## Replicas that cannot be merged, and cannot give way
 
 Three replicas that have each lost a different page may be beyond an exact merge. In a cut the shard then stops until the link heals, when it gives way. An exact state could be had by rolling an older page forward from the logs,
-but that needs a rule for each table, and each could give a wrong answer. We have not tried it. The stop outlasts the cut if no index locates an unsent write, or if the other region lacks entries that have been trimmed. Both are part of [what is left of bug 60](../bugs/60-damage-to-one-thing-stopped-a-shard.md).
+but that needs a rule for each table, and each could give a wrong answer. We have not tried it. The stop outlasts the cut if the other region lacks entries that have been trimmed. That is part of [what is left of bug 60](../bugs/60-damage-to-one-thing-stopped-a-shard.md).
 
 A dictionary that no index locates also stopped a shard. No node makes dictionaries any more, and folders that have them are refused, so that cannot happen.
 

@@ -158,9 +158,19 @@ var repairMutants = []mutant{
 		catcher{"internal/core/raft/replica", "TestACheckpointPutsItsSummaryInTheLog"},
 	},
 	{
-		"repair: give way while no index locates an unsent write",
-		[]edit{{"raft/replica/reassemble.go", "!r.unsent.Complete()", "false"}},
-		catcher{"internal/core", "TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach"},
+		"repair: give way while no index locates a dictionary",
+		[]edit{{"raft/replica/reassemble.go", "!r.unsent.Readable()", "false"}},
+		catcher{"internal/core", "TestAShardDoesNotGiveWayWhileTheDictionaryOfAnUnsentWriteIsOutOfReach"},
+	},
+	{
+		"repair: give way, and search no files for the writes that no index locates",
+		[]edit{{"raft/replica/unfiled.go", "holdings != nil && er.indexInDoubt()", "false"}},
+		catcher{"internal/core", "TestAShardThatHasLostItsWholeIndexHandsOverAnUnsentWrite"},
+	},
+	{
+		"repair: believe a label without its seal",
+		[]edit{{"storage/segments/label.go", " || xxh3.HashSeed(data[sealedFrom:end], s.salt()) != binary.LittleEndian.Uint64(data[tagBytes:])", ""}},
+		catcher{"internal/core/storage/segments", "TestALabelInsideAValueIsNotFound"},
 	},
 	{
 		"repair: merge checkpoints of different indexes",
