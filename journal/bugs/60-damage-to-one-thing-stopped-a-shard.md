@@ -46,7 +46,7 @@ A loss window is listed. If an entry's bytes are destroyed on every replica, to 
 We did not put what is found into the reassembled state. A label cannot say that its run is in force, and a run of an abandoned branch would take another write's token. So the writes are filed as `outcome_unknown`, with `may_be_in_force`.
 One whose records could still be read is listed twice: `incomplete` under its token, and whole.
 
-A label takes 27 bytes for each run, and a short run is no longer kept in its page. Each replica with a damaged index reads all its files and needs room to copy them, even if the others turn out to have had all that it hid.
+A label takes 27 bytes for each run. Each replica with a damaged index reads all its files and needs room to copy them, even if the others turn out to have had all that it hid.
 Runs from before labels are found only through the index, so their files are kept and their writes are not filed.
 
 `TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach` demanded the stop, and the tests above have taken its place. The labels gave the seed another course, in which no shard is reassembled.

@@ -123,7 +123,7 @@ func (it *Iterator) Key() []byte { return it.keys.at.key }
 
 func (it *Iterator) Value() ([]byte, error) {
 	if p := it.keys.at.payload; p.inline() {
-		return p[1:], nil
+		return p.value(), nil
 	}
 	return it.values.read(it.version, it.Key(), it.keys.at.payload.location())
 }

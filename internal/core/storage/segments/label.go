@@ -14,14 +14,14 @@ import (
 )
 
 // Only the index says where a value lies and whose it is. Some values may be the only copy of a write, and must outlive the index.
-// Those that engine.Config.Labelled names are never inline, and each follows a label:
+// Each of those that engine.Config.Labelled names follows a label, in its segment or inline in its page:
 //
 //	tag (4)  seal (8)  length of the value (4)  length of the key (1)  the key, without its space's bytes
 //
 // The seal is a hash of all that follows it, with the value. Both it and the tag come from a secret that never leaves this disk.
 // Otherwise a tenant could put a label in a document, and have a write filed in another tenant's name.
 //
-// A label does not say whether its value is still in force. It is live for as long as the value is, and its payload has its length.
+// A label does not say whether its value is still in force. It is live for as long as the value is.
 
 const (
 	tagBytes        = 4
@@ -39,7 +39,7 @@ func (s *Space) labels(key []byte) bool {
 func (s *Space) salt() uint64 { return xxh3.HashSeed(s.id.Span().Start, s.store.secret) }
 func (s *Space) tag() []byte  { return binary.LittleEndian.AppendUint32(nil, uint32(s.salt())) }
 
-// storeLabelled writes a label and its value together, so that they lie in one segment.
+// storeLabelled keeps a label and its value together.
 func (d *draft) storeLabelled(key, value []byte) payload {
 	b := binary.LittleEndian.AppendUint64(append(d.labelBuffer[:0], d.space.tag()...), 0)
 	b = append(binary.LittleEndian.AppendUint32(b, uint32(len(value))), byte(len(key)-spaceBytes))
@@ -47,7 +47,9 @@ func (d *draft) storeLabelled(key, value []byte) payload {
 	labelBytes := len(b)
 	b = append(b, value...)
 	binary.LittleEndian.PutUint64(b[tagBytes:], xxh3.HashSeed(b[sealedFrom:], d.space.salt()))
-	d.labelBuffer = b
+	if d.labelBuffer = b; len(value) <= mostInlineBytes {
+		return append(append(d.payload[:0], labelledInline...), b...)
+	}
 	at, sum := d.write(d.values, b), engine.ChecksumOf(value)
 	at.offset, at.size, at.crc = at.offset+uint32(labelBytes), sum.Size, sum.CRC
 	return append(at.appendTo(d.payload[:0]), byte(labelBytes))

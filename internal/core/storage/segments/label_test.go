@@ -60,15 +60,16 @@ func TestALabelInsideAValueIsNotFound(t *testing.T) {
 }
 
 func TestALabelMovesAndDiesWithItsValue(t *testing.T) {
+	long := bytes.Repeat([]byte("x"), mostInlineBytes+1)
 	s := newLabellingSubject(t, memfs.New(), 7)
-	s.save(Edit{Pairs: map[string][]byte{"kesl1": []byte("one"), "kesl2": []byte("two")}})
-	s.save(Edit{Pairs: map[string][]byte{"kesl1": nil}})
+	s.save(Edit{Pairs: map[string][]byte{"kesl1": []byte("one"), "kesl2": []byte("two"), "kesl3": long, "kesl4": long}})
+	s.save(Edit{Pairs: map[string][]byte{"kesl1": nil, "kesl3": nil}})
 	s.audit()
 	s.space.damage.suspect(1)
 	_, err := s.store.Compact()
 	s.must(err)
 	s.audit()
-	if found := s.labelled(); !slices.Equal(found, []string{"kesl2=two"}) {
+	if found := s.labelled(); !slices.Equal(found, []string{"kesl2=two", "kesl4=" + string(long)}) {
 		t.Fatalf("the search finds %q", found)
 	}
 }

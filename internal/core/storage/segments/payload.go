@@ -10,9 +10,23 @@ const mostInlineBytes = 64
 // value for one that is inline, and otherwise the value's location, and the length of its label if it has one (label.go).
 type payload []byte
 
+// labelledInline comes before an inline value that has a label. It is a zero of two bytes, with which no location begins.
+const labelledInline = "\x80\x00"
+
 func (p payload) deleted() bool { return len(p) == 0 }
-func (p payload) inline() bool  { return len(p) > 0 && p[0] == 0 }
-func (p payload) located() bool { return len(p) > 0 && p[0] != 0 }
+func (p payload) inline() bool {
+	return len(p) > 0 && p[0] == 0 || len(p) > 1 && string(p[:2]) == labelledInline
+}
+func (p payload) located() bool { return len(p) > 0 && !p.inline() }
+
+// value is for a payload that is inline.
+func (p payload) value() []byte {
+	if p[0] == 0 {
+		return p[1:]
+	}
+	label := p[len(labelledInline):]
+	return label[labelFixedBytes+int(label[labelFixedBytes-1]):]
+}
 
 func (p payload) location() location {
 	n := numbers(p)

@@ -120,7 +120,7 @@ func (v *version) Get(key, buffer []byte) ([]byte, error) {
 		case payload.located():
 			return v.read(key, payload.location(), buffer)
 		case payload.inline():
-			return engine.Copy(buffer, payload[1:]), nil
+			return engine.Copy(buffer, payload.value()), nil
 		case found:
 			return nil, nil
 		}
