@@ -219,9 +219,10 @@ func TestALossStaysListedHoweverManyPowerLossesFollow(t *testing.T) {
 	c.heal()
 	c.reportsLoss(lostAt)
 	first := c.losses(east)
-	// A shard restarts twice for one power loss if a replica tells of it only after the first restart. Each restart is listed once.
+	// A shard restarts twice for one power loss if its first leader loses its term before the Restart is committed: the next
+	// cannot yet see that entry applied, and proposes another. Each restart is listed once.
 	const harmless = 20
-	restarts := map[uint64]bool{}
+	var restarts [2]map[uint64]bool // of each shard, since the last power loss
 	c.Sent = func(from machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
 		for _, n := range c.nodes[east] {
 			if n.peer != from.Peer || topic != machine.TopicMirrorBeat {
@@ -229,18 +230,25 @@ func TestALossStaysListedHoweverManyPowerLossesFollow(t *testing.T) {
 			}
 			for s := range n.core.Replicas {
 				if a := s.ShardState(); a.Waiting {
-					restarts[a.Incarnation] = true
+					restarts[s.ID][a.Incarnation] = true
 				}
 			}
 		}
 	}
+	total := 0
 	for range harmless {
+		restarts = [2]map[uint64]bool{{}, {}}
 		c.restartWith(east, c.disks(east))
 		c.converge()
+		for id, seen := range restarts {
+			if total += len(seen); len(seen) < 1 || len(seen) > 2 {
+				t.Errorf("shard %d restarted %d times for one power loss", id, len(seen))
+			}
+		}
 	}
-	equal(c, "that each shard restarted each time", len(restarts) >= 2*harmless, true)
+	equal(c, "that a second restart is rare", total <= 2*(harmless+harmless/4), true)
 	for _, region := range []pb.Region{east, west} {
-		equal(c, "the losses of two shards that are open", int(c.status(region).LossesOpen), 2+len(restarts))
+		equal(c, "the losses of two shards that are open", int(c.status(region).LossesOpen), 2+total)
 		for _, loss := range first {
 			equal(c, "that it is listed", slices.ContainsFunc(c.losses(region), func(l *pb.Loss) bool { return l.Id == loss.Id }), true)
 		}
