@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -31,5 +33,39 @@ func TestLargeJobsTakeTurnsAndSmallOnesNeverWait(t *testing.T) {
 
 	slow.syncTime = 0
 	c.Run(10 * time.Second)
+	c.settle()
+}
+
+// A long job has all of the slow node's memory for large ones. It would otherwise hold one large entry for each group.
+func TestAFollowerDeclinesLargeEntriesWhileTooManyAwaitMemory(t *testing.T) {
+	const large, small, entryBytes = 12, GroupID(12), 3 << 19
+	c := newCluster(t, 1, 3, large+1)
+	c.memory, c.jobBytes = 1<<20, 4<<20
+	for id := range c.placements {
+		c.placements[id] = []string{"a", "b", "c"}
+	}
+	c.start(c.nodes...)
+	c.settle()
+	slow := c.node("c")
+	slow.host.reservedBytes += c.jobBytes
+	for id := range GroupID(large) {
+		leader, value, want := c.leader(id), fmt.Sprint(id, strings.Repeat(".", entryBytes)), len(c.history[id])+1
+		leader.proposed[value] = leader.group.Propose([]byte(value)) == nil
+		c.await("the other two to commit it", time.Second, func() bool { return c.acknowledged[id] >= want })
+		c.Run(100 * time.Millisecond)
+	}
+	held := 0
+	for _, g := range slow.host.sorted {
+		for _, request := range g.applier.committed {
+			held += dataBytes(request.Entries)
+		}
+	}
+	if held <= c.jobBytes || held > c.jobBytes+entryBytes {
+		t.Errorf("%d bytes wait to be applied, with memory for %d", held, c.jobBytes)
+	}
+	c.await("the small group's write", time.Second, c.burst(small, 1))
+	c.await("the slow node to apply it", time.Second, func() bool { return slow.lists[small].length == len(c.history[small]) })
+
+	slow.host.reservedBytes -= c.jobBytes
 	c.settle()
 }
