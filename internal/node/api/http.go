@@ -44,7 +44,8 @@ func (s *Server) metricsHandler() http.HandlerFunc {
 		readsAll := false
 		if authorization := r.Header.Get("Authorization"); authorization != "" {
 			_, caller, refusal := s.authenticate(r.Context(), from, authorization)
-			readsAll = refusal == nil && caller.Role != auth.Tenant
+			// A gateway may remember a token that has been revoked, and no node sees this request.
+			readsAll = refusal == nil && caller.Role != auth.Tenant && s.config.Upstream == nil
 		}
 		if from.isStranger() { // A page takes milliseconds, so those who may yet show a token go first.
 			from.hadItsChance()

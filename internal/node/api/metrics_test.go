@@ -21,3 +21,14 @@ func TestOnlyThoseWhoReadEveryTenantSeeHowManyBytesWereSent(t *testing.T) {
 		}
 	}
 }
+
+// It remembers a token for minutes after its revocation, and asks no node about a scrape.
+func TestAGatewayShowsNobodyHowManyBytesItSent(t *testing.T) {
+	const name = "process_network_transmit_bytes_total"
+	s, _ := startGateway(t, scriptedUpstream{script: &script{}}, false)
+	s.config.Registry.MustRegister(prometheus.NewCounter(prometheus.CounterOpts{Name: name}))
+	page := serveHTTPFor(adminToken, s, httptest.NewRequest(http.MethodGet, "/metrics", nil)).Body.String()
+	if strings.Contains(page, name) || !strings.Contains(page, "homeport_callers_memory_bytes") {
+		t.Errorf("the page is\n%s", page)
+	}
+}
