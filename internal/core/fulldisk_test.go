@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -250,4 +251,92 @@ func TestAFullFollowerFallsBehindAndCatchesUpOnceItCan(t *testing.T) {
 			c.eventually("it catches up", func() bool { return outboxEnd(full) == outboxEnd(leader) })
 		})
 	}
+}
+
+// smallDisks has West own a tenant, and East's one shard be led by the only node of East with a large disk. It returns that node,
+// and a function that sets the free bytes of the other two.
+func smallDisks(t *testing.T) (c *cluster, leader *node, leave func(bytes uint64)) {
+	c = newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	c.create("far", west)
+	c.converge()
+	leader, followers := c.leaderOf(east, "acme")
+	return c, leader, func(bytes uint64) {
+		for _, n := range followers {
+			n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: smallDiskBytes})
+		}
+		c.Run(5 * time.Second)
+	}
+}
+
+const smallDiskBytes, smallFloorBytes = 512 << 20, smallDiskBytes / 64
+
+// Each follower has some room for the other region's entries, but not for this one. Neither may leave it to the other.
+func TestTwoFullFollowersDoNotLeaveALargeEntryToEachOther(t *testing.T) {
+	for name, proposed := range map[string]bool{"the leader knows their room": false, "it has proposed it by then": true} {
+		t.Run(name, func(t *testing.T) {
+			c, leader, leave := smallDisks(t)
+			large := put("far", "a", c.noise(700_000), "")
+			for _, key := range []string{"b", "c", "d"} {
+				large.GetCommit().Ops = append(large.GetCommit().Ops, &pb.Op{Key: key, Value: []byte(c.noise(700_000))})
+			}
+			const free = smallFloorBytes + 3<<19
+			if proposed {
+				var isLarge bool
+				c.Sent = func(from machine.Sender, _ machine.Peer, _ machine.Topic, body []byte) {
+					isLarge = from.Peer == leader.peer && len(body) > 1<<20
+				}
+				c.Blocked = func(machine.Peer, machine.Peer) bool { return isLarge }
+				c.must(west, large)
+				leave(free)
+				c.heal()
+			} else {
+				leave(free)
+				c.must(west, large)
+			}
+			c.Run(10 * time.Second)
+			equal(c, "the answer to a delete", c.doAt(leader, put("acme", "a", "", "")).GetError().GetCode(), 0)
+			equal(c, "that East has taken the write", c.tenant(east, "far").Seq == 1, proposed)
+
+			leave(smallDiskBytes / 2)
+			c.eventually("East has West's write", func() bool { return c.tenant(east, "far").Seq == 1 })
+		})
+	}
+}
+
+// The followers are not yet nearly full, and the writes come before they are measured again.
+func TestALeaderCountsWhatItsFollowersHaveYetToMeasure(t *testing.T) {
+	const recordBytes, room = 100 << 10, 1 << 20
+	c, leader, leave := smallDisks(t)
+	c.must(east, setQuota("acme", new(uint64(1<<30))))
+	leave(smallDiskBytes/16 + room)
+	saved := 0
+	for i := range 40 {
+		leader.core.Submit("test", []*pb.Request{put("acme", fmt.Sprint(i), c.noise(recordBytes), "")}, func(r *pb.Response) {
+			if r.GetError() == nil {
+				saved++
+			}
+		})
+	}
+	if c.Run(50 * time.Millisecond); saved == 0 || 2*saved*recordBytes > room {
+		t.Errorf("%d writes of %d bytes were accepted, with room for %d bytes", saved, recordBytes, room)
+	}
+}
+
+// Something else has filled both followers' disks since the write was proposed. If they took it they would stop, and the directory with them.
+func TestFollowersDeclineWhatTheyHaveNoRoomForThoughTheyAreNeeded(t *testing.T) {
+	c, leader, leave := smallDisks(t)
+	var isLarge bool
+	c.Sent = func(from machine.Sender, _ machine.Peer, _ machine.Topic, body []byte) {
+		isLarge = from.Peer == leader.peer && len(body) > 500_000
+	}
+	c.Blocked = func(machine.Peer, machine.Peer) bool { return isLarge }
+	c.must(west, put("far", "a", c.noise(700_000), ""))
+	leave(1 << 20)
+	c.heal()
+	c.Run(5 * time.Second)
+	equal(c, "the writes that East has of West's", c.tenant(east, "far").Seq, 0)
+	equal(c, "the answer to a put", c.doAt(leader, put("acme", "a", "1", "")).GetError().GetCode(), pb.Code_CODE_DISK_FULL)
+	leave(smallDiskBytes / 2)
+	c.eventually("East has West's write", func() bool { return c.tenant(east, "far").Seq == 1 })
 }

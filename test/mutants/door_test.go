@@ -52,6 +52,26 @@ var doorMutants = []mutant{
 		[]edit{{"shard/mirror/largebatches.go", "s.flowing() && taken > 0 &&", "s.flowing() && taken < 0 &&"}},
 		catcher{"internal/core", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
 	},
+	{
+		"door: take a follower's room for what its last heartbeat said",
+		[]edit{{"raft/replica/room.go", "left := roomiest.roomLeft()", "left := roomiest.room.Room"}},
+		catcher{"internal/core", "TestALeaderCountsWhatItsFollowersHaveYetToMeasure"},
+	},
+	{
+		"door: leave an entry to a follower that has no room for it either",
+		[]edit{{"raft/replica/room.go", "p.room.Inbox >= needs ||", "p.room.Inbox >= 0 ||"}},
+		catcher{"internal/core", "TestTwoFullFollowersDoNotLeaveALargeEntryToEachOther"},
+	},
+	{
+		"door: let a follower that is needed take a new entry that cannot fit",
+		[]edit{{"raft/replica/room.go", "left+int64(bytes) < 0 || ", ""}},
+		catcher{"internal/core", "TestFollowersDeclineWhatTheyHaveNoRoomForThoughTheyAreNeeded"},
+	},
+	{
+		"door: let a follower hold a large entry for every shard",
+		[]edit{{"raft/replica/group.go", " || g.lacksMemoryFor(m.Entries)", ""}},
+		catcher{"internal/core/raft/replica", "TestAFollowerDeclinesLargeEntriesWhileTooManyAwaitMemory"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

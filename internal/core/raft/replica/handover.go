@@ -45,10 +45,6 @@ func (h *Host) handicapsFor(p *peer) (list []*replicapb.Handicap) {
 			declared := &replicapb.Handicap{
 				Group: uint32(g.id), DiskFull: own.diskFull, NearlyFull: own.nearlyFull, LinkFaults: own.linkFaults, Slow: own.slow, Lagging: g.elector.fitness.lagging,
 			}
-			if own.nearlyFull {
-				room := h.Room()
-				declared.RoomForDeletes, declared.RoomForInbox = room.Deletes, room.Inbox
-			}
 			list = append(list, declared)
 		}
 	}

@@ -35,7 +35,7 @@ type peer struct {
 	hearsUs    bool
 	stalled    bool
 	turnaround time.Duration
-	room       int64 // for clients' writes
+	room       peerRoom
 	handicaps  map[GroupID]*replicapb.Handicap
 	standings  standings
 	changedAt  ticks // when it last came up or went down
@@ -122,7 +122,8 @@ func (p *peer) heartbeat() {
 	}
 	heartbeat := &replicapb.NodeHeartbeat{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
 	heartbeat.TurnaroundUs, heartbeat.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
-	heartbeat.Clock, heartbeat.RoomForWrites = int64(h.m.Now()), h.pressure.Load().MeasuredRoom().Writes
+	heartbeat.Clock = int64(h.m.Now())
+	h.tellRoom(heartbeat)
 	heartbeat.Disk, heartbeat.PeerDisks = h.disksToTell()
 	if p.heard && !p.clogged {
 		heartbeat.Hears, heartbeat.Echo, heartbeat.Standings = p.bootID, int64(p.standings.clock), h.standingsFor(p)
@@ -151,7 +152,8 @@ func (h *Host) receiveNodeHeartbeat(from machine.Sender, body []byte) {
 	p.turnaround = time.Duration(heartbeat.TurnaroundUs) * time.Microsecond
 	p.hearHandicaps(heartbeat.Handicaps)
 	p.hearStandings(&heartbeat)
-	p.address, p.stalled, p.room = from.Peer, heartbeat.Stalled, heartbeat.RoomForWrites
+	p.hearRoom(&heartbeat)
+	p.address, p.stalled = from.Peer, heartbeat.Stalled
 
 	wasSilent := !p.heard
 	p.noteMessage(h.now)

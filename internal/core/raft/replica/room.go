@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
 // A disk is measured once a second, and shows only what has been written. But a write is accepted long before it is all on
@@ -56,6 +58,40 @@ func (h *Host) Room() Room {
 	return p.roomWithout(max(p.accepted.unsaved+DiskCopies*logged, now.unsaved+logged))
 }
 
+// peerRoom is what a peer's latest heartbeat said of its disk.
+type peerRoom struct {
+	Room
+	measuredWrites int64
+	// counted is how much of Host.proposedBytes had been applied by then. The peer may not have had the rest.
+	counted int64
+}
+
+func (h *Host) tellRoom(heartbeat *replicapb.NodeHeartbeat) {
+	room := h.Room()
+	heartbeat.Room = &replicapb.Room{Writes: room.Writes, Deletes: room.Deletes, Inbox: room.Inbox}
+	heartbeat.RoomForWrites = h.pressure.Load().MeasuredRoom().Writes
+}
+
+func (p *peer) hearRoom(heartbeat *replicapb.NodeHeartbeat) {
+	told := heartbeat.Room
+	p.room = peerRoom{Room{told.GetWrites(), told.GetDeletes(), told.GetInbox()}, heartbeat.RoomForWrites, p.host.proposedBytes}
+	for _, g := range p.host.sorted {
+		if g.lead != nil {
+			p.room.counted -= int64(g.lead.unapplied)
+		}
+	}
+}
+
+// roomLeft is the peer's room once it also has all that this node has proposed. Between two heartbeats that can be more than its margin.
+func (p *peer) roomLeft() Room {
+	owed := DiskCopies * (p.host.proposedBytes - p.room.counted)
+	return Room{p.room.Writes - owed, p.room.Deletes - owed, p.room.Inbox - owed}
+}
+
+func (r Room) atMost(other Room) Room {
+	return Room{min(r.Writes, other.Writes), min(r.Deletes, other.Deletes), min(r.Inbox, other.Inbox)}
+}
+
 // Space is what a group's leader may still put on the disks.
 type Space struct {
 	// Node has the disk that sets the limit.
@@ -73,26 +109,27 @@ func (g *Group) Space() Space {
 	pressure := h.pressure.Load()
 	space := Space{Node: h.name, Full: pressure.DiskFull, Measured: pressure.MeasuredRoom(), Room: h.Room()}
 	var roomiest *peer
+	full := true
 	for _, node := range g.membership().GetVoters() {
-		switch p := h.peers[raftID(node)]; {
-		case node == h.name || p == nil || !p.up():
-		case !p.handicaps[g.id].GetNearlyFull():
-			return space
-		case roomiest == nil || p.handicaps[g.id].RoomForDeletes > roomiest.handicaps[g.id].RoomForDeletes:
-			roomiest = p
+		p := h.peers[raftID(node)]
+		if node == h.name || p == nil || !p.up() {
+			continue
+		}
+		if isFull := p.handicaps[g.id].GetNearlyFull(); roomiest == nil || full && !isFull || full == isFull && p.room.Deletes > roomiest.room.Deletes {
+			roomiest, full = p, isFull
 		}
 	}
 	if roomiest == nil {
 		return space
 	}
-	declared := roomiest.handicaps[g.id]
-	if !space.Full || declared.RoomForDeletes < space.Room.Deletes {
+	left := roomiest.roomLeft()
+	if full && !space.Full || full == space.Full && left.Deletes < space.Room.Deletes {
 		space.Node = roomiest.name
 	}
-	lessen := func(r Room) Room {
-		return Room{Writes: min(r.Writes, 0), Deletes: min(r.Deletes, declared.RoomForDeletes), Inbox: min(r.Inbox, declared.RoomForInbox)}
+	if space.Room = space.Room.atMost(left); full {
+		space.Full, space.Measured = true, space.Measured.atMost(roomiest.room.Room)
 	}
-	return Space{Node: space.Node, Full: true, Measured: lessen(space.Measured), Room: lessen(space.Room)}
+	return space
 }
 
 // SharedRoom returns how many more bytes of writes the leader and its roomiest follower were both measured to have room for.
@@ -102,7 +139,7 @@ func (g *Group) SharedRoom() (room, kept int64) {
 	pressure, followers := h.pressure.Load(), int64(math.MinInt64)
 	for _, node := range g.membership().GetVoters() {
 		if p := h.peers[raftID(node)]; p != nil && p.up() {
-			followers = max(followers, p.room)
+			followers = max(followers, p.room.measuredWrites)
 		}
 	}
 	if room = pressure.MeasuredRoom().Writes; followers != math.MinInt64 {
@@ -116,27 +153,30 @@ func (g *Group) SharedRoom() (room, kept int64) {
 //
 // It declines with half as much left as the other region's entries leave, so it never holds up what Space has let in.
 // If the group has no majority with room, its leader proposes only what keeps it going, such as its first entry, or a trim that frees
-// the disks. The follower then takes whatever is new or tiny, and catches up for as long as it can without stopping.
+// the disks. The follower then takes whatever is tiny, or is new and may fit, and catches up for as long as it can without stopping.
 func (g *Group) lacksRoomFor(m *raftpb.Message) bool {
 	h := g.host
-	pressure := h.pressure.Load()
-	if !pressure.DiskFull || g.id == DirectoryGroup {
+	total := h.pressure.Load().DiskTotal
+	if total == 0 || g.id == DirectoryGroup {
 		return false
 	}
 	const fewBytes = 4 << 10
-	floor, bytes := floorBytes(pressure.DiskTotal), dataBytes(m.Entries)
-	left := h.Room().Inbox + floor/2 - int64(DiskCopies*bytes)
-	if g.othersHaveRoom() {
-		return left < floor/4
+	floor, bytes := floorBytes(total), dataBytes(m.Entries)
+	needs := int64(DiskCopies * bytes)
+	left := h.Room().Inbox + floor/2 - needs
+	if left < floor/4 && g.othersHaveRoom(needs) {
+		return true
 	}
-	return left < floor/16 && m.GetIndex() < m.GetCommit() && bytes > fewBytes
+	// To decline a new entry holds back the trims behind it too. So that is done only if it cannot fit even with one copy fewer.
+	return bytes > fewBytes && (left+int64(bytes) < 0 || left < floor/16 && m.GetIndex() < m.GetCommit())
 }
 
-// othersHaveRoom reports whether a majority of the group can take entries without this replica.
-func (g *Group) othersHaveRoom() bool {
+// othersHaveRoom reports whether a majority of the group can take entries that need so much room, without this replica.
+// If the size were left out, two followers could each decline a large entry, and count on the other. The leader has it already.
+func (g *Group) othersHaveRoom(needs int64) bool {
 	voters, able := g.membership().GetVoters(), 0
 	for _, node := range voters {
-		if p := g.host.peers[raftID(node)]; p != nil && p.up() && !p.stalled && p.handicaps[g.id].GetRoomForInbox() >= 0 {
+		if p := g.host.peers[raftID(node)]; p != nil && p.up() && !p.stalled && (p.room.Inbox >= needs || p == g.leader && p.room.Inbox >= 0) {
 			able++
 		}
 	}

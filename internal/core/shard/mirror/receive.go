@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"tidewell.dev/homeport/internal/core/raft/admission"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -78,13 +79,21 @@ func (s *stream) accept(b *mirrorpb.Beat) {
 			s.peer.data.Kick()
 			return
 		}
-		if s.shard.Space().Room.Inbox < 0 {
+		if s.shard.Space().Room.Inbox < int64(replica.DiskCopies*(s.mirror.heldBytes()+batch.SizeVT())) {
 			return // The peer shard keeps it, and sends it again. Should its own disks fill, it refuses its clients.
 		}
 		s.accepted = expected + uint64(len(batch.Entries)) - 1
 		s.held, s.heldSize = append(s.held, batch), s.heldSize+batch.SizeVT()
 		s.feed()
 	}
+}
+
+// heldBytes returns the size of the batches that the node has accepted and not yet proposed. Its replicas do not know of them.
+func (mr *Mirror) heldBytes() (bytes int) {
+	for _, s := range mr.streams {
+		bytes += s.heldSize
+	}
+	return bytes
 }
 
 // feed sees that the first batch that is held gets a turn, in the live lane or else in the node's drain.

@@ -125,7 +125,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Membership is a group's members, by node name.
@@ -1006,6 +1006,7 @@ type NodeHeartbeat struct {
 	Refusal bool `protobuf:"varint,32,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// How many more bytes of clients' writes the sender's disk can take, as last measured.
 	RoomForWrites int64 `protobuf:"zigzag64,40,opt,name=room_for_writes,json=roomForWrites,proto3" json:"room_for_writes,omitempty"`
+	Room          *Room `protobuf:"bytes,41,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1132,74 @@ func (x *NodeHeartbeat) GetRoomForWrites() int64 {
 	return 0
 }
 
+func (x *NodeHeartbeat) GetRoom() *Room {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+// Room is the bytes of each kind that a disk can still take, once all that its node has accepted is on it.
+type Room struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writes        int64                  `protobuf:"zigzag64,1,opt,name=writes,proto3" json:"writes,omitempty"`
+	Deletes       int64                  `protobuf:"zigzag64,2,opt,name=deletes,proto3" json:"deletes,omitempty"`
+	Inbox         int64                  `protobuf:"zigzag64,3,opt,name=inbox,proto3" json:"inbox,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Room) Reset() {
+	*x = Room{}
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Room) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Room) ProtoMessage() {}
+
+func (x *Room) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Room.ProtoReflect.Descriptor instead.
+func (*Room) Descriptor() ([]byte, []int) {
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Room) GetWrites() int64 {
+	if x != nil {
+		return x.Writes
+	}
+	return 0
+}
+
+func (x *Room) GetDeletes() int64 {
+	if x != nil {
+		return x.Deletes
+	}
+	return 0
+}
+
+func (x *Room) GetInbox() int64 {
+	if x != nil {
+		return x.Inbox
+	}
+	return 0
+}
+
 // Disk is the ID under which a disk stands for a node. The later of two has the higher generation, or else the higher name.
 type Disk struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1145,7 +1214,7 @@ type Disk struct {
 
 func (x *Disk) Reset() {
 	*x = Disk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1226,7 @@ func (x *Disk) String() string {
 func (*Disk) ProtoMessage() {}
 
 func (x *Disk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[9]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1239,7 @@ func (x *Disk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disk.ProtoReflect.Descriptor instead.
 func (*Disk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Disk) GetNode() string {
@@ -1212,7 +1281,7 @@ type Disks struct {
 
 func (x *Disks) Reset() {
 	*x = Disks{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1224,7 +1293,7 @@ func (x *Disks) String() string {
 func (*Disks) ProtoMessage() {}
 
 func (x *Disks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[10]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1237,7 +1306,7 @@ func (x *Disks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disks.ProtoReflect.Descriptor instead.
 func (*Disks) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Disks) GetRevision() uint64 {
@@ -1273,7 +1342,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1354,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1367,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Standing) GetGroup() uint32 {
@@ -1352,23 +1421,20 @@ func (x *Standing) GetRestartId() uint32 {
 
 // Handicap is what makes a replica a poor leader. See succession.go.
 type Handicap struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
-	LinkFaults uint32                 `protobuf:"varint,2,opt,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
-	DiskFull   bool                   `protobuf:"varint,3,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	Slow       bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`
-	Lagging    bool                   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	NearlyFull bool                   `protobuf:"varint,15,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
-	// With nearly_full, the bytes that its disk can still take of each kind.
-	RoomForDeletes int64 `protobuf:"zigzag64,16,opt,name=room_for_deletes,json=roomForDeletes,proto3" json:"room_for_deletes,omitempty"`
-	RoomForInbox   int64 `protobuf:"zigzag64,17,opt,name=room_for_inbox,json=roomForInbox,proto3" json:"room_for_inbox,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	LinkFaults    uint32                 `protobuf:"varint,2,opt,name=link_faults,json=linkFaults,proto3" json:"link_faults,omitempty"`
+	DiskFull      bool                   `protobuf:"varint,3,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	Slow          bool                   `protobuf:"varint,4,opt,name=slow,proto3" json:"slow,omitempty"`
+	Lagging       bool                   `protobuf:"varint,5,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	NearlyFull    bool                   `protobuf:"varint,15,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handicap) Reset() {
 	*x = Handicap{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1380,7 +1446,7 @@ func (x *Handicap) String() string {
 func (*Handicap) ProtoMessage() {}
 
 func (x *Handicap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1393,7 +1459,7 @@ func (x *Handicap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
 func (*Handicap) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Handicap) GetGroup() uint32 {
@@ -1438,20 +1504,6 @@ func (x *Handicap) GetNearlyFull() bool {
 	return false
 }
 
-func (x *Handicap) GetRoomForDeletes() int64 {
-	if x != nil {
-		return x.RoomForDeletes
-	}
-	return 0
-}
-
-func (x *Handicap) GetRoomForInbox() int64 {
-	if x != nil {
-		return x.RoomForInbox
-	}
-	return 0
-}
-
 // RollCall asks a node which of the sender's groups it follows.
 type RollCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1461,7 +1513,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1525,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1538,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 // RollAnswer lists those groups, and the term of each.
@@ -1500,7 +1552,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1564,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1577,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -1560,7 +1612,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1624,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1637,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -1684,7 +1736,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1748,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1761,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Offer) GetRecoveryGeneration() *RecoveryGeneration {
@@ -1773,7 +1825,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1837,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1850,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -1855,7 +1907,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +1919,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +1932,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -1916,7 +1968,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +1980,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +1993,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepairRequest) GetGroup() uint32 {
@@ -2005,7 +2057,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2069,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2082,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PieceRequest) GetStart() []byte {
@@ -2069,7 +2121,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2133,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2146,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Piece) GetPairs() []byte {
@@ -2129,7 +2181,7 @@ type ProposalID struct {
 
 func (x *ProposalID) Reset() {
 	*x = ProposalID{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2193,7 @@ func (x *ProposalID) String() string {
 func (*ProposalID) ProtoMessage() {}
 
 func (x *ProposalID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2206,7 @@ func (x *ProposalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
 func (*ProposalID) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProposalID) GetIndex() uint64 {
@@ -2185,7 +2237,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2249,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2262,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -2270,7 +2322,7 @@ type RepairReply struct {
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2334,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2347,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -2420,7 +2472,7 @@ type GapRequest struct {
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +2484,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +2497,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -2532,7 +2584,7 @@ type GivenUp struct {
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2596,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2609,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GivenUp) GetEntry() *Position {
@@ -2600,7 +2652,7 @@ type GapReply struct {
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2664,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2677,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -2768,7 +2820,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\fforked_since\x18G \x01(\aH\x00R\vforkedSince\x88\x01\x01\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedB\x0f\n" +
-	"\r_forked_sinceJ\x04\b)\x10*\"\xdb\x03\n" +
+	"\r_forked_sinceJ\x04\b)\x10*\"\x87\x04\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +
@@ -2783,7 +2835,12 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\n" +
 	"peer_disks\x18\x1f \x03(\v2\x16.homeport.replica.DiskR\tpeerDisks\x12\x18\n" +
 	"\arefusal\x18  \x01(\bR\arefusal\x12&\n" +
-	"\x0froom_for_writes\x18( \x01(\x12R\rroomForWrites\"d\n" +
+	"\x0froom_for_writes\x18( \x01(\x12R\rroomForWrites\x12*\n" +
+	"\x04room\x18) \x01(\v2\x16.homeport.replica.RoomR\x04room\"N\n" +
+	"\x04Room\x12\x16\n" +
+	"\x06writes\x18\x01 \x01(\x12R\x06writes\x12\x18\n" +
+	"\adeletes\x18\x02 \x01(\x12R\adeletes\x12\x14\n" +
+	"\x05inbox\x18\x03 \x01(\x12R\x05inbox\"d\n" +
 	"\x04Disk\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x1e\n" +
 	"\n" +
@@ -2802,7 +2859,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
 	"\amissing\x18\x06 \x03(\tR\amissing\x12\x1d\n" +
 	"\n" +
-	"restart_id\x18\a \x01(\aR\trestartId\"\xfd\x01\n" +
+	"restart_id\x18\a \x01(\aR\trestartId\"\xb9\x01\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vlink_faults\x18\x02 \x01(\rR\n" +
@@ -2811,9 +2868,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x04slow\x18\x04 \x01(\bR\x04slow\x12\x18\n" +
 	"\alagging\x18\x05 \x01(\bR\alagging\x12\x1f\n" +
 	"\vnearly_full\x18\x0f \x01(\bR\n" +
-	"nearlyFull\x12(\n" +
-	"\x10room_for_deletes\x18\x10 \x01(\x12R\x0eroomForDeletes\x12$\n" +
-	"\x0eroom_for_inbox\x18\x11 \x01(\x12R\froomForInbox\"\n" +
+	"nearlyFullJ\x04\b\x10\x10\x11J\x04\b\x11\x10\x12\"\n" +
 	"\n" +
 	"\bRollCall\":\n" +
 	"\n" +
@@ -2939,7 +2994,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP() []byt
 }
 
 var file_internal_core_raft_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(Kept_Reason)(0),           // 0: homeport.replica.Kept.Reason
 	(Reply_Verdict)(0),         // 1: homeport.replica.Reply.Verdict
@@ -2952,25 +3007,26 @@ var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(*RecoveryGeneration)(nil), // 8: homeport.replica.RecoveryGeneration
 	(*Report)(nil),             // 9: homeport.replica.Report
 	(*NodeHeartbeat)(nil),      // 10: homeport.replica.NodeHeartbeat
-	(*Disk)(nil),               // 11: homeport.replica.Disk
-	(*Disks)(nil),              // 12: homeport.replica.Disks
-	(*Standing)(nil),           // 13: homeport.replica.Standing
-	(*Handicap)(nil),           // 14: homeport.replica.Handicap
-	(*RollCall)(nil),           // 15: homeport.replica.RollCall
-	(*RollAnswer)(nil),         // 16: homeport.replica.RollAnswer
-	(*Transfer)(nil),           // 17: homeport.replica.Transfer
-	(*Offer)(nil),              // 18: homeport.replica.Offer
-	(*Chunk)(nil),              // 19: homeport.replica.Chunk
-	(*Reply)(nil),              // 20: homeport.replica.Reply
-	(*RepairRequest)(nil),      // 21: homeport.replica.RepairRequest
-	(*PieceRequest)(nil),       // 22: homeport.replica.PieceRequest
-	(*Piece)(nil),              // 23: homeport.replica.Piece
-	(*ProposalID)(nil),         // 24: homeport.replica.ProposalID
-	(*Wanted)(nil),             // 25: homeport.replica.Wanted
-	(*RepairReply)(nil),        // 26: homeport.replica.RepairReply
-	(*GapRequest)(nil),         // 27: homeport.replica.GapRequest
-	(*GivenUp)(nil),            // 28: homeport.replica.GivenUp
-	(*GapReply)(nil),           // 29: homeport.replica.GapReply
+	(*Room)(nil),               // 11: homeport.replica.Room
+	(*Disk)(nil),               // 12: homeport.replica.Disk
+	(*Disks)(nil),              // 13: homeport.replica.Disks
+	(*Standing)(nil),           // 14: homeport.replica.Standing
+	(*Handicap)(nil),           // 15: homeport.replica.Handicap
+	(*RollCall)(nil),           // 16: homeport.replica.RollCall
+	(*RollAnswer)(nil),         // 17: homeport.replica.RollAnswer
+	(*Transfer)(nil),           // 18: homeport.replica.Transfer
+	(*Offer)(nil),              // 19: homeport.replica.Offer
+	(*Chunk)(nil),              // 20: homeport.replica.Chunk
+	(*Reply)(nil),              // 21: homeport.replica.Reply
+	(*RepairRequest)(nil),      // 22: homeport.replica.RepairRequest
+	(*PieceRequest)(nil),       // 23: homeport.replica.PieceRequest
+	(*Piece)(nil),              // 24: homeport.replica.Piece
+	(*ProposalID)(nil),         // 25: homeport.replica.ProposalID
+	(*Wanted)(nil),             // 26: homeport.replica.Wanted
+	(*RepairReply)(nil),        // 27: homeport.replica.RepairReply
+	(*GapRequest)(nil),         // 28: homeport.replica.GapRequest
+	(*GivenUp)(nil),            // 29: homeport.replica.GivenUp
+	(*GapReply)(nil),           // 30: homeport.replica.GapReply
 }
 var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: homeport.replica.Applied.membership:type_name -> homeport.replica.Membership
@@ -2986,32 +3042,33 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	8,  // 10: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
 	2,  // 11: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
 	2,  // 12: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
-	14, // 13: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
-	13, // 14: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
-	11, // 15: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
-	11, // 16: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
-	11, // 17: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
-	18, // 18: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	19, // 19: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	20, // 20: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	8,  // 21: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 22: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	25, // 23: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 24: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	25, // 25: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	24, // 26: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	22, // 27: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	24, // 28: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 29: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	23, // 30: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	28, // 31: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	5,  // 32: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	4,  // 33: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	15, // 13: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
+	14, // 14: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
+	12, // 15: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
+	12, // 16: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
+	11, // 17: homeport.replica.NodeHeartbeat.room:type_name -> homeport.replica.Room
+	12, // 18: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
+	19, // 19: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	20, // 20: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	21, // 21: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	8,  // 22: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 23: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	26, // 24: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 25: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	26, // 26: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	25, // 27: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	23, // 28: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	25, // 29: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 30: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	24, // 31: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	29, // 32: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	5,  // 33: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	4,  // 34: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }
@@ -3020,7 +3077,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 		return
 	}
 	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15].OneofWrappers = []any{
+	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -3031,7 +3088,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
