@@ -262,6 +262,8 @@ what that cost and which test shows it.
 - [102. An abandoned log counts as delivered](bugs/102-an-abandoned-log-counted-as-delivered.md)
 - [104. An item that is filed while its tenant moves stays open, though its retry is in force](bugs/104-an-item-filed-during-a-move-stayed-open.md)
 - [105. A follower takes more than it can save, and stops](bugs/105-a-follower-took-more-than-it-could-save.md)
+- [98. A replaced process could be left running](bugs/98-a-replaced-process-was-left-running.md)
+- [99. A gateway showed its counts of bytes to a revoked token](bugs/99-a-gateway-showed-its-counters-to-a-revoked-token.md)
 
 ## Old words and new
 

@@ -20,7 +20,7 @@ There are now three bounds for the whole node, each a part of the memory that ta
 | Following | A follower declines an entry of over 1 MiB while too many wait for that memory | `replica/largejobs.go` |
 
 With the first two, the worst node of the same rejoin had 206 MiB. `TestARejoinOfManyShardsWithLargeCommitsStaysWithinTheBudget` measures that. It takes minutes and several GB of disk, so it runs only with `HOMEPORT_HEAVY_TESTS=1`.
-`TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits`, in `internal/core`, always runs, and fails without either of the first two. The third has no test of its own.
+`TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits`, in `internal/core`, always runs, and fails without either of the first two. The third has `TestAFollowerDeclinesLargeEntriesWhileTooManyAwaitMemory`, in `replica`.
 
 **What it cost.** A node of 256 MiB undoes one shard at a time, and that rejoin took 23 s. Large commits wait their turn too, to be applied on a small node and to cross the link, and a batch that had to wait is read twice.
 The window is the sender's, so a node whose peer shards are led by many nodes can be sent one window by each.
