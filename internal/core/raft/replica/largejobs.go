@@ -42,17 +42,24 @@ func (ap *applier) awaitsMemory() bool {
 	return ap.checkpointer.awaitsCheckpoints() || ap.awaitsLargeJobs()
 }
 
-// lacksMemoryFor reports whether a follower should decline a large entry for now. Each group may have a backlog of its own, but
-// a node that applies more slowly than its leaders would otherwise hold one such entry for each. A replica that is held
+// lacksMemoryFor reports whether a follower should decline a large message for now. Each group may have a backlog of its own, but
+// a node that applies more slowly than its leaders would otherwise hold one for each. A replica that is held
 // takes what it is sent, since the entry that ends its hold may come after this one.
+//
+// Only what will be applied without any further entry counts, so the wait always ends.
 func (g *Group) lacksMemoryFor(entries []*raftpb.Entry) bool {
 	h, waiting := g.host, 0
-	if h.config.JobBytes == 0 || dataBytes(entries) <= appendBytes || g.holder.held != nil || g.id == DirectoryGroup {
+	if h.config.JobBytes == 0 || dataBytes(entries) <= applyBytes || g.holder.held != nil || g.id == DirectoryGroup {
 		return false
 	}
-	for _, other := range h.unapplied {
-		if len(other.applier.committed) > 0 && other.applier.awaitsMemory() {
-			waiting += dataBytes(other.applier.committed[0].Entries)
+	for _, other := range h.sorted {
+		if len(other.applier.committed) == 0 || other.holder.held != nil || other.holder.spoiled || other.holder.stopAt != 0 || other.eraser.erasing {
+			continue
+		}
+		for _, e := range other.log.recent {
+			if other.applied.Index < e.GetIndex() && e.GetIndex() <= other.log.head.Commit {
+				waiting += len(e.GetData())
+			}
 		}
 	}
 	return waiting > h.config.JobBytes

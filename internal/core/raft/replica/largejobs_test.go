@@ -36,36 +36,43 @@ func TestLargeJobsTakeTurnsAndSmallOnesNeverWait(t *testing.T) {
 	c.settle()
 }
 
-// A long job has all of the slow node's memory for large ones. It would otherwise hold one large entry for each group.
+// A long job has all of the slow node's memory for large ones. It would otherwise hold a whole backlog for each group.
 func TestAFollowerDeclinesLargeEntriesWhileTooManyAwaitMemory(t *testing.T) {
-	const large, small, entryBytes = 12, GroupID(12), 3 << 19
-	c := newCluster(t, 1, 3, large+1)
-	c.memory, c.jobBytes = 1<<20, 4<<20
-	for id := range c.placements {
-		c.placements[id] = []string{"a", "b", "c"}
-	}
-	c.start(c.nodes...)
-	c.settle()
-	slow := c.node("c")
-	slow.host.reservedBytes += c.jobBytes
-	for id := range GroupID(large) {
-		leader, value, want := c.leader(id), fmt.Sprint(id, strings.Repeat(".", entryBytes)), len(c.history[id])+1
-		leader.proposed[value] = leader.group.Propose([]byte(value)) == nil
-		c.await("the other two to commit it", time.Second, func() bool { return c.acknowledged[id] >= want })
-		c.Run(100 * time.Millisecond)
-	}
-	held := 0
-	for _, g := range slow.host.sorted {
-		for _, request := range g.applier.committed {
-			held += dataBytes(request.Entries)
-		}
-	}
-	if held <= c.jobBytes || held > c.jobBytes+entryBytes {
-		t.Errorf("%d bytes wait to be applied, with memory for %d", held, c.jobBytes)
-	}
-	c.await("the small group's write", time.Second, c.burst(small, 1))
-	c.await("the slow node to apply it", time.Second, func() bool { return slow.lists[small].length == len(c.history[small]) })
+	for name, story := range map[string]struct{ groups, entries, entryBytes int }{
+		"one in each of many groups": {12, 12, 3 << 19},
+		"several in each of a few":   {2, 10, 3 << 19},
+		"smaller ones":               {4, 24, 1 << 19},
+	} {
+		t.Run(name, func(t *testing.T) {
+			small := GroupID(story.groups)
+			c := newCluster(t, 1, 3, story.groups+1)
+			c.memory, c.jobBytes = 1<<20, 4<<20
+			for id := range c.placements {
+				c.placements[id] = []string{"a", "b", "c"}
+			}
+			c.start(c.nodes...)
+			c.settle()
+			slow := c.node("c")
+			slow.host.reservedBytes += c.jobBytes
+			for i := range story.entries {
+				id := GroupID(i % story.groups)
+				leader, value, want := c.leader(id), fmt.Sprint(i, strings.Repeat(".", story.entryBytes)), len(c.history[id])+1
+				leader.proposed[value] = leader.group.Propose([]byte(value)) == nil
+				c.await("the other two to commit it", time.Second, func() bool { return c.acknowledged[id] >= want })
+				c.Run(200 * time.Millisecond)
+			}
+			held := 0
+			for _, g := range slow.host.sorted {
+				held += g.log.recentBytes
+			}
+			if held <= c.jobBytes || held > c.jobBytes+story.entryBytes {
+				t.Errorf("%d bytes wait to be applied, with memory for %d", held, c.jobBytes)
+			}
+			c.await("the small group's write", time.Second, c.burst(small, 1))
+			c.await("the slow node to apply it", time.Second, func() bool { return slow.lists[small].length == len(c.history[small]) })
 
-	slow.host.reservedBytes -= c.jobBytes
-	c.settle()
+			slow.host.reservedBytes -= c.jobBytes
+			c.settle()
+		})
+	}
 }
