@@ -131,6 +131,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What got past the gate](findings/what-got-past-the-gate.md): the peers' port, work that outlived its connection, the link, tenants without end, and a slow neighbour that was our own test
 - [What gRPC held unseen](findings/what-grpc-held-unseen.md): a call was charged only while its handler ran; compressed headers, queued refusals, and one frame at a time
 - [What a third attacker found](findings/a-third-attacker.md): answers to pings that were not charged, strangers who never make a request, and large writes that did not wait
+- [What a fourth attacker found](findings/a-fourth-attacker.md)
 - [Where a write's time goes in a drain](findings/where-a-drain-goes.md): each stage timed, a dozen things switched off, and shards that drain one after another
 - [On overloaded hosts](findings/on-overloaded-hosts.md): a measurement that was given up, and what scarce processors showed that a quiet cell had hidden
 - [Earlier figures](findings/earlier-figures.md): every target as it was measured before the present store (*superseded*)

@@ -34,7 +34,7 @@ A follower that is needed still declines an entry that cannot fit.
 
 And two followers that each had some room, but too little for one large entry, each left it to the other. The shard then committed nothing, not even a delete or a quota, until room was made. A follower now counts only on one that has room for that entry.
 
-Those runs and three like them then left every node up, and writes were refused as `disk_full` or `overloaded`, with nothing applied. Each is one run.
+Those runs and three like them then left every node up, and every refusal said that nothing was applied. All but six were `disk_full` or `overloaded`. Each is one run.
 
 **The tests.** `TestWritesThatAreNotYetOnTheDiskCountAsUsed`, `TestDeletesAreRefusedBelowAFloor` and `TestTheOtherRegionsWritesDoNotTakeTheLastOfADisk`, in `internal/core`.
 The holes have `TestALeaderWithRoomDoesNotFillTheDisksOfItsMajority` and `TestTheRepeatOfAWriteIsNeverCalledNotAppliedForWantOfRoom`.

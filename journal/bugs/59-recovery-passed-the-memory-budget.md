@@ -17,10 +17,13 @@ There are now three bounds for the whole node, each a part of the memory that ta
 |---|---|---|
 | Applying | A shard that is undoing or matching, or whose next entry is large, reserves memory for its job, and waits for checkpoints, as a large takeover does | `replica/largejobs.go` |
 | Sending | Batches of over 256 KiB that are read from the store share one window, and their streams take turns. A stream that waits says so, and is not taken for stalled | `mirror/largebatches.go` |
-| Following | A follower declines an entry of over 1 MiB while too many wait for that memory | `replica/largejobs.go` |
+| Following | A follower declines a message of over 128 KiB while more than that memory is committed and waits to be applied, in all its shards together | `replica/largejobs.go` |
 
 With the first two, the worst node of the same rejoin had 206 MiB. `TestARejoinOfManyShardsWithLargeCommitsStaysWithinTheBudget` measures that. It takes minutes and several GB of disk, so it runs only with `HOMEPORT_HEAVY_TESTS=1`.
 `TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits`, in `internal/core`, always runs, and fails without either of the first two. The third has `TestAFollowerDeclinesLargeEntriesWhileTooManyAwaitMemory`, in `replica`.
+
+**A hole in the third.** It counted only the next entry of each shard, and declined only those of over 1 MiB. A follower of 256 MiB that was let run for a fifth of the time, beside commits of 3 MB to 24 shards, held two for each and reached 374.
+It now counts all that is committed, and the same run had 258, and 297 on a leader. These are single runs.
 
 **What it cost.** A node of 256 MiB undoes one shard at a time, and that rejoin took 23 s. Large commits wait their turn too, to be applied on a small node and to cross the link, and a batch that had to wait is read twice.
 The window is the sender's, so a node whose peer shards are led by many nodes can be sent one window by each.
