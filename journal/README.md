@@ -131,7 +131,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What got past the gate](findings/what-got-past-the-gate.md): the peers' port, work that outlived its connection, the link, tenants without end, and a slow neighbour that was our own test
 - [What gRPC held unseen](findings/what-grpc-held-unseen.md): a call was charged only while its handler ran; compressed headers, queued refusals, and one frame at a time
 - [What a third attacker found](findings/a-third-attacker.md): answers to pings that were not charged, strangers who never make a request, and large writes that did not wait
-- [What a fourth attacker found](findings/a-fourth-attacker.md)
+- [What a fourth attacker found](findings/a-fourth-attacker.md): disks that many tenants fill, a follower that is behind in many shards, and what held
 - [Where a write's time goes in a drain](findings/where-a-drain-goes.md): each stage timed, a dozen things switched off, and shards that drain one after another
 - [On overloaded hosts](findings/on-overloaded-hosts.md): a measurement that was given up, and what scarce processors showed that a quiet cell had hidden
 - [Earlier figures](findings/earlier-figures.md): every target as it was measured before the present store (*superseded*)
@@ -262,7 +262,7 @@ what that cost and which test shows it.
 - [101. Two foundings meet, and both regions stop](bugs/101-two-foundings-met-and-both-regions-stopped.md)
 - [102. An abandoned log counts as delivered](bugs/102-an-abandoned-log-counted-as-delivered.md)
 - [104. An item that is filed while its tenant moves stays open, though its retry is in force](bugs/104-an-item-filed-during-a-move-stayed-open.md)
-- [105. A follower takes more than it can save, and stops](bugs/105-a-follower-took-more-than-it-could-save.md)
+- [105. A follower took more than it could save, and stopped](bugs/105-a-follower-took-more-than-it-could-save.md)
 - [98. A replaced process could be left running](bugs/98-a-replaced-process-was-left-running.md)
 - [99. A gateway showed its counts of bytes to a revoked token](bugs/99-a-gateway-showed-its-counters-to-a-revoked-token.md)
 

@@ -8,12 +8,10 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/vfs"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // The disk is not yet measured as nearly full, but it has no room for what the follower will have to save.
 func TestAFollowerThatIsNotYetFullTakesNoMoreThanItCanSave(t *testing.T) {
-	knownissue.Expect(t, 105, "a follower with 6 MiB free took all")
 	const writes = 10
 	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
 	c.create("acme", east)
