@@ -534,6 +534,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp"},
 	},
 	{
+		"take a raise past an import for epoch bumps",
+		[]edit{{"shard/raise.go", "r.epoch-r.firstEpoch-r.importedEpochs", "r.epoch-r.firstEpoch"}},
+		catcher{"internal/core", "TestARaisePastAnImportIsNotTakenForEpochBumps"},
+	},
+	{
 		"let falsely vouched disks win",
 		[]edit{{"shard/takeover.go", "a.PresumedCurrent = true", "a.PresumedCurrent = false"}},
 		catcher{"internal/core", "TestFalselyVouchedDisksGiveWayToAWriteThatBothRegionsHad"},

@@ -43,7 +43,8 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 		// A takeover may have undone an earlier tenant of this name. Start above the epoch it began with.
 		used := r.AfterEpoch + c.epochsOfTakeovers()
 		if r.AboveStranded { // An import may have begun that tenant at any epoch.
-			used = max(used, c.strandedEpoch(r.Tenant), c.undoneEpoch(r.Tenant))
+			undone, _ := c.undone(r.Tenant)
+			used = max(used, c.strandedEpoch(r.Tenant), undone)
 		}
 		epoch := ownership.NextEpoch(used, owner)
 		w.appendCreation(c, &shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch, Creation: r.Creation})
@@ -204,6 +205,7 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 	if origin == c.here {
 		c.mustRaiseEpoch(t, h)
 	}
+	t.importedEpochs += h.ImportedEpochs
 	if h.WasEpoch == 0 {
 		t.firstHome, t.lastOrigin, t.lastOffset = h.Home, origin, offset
 		t.creation, t.firstEpoch, t.firstEpochBumps = h.Creation, h.Epoch, e.EpochBumps
@@ -220,19 +222,22 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 	t := c.edit(h.Tenant)
 	t.home, t.owner, t.epoch = h.WasHome, h.WasOwner, h.WasEpoch
+	t.importedEpochs -= h.ImportedEpochs
+	undone, base := c.undone(h.Tenant)
 	if h.WasEpoch == 0 {
+		base = max(base, baseEpoch(t.firstEpoch, t.firstEpochBumps))
 		c.handoverBytes -= HandoverBytes(h.Tenant)
 		ef.ledger.unwatchCreated(c, h.Tenant)
 	}
 	ef.setHistory(c, h.Tenant, slices.DeleteFunc(c.history(h.Tenant), func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }))
-	c.set(c.named(tableUndoneEpochs, h.Tenant), binary.AppendUvarint(nil, max(h.Epoch, c.undoneEpoch(h.Tenant))))
+	c.set(c.named(tableUndoneEpochs, h.Tenant), binary.AppendUvarint(binary.AppendUvarint(nil, max(h.Epoch, undone)), base))
 }
 
-// undoneEpoch returns the highest epoch that a tenant had here before it was undone. The survivor raises the
-// tenant past it on filing the entry, but this region may take over before that.
-func (s *source) undoneEpoch(tenant string) (epoch uint64) {
-	uvarints(s.get(s.named(tableUndoneEpochs, tenant)), &epoch)
-	return epoch
+// undone returns the highest epoch that a tenant had here before it was undone, and the highest baseEpoch of its undone creations.
+// The survivor raises the tenant past it on filing the entry, but this region may take over before that.
+func (s *source) undone(tenant string) (epoch, base uint64) {
+	uvarints(s.get(s.named(tableUndoneEpochs, tenant)), &epoch, &base)
+	return epoch, base
 }
 
 func (s *source) history(tenant string) []*pb.EpochChange {

@@ -32,7 +32,7 @@ const (
 	tableWatched            table = 'b' // tenant, 0, and a tombstone or a remake: nothing; or a kept retry: idempotency record
 	tableCreators           table = 'c' // credential: the HandoverBytes of the tenants that it has created in this region
 	tableDictionaries       table = 'd' // ID: dictionary
-	tableUndoneEpochs       table = 'e' // tenant: the highest of its epochs that was undone here
+	tableUndoneEpochs       table = 'e' // tenant: the highest of its epochs that was undone here, and the highest base
 	tableHistory            table = 'h' // tenant: its latest epochs
 	tableIdempotencyRecords table = 'k' // generation, hash of tenant and idempotency key: idempotency record
 	tableEastLog            table = 'l' // offset: a run of Entry

@@ -168,14 +168,23 @@ func (l *ledger) countOpen(c *change, item *shardpb.Item, sign int) {
 type filing struct {
 	decided  []*shardpb.Resolution
 	rivals   []*shardpb.Handover
-	settings []*shardpb.Entry // oldest first
-	lost     []*shardpb.Item  // decisions that a returning replica had, oldest first
+	bases    map[string]uint64 // the highest baseEpoch of each tenant's stranded creations
+	settings []*shardpb.Entry  // oldest first
+	lost     []*shardpb.Item   // decisions that a returning replica had, oldest first
 }
 
 // fileReceived files an entry that came from the other region and that a takeover stranded.
 func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
 	item := l.file(c, c.shardState.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
+	if e.Kind == shardpb.Kind_KIND_CREATION {
+		if f.bases == nil {
+			f.bases = map[string]uint64{}
+		}
+		for _, h := range e.Handovers {
+			f.bases[h.Tenant] = max(f.bases[h.Tenant], baseEpoch(h.Epoch, e.EpochBumps))
+		}
+	}
 	if item != nil {
 		l.noteIfDecided(c, f, item)
 	}
@@ -259,7 +268,8 @@ func (rs *resolver) actOn(c *change, f *filing) {
 	raised := map[string]bool{}
 	for _, rival := range slices.Backward(f.rivals) { // the highest epoch first
 		if t := c.current(rival.Tenant); t.owner == c.here && t.exists() && t.epoch < rival.Epoch && !raised[rival.Tenant] {
-			raises = append(raises, t.handOver(rival.Tenant, t.home, c.here, ownership.NextEpoch(rival.Epoch, c.here)))
+			h := t.handOver(rival.Tenant, t.home, c.here, ownership.NextEpoch(rival.Epoch, c.here))
+			raises = append(raises, t.passBase(h, f.bases[rival.Tenant], t.epoch))
 			raised[rival.Tenant] = true
 		}
 	}

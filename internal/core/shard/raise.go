@@ -31,8 +31,19 @@ const (
 // takeover: every order gives the same epoch. To raise too far would be no safer than to raise too little,
 // because the other region could not know how far it must go when it next takes over.
 func (r *row) raisedEpoch(epochBumps uint64) uint64 {
-	allowedFor := r.firstEpochBumps + (r.epoch-r.firstEpoch)/epochsPerBump
+	allowedFor := r.firstEpochBumps + (r.epoch-r.firstEpoch-r.importedEpochs)/epochsPerBump
 	return r.epoch + (epochBumps-min(epochBumps, allowedFor))*epochsPerBump
+}
+
+// baseEpoch is where a creation began, less the epoch bumps that its creator had counted. An import may begin anywhere.
+func baseEpoch(first, epochBumps uint64) uint64 { return first - min(first, epochBumps*epochsPerBump) }
+
+// passBase marks the part of a handover's rise that only passes a stranded creation with that base. Say a tenant was imported from
+// a cluster with five epoch bumps. Its namesake, once raised past it, would seem to allow for five, and the next five would leave it as it is.
+func (r *row) passBase(h *shardpb.Handover, base, from uint64) *shardpb.Handover {
+	own := baseEpoch(r.firstEpoch, r.firstEpochBumps) + r.importedEpochs
+	h.ImportedEpochs = min(base-min(base, own), h.Epoch-from)
+	return h
 }
 
 // raiseForEpochBumps raises every tenant that this region owns.

@@ -179,8 +179,10 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	e.ForgottenEpochs = forgotten
 	for _, t := range c.allTenants() {
 		if name := t.name; t.owner != c.here || wasDeposed {
-			epoch := ownership.NextEpoch(max(t.raisedEpoch(a.Outbox.EpochBumps)+forgotten, c.undoneEpoch(name)), c.here)
-			e.Handovers = append(e.Handovers, t.handOver(name, t.home, c.here, epoch))
+			used := t.raisedEpoch(a.Outbox.EpochBumps) + forgotten
+			undone, base := c.undone(name)
+			h := t.handOver(name, t.home, c.here, ownership.NextEpoch(max(used, undone), c.here))
+			e.Handovers = append(e.Handovers, t.passBase(h, base, used))
 		}
 	}
 	rc.outbox.append(c, e)

@@ -21,6 +21,8 @@ type row struct {
 	epoch, seq  uint64
 	// The epoch that it was created with, and its creator's count of epoch bumps at the time.
 	firstEpoch, firstEpochBumps uint64
+	// importedEpochs is how far it has been raised since, only to pass where a stranded import began.
+	importedEpochs uint64
 	// Its last write, or its creation.
 	lastOrigin pb.Region
 	lastOffset uint64
@@ -38,8 +40,11 @@ func (r *row) appendTo(b []byte) []byte {
 	for _, n := range [...]uint64{r.epoch, r.seq, r.lastOffset, r.firstEpoch, r.firstEpochBumps, uint64(r.size.records), uint64(r.size.bytes), uint64(r.quota), r.largest} {
 		b = binary.AppendUvarint(b, n)
 	}
-	if r.creation != 0 {
+	if r.creation != 0 || r.importedEpochs != 0 {
 		b = binary.AppendUvarint(b, r.creation)
+	}
+	if r.importedEpochs != 0 {
+		b = binary.AppendUvarint(b, r.importedEpochs)
 	}
 	return b
 }
@@ -49,7 +54,7 @@ func parseRow(b []byte) *row {
 	if len(b) > 4 {
 		r.home, r.owner, r.firstHome, r.lastOrigin = pb.Region(b[0]), pb.Region(b[1]), pb.Region(b[2]), pb.Region(b[3])
 		var records, bytes uint64
-		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstEpochBumps, &records, &bytes, (*uint64)(&r.quota), &r.largest, &r.creation)
+		uvarints(b[4:], &r.epoch, &r.seq, &r.lastOffset, &r.firstEpoch, &r.firstEpochBumps, &records, &bytes, (*uint64)(&r.quota), &r.largest, &r.creation, &r.importedEpochs)
 		r.size = size{int64(records), int64(bytes)}
 	}
 	return r

@@ -2945,9 +2945,11 @@ type Handover struct {
 	WasOwner homeportv1.Region      `protobuf:"varint,6,opt,name=was_owner,json=wasOwner,proto3,enum=homeport.v1.Region" json:"was_owner,omitempty"`
 	WasEpoch uint64                 `protobuf:"varint,7,opt,name=was_epoch,json=wasEpoch,proto3" json:"was_epoch,omitempty"`
 	// Of a creation: it is the same for its retries and replays, and for no other. See scope.go.
-	Creation      uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Creation uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
+	// How much of the rise only passes where a stranded import began, and so stands for no epoch bump. See raise.go.
+	ImportedEpochs uint64 `protobuf:"varint,196,opt,name=imported_epochs,json=importedEpochs,proto3" json:"imported_epochs,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Handover) Reset() {
@@ -3032,6 +3034,13 @@ func (x *Handover) GetWasEpoch() uint64 {
 func (x *Handover) GetCreation() uint64 {
 	if x != nil {
 		return x.Creation
+	}
+	return 0
+}
+
+func (x *Handover) GetImportedEpochs() uint64 {
+	if x != nil {
+		return x.ImportedEpochs
 	}
 	return 0
 }
@@ -5135,7 +5144,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"lastOrigin\x12\x1f\n" +
 	"\vlast_offset\x18\x03 \x01(\x04R\n" +
 	"lastOffset\x12'\n" +
-	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\xa8\x02\n" +
+	"\x0fdocument_hashes\x18\x04 \x03(\x06R\x0edocumentHashes\"\xd2\x02\n" +
 	"\bHandover\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12)\n" +
@@ -5144,7 +5153,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bwas_home\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\awasHome\x120\n" +
 	"\twas_owner\x18\x06 \x01(\x0e2\x13.homeport.v1.RegionR\bwasOwner\x12\x1b\n" +
 	"\twas_epoch\x18\a \x01(\x04R\bwasEpoch\x12\x1b\n" +
-	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"\xd5\x01\n" +
+	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\x12(\n" +
+	"\x0fimported_epochs\x18\xc4\x01 \x01(\x04R\x0eimportedEpochs\"\xd5\x01\n" +
 	"\n" +
 	"Resolution\x12\x12\n" +
 	"\x04item\x18\x01 \x01(\fR\x04item\x120\n" +

@@ -1136,6 +1136,7 @@ func (m *Handover) CloneVT() *Handover {
 	r.WasOwner = m.WasOwner
 	r.WasEpoch = m.WasEpoch
 	r.Creation = m.Creation
+	r.ImportedEpochs = m.ImportedEpochs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4654,6 +4655,13 @@ func (m *Handover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ImportedEpochs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ImportedEpochs))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Creation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Creation))
@@ -7732,6 +7740,9 @@ func (m *Handover) SizeVT() (n int) {
 	}
 	if m.Creation != 0 {
 		n += 10
+	}
+	if m.ImportedEpochs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ImportedEpochs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14846,6 +14857,25 @@ func (m *Handover) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 196:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedEpochs", wireType)
+			}
+			m.ImportedEpochs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedEpochs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25501,6 +25531,25 @@ func (m *Handover) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 196:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ImportedEpochs", wireType)
+			}
+			m.ImportedEpochs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ImportedEpochs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
