@@ -65,15 +65,17 @@ func (vf *verifier) hearOfDisks(node string, r *replicapb.Report) {
 	vf.newUntil[node] = vf.host.m.Now().Add(time.Duration(min(r.NewFor, uint64(successorWait))))
 }
 
-// TooNew reports whether a voter is on a new disk, and a silent one may still count itself in touch. No write may be acknowledged meanwhile.
+// TooNew reports whether a voter is on a new disk, and another, which is silent, may still count itself in touch. No write may be acknowledged meanwhile.
 func (g *Group) TooNew() bool {
 	vf, voters := &g.verifier, g.membership().GetVoters()
 	isNew := func(node string) bool {
 		until, told := vf.newUntil[node]
 		return told && g.host.m.Now() < until
 	}
-	silent := func(node string) bool { return node != g.host.name && !g.host.Up(node) }
-	return (vf.newFor() > 0 || slices.ContainsFunc(voters, isNew)) && slices.ContainsFunc(voters, silent)
+	return slices.ContainsFunc(voters, func(silent string) bool {
+		otherIsNew := func(node string) bool { return node != silent && isNew(node) }
+		return !g.host.Up(silent) && (vf.newFor() > 0 || slices.ContainsFunc(voters, otherIsNew))
+	})
 }
 
 // latecomersWait is how long even proved replicas wait for a silent voter. Without its report they could

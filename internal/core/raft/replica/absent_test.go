@@ -538,3 +538,17 @@ func TestAVoterThatMissedManyRestartsDoesNotReplaceThoseThatDidNot(t *testing.T)
 		c.settle()
 	}
 }
+
+// The two that stayed up are a majority, and neither is new.
+func TestANewDiskThatFailsAgainHoldsNoWriteBack(t *testing.T) {
+	c, a, b, third := armed(t, 0)
+	c.killProcess(third)
+	c.Run(3 * time.Second)
+	for _, n := range []*node{a, b} {
+		g := n.lists[0].group
+		g.verifier.hearOfDisks(third.name, &replicapb.Report{NewFor: uint64(successorWait)})
+		if g.TooNew() {
+			t.Fatalf("%s holds writes back", n.name)
+		}
+	}
+}
