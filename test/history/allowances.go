@@ -110,6 +110,14 @@ func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {
 	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && c.during(FalseWord, at, forever) != nil
 }
 
+// bothCopiesGivenUp reports whether a write that both regions had at that time may not survive. One region's lost disks are not enough,
+// even with a false vouch for that region, since it then gives way. It takes a vouch for its disks, or an abandoned log.
+func (c *checker) bothCopiesGivenUp(writer pb.Region, at time.Duration) bool {
+	gaveUp := func(call *Call) bool { return call.Request.GetVouch().GetFor() == "disks" && call.End >= at }
+	return c.copyGivenUp(writer.Other(), at) &&
+		(c.disksLostIn(writer, at) && c.disksLostIn(writer.Other(), at) || c.during(AbandonedLog, at, forever) != nil || slices.ContainsFunc(c.calls, gaveUp))
+}
+
 // rivalMayFollow reports whether a takeover that was in force at that time may later have lost to a rival.
 func (c *checker) rivalMayFollow(at time.Duration) bool {
 	return c.during(FalseWord, at, forever) != nil || c.during(Rivals, at, forever) != nil

@@ -182,6 +182,11 @@ var violations = []struct {
 		s.get(pb.West, "b", "", found("2", "etag-1.2")).Final = true
 	}},
 	{ruleBoth, "a both write is stranded", func(s *story) { s.a3.Request.GetCommit().Both = true }},
+	{ruleBoth, "falsely vouched disks strand a both write", func(s *story) {
+		s.a3.Request.GetCommit().Both = true
+		s.fault(LostDisks, "west")
+		s.fault(FalseWord, "west")
+	}},
 	{ruleBoth, "the survivor had a stranded write", func(s *story) { s.get(pb.West, "a", "", found("3", "etag-1.3")) }},
 	{ruleLedger, "an item is there twice", func(s *story) {
 		s.inBoth(func(e *ending) { e.ledger = append(e.ledger, e.ledger[0]); e.takeover.StrandedWrites++ })

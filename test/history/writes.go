@@ -20,7 +20,7 @@ func (t *tenant) checkWrites() {
 	}
 	for _, w := range t.writes {
 		for _, ack := range w.acks {
-			if ack.Request.GetCommit().Both && w.fate != survived && !t.copyGivenUp(writerOf(w.epoch).Other(), ack.Start) {
+			if ack.Request.GetCommit().Both && w.fate != survived && !t.bothCopiesGivenUp(writerOf(w.epoch), ack.Start) {
 				t.violate(ruleBoth, "a write acknowledged with durability both did not survive", ack, w)
 			}
 			if w.intent != nil && !slices.Contains(w.intent.attempts, ack) {
