@@ -252,6 +252,8 @@ what that cost and which test shows it.
 - [92. A zeroed record was lost, though its command was intact](bugs/92-a-zeroed-record-was-lost-though-its-command-was-intact.md)
 - [86. Falsely vouched disks cut off a write that both regions had](bugs/86-falsely-vouched-disks-cut-off-a-both-write.md)
 - [93. An old torn write kept a shard waiting for a missing machine](bugs/93-an-old-tear-kept-a-shard-waiting.md)
+- [96. A raise past an import passed for epoch bumps](bugs/96-a-raise-past-an-import-passed-for-epoch-bumps.md)
+- [97. A shard took over twice under one epoch](bugs/97-a-shard-took-over-twice-under-one-epoch.md)
 - [79. Rivals whose directories could not talk took over in turn without end](bugs/79-rivals-took-over-in-turn.md)
 - [80. Nobody was told that a region with stopped clocks had written too late](bugs/80-nobody-was-told-of-stopped-clocks.md)
 - [87. An export of the ledger dropped line breaks](bugs/87-an-export-dropped-line-breaks.md)

@@ -1,5 +1,7 @@
 # 03. A former data folder passed for current
 
+Still open in part.
+
 **How it showed.** A node ran on a copy of its folder, and it and one peer acknowledged a write. While that peer was down, the node was started on the original folder again. The shard went on without the write, and listed no loss.
 
 **Cause.** The watermark in `/dev/shm` proves that a disk has all that ran *with that memory*. The one beside the original knew nothing of the copy, and no peer remembered it.
@@ -26,6 +28,11 @@ list a possible loss, and write only under an epoch bump. The earlier write goes
 That is needless if one of the two stayed up and was current less than 6 s ago, as when one process restarts beside a dead machine. To make that a proof, a shard that does without a voter takes no write until each of its disks has had its ID for those 6 s (`TooNew`).
 The directory does not wait, since its region would be taken over meanwhile.
 `TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` shows both rules, and `model/successors.pml` has them.
+At first a new disk that failed again held back the two that had stayed up. The silent voter must now be another than the new one (`TestANewDiskThatFailsAgainHoldsNoWriteBack`).
+
+**What is still open.** The 6 s are measured by the voter's own clock. An ordinary pause is safe (`TestAVoterThatWasPausedDoesNotCountItselfInTouch`). But if a hypervisor stops that clock for all the time that the node runs elsewhere,
+the voter wakes and counts itself in touch. `TestAVoterWhoseClockStoppedDoesNotVouchForAFormerMachine` is expected to fail. Doing without the rule would close this, at the price of an alarm and an epoch bump for every restart beside a dead machine.
+And since the directory does not wait, the rule proves nothing of what it records in those 6 s. To lose that, a node must be moved, vouched for and moved back within them; no test shows it.
 
 **What that costs.** While one machine of a shard is missing, a restart of both other processes, or of one that takes over 6 s, counts as a power loss of the shard: an alarm, an epoch bump, and in a cut a `vouch region`.
 They wait 3 s for the third and not one, so that nodes which are started together do not pay this. After `vouch disks` or `vouch-after`, writes begin no sooner than 6 s after a rebooted node has started. With 10 s, the audit found a region that had been vouched for too slow to go on. Reports have two new fields, `in_touch` and `new_for`.

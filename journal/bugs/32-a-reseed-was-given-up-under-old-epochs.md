@@ -29,6 +29,9 @@ The date decides nothing else. If it is wrong the earlier rival may win, as befo
 
 **Cost.** Numbers are larger. An epoch needs 64 bits after one bump, so `after_epoch` now has as many. After 900 bumps it passes 2⁵³, and a program that reads JSON numbers as doubles would round it.
 A takeover by a region that had been down has a term in the tens of millions. If such a takeover is lost with its disks, and the same region then makes another with the other still dead, the second passes the first only if its date is later.
+That needed no clock before, unless both were on vouched disks, when they shared an epoch. It cannot be had together with dated rivals. With right dates, a takeover on vouched disks is below a later rival's, and that is below a still later
+one by the first region. Give the first and the last of those in the other order, under the same dates, and each region sees what it saw before. The alarm of a region that had been down names this case
+(`TestARegionPassesItsOwnForgottenTakeoverOrSaysThatItMayNot`). And a date that is far ahead stays in the term: until the calendar has caught up, dates order no rivals.
 A takeover, a raise or a creation that an older release left in a Raft log gives other epochs now.
 
 **What we did not do.** Epochs that are simply the time would be plainer still. But a bump has no operator, so it would go by the nodes' calendars, and passing a forgotten takeover would rest on those. Today it rests on no clock.

@@ -18,6 +18,7 @@ begins another term when such a shard waits (`failover/takeover.go`), and the sh
 
 **What is still open.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. The alarm of a region that had been down says that epochs may be lower.
 `TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump` shows it, and is expected to fail. Nothing that is left bounds the number of bumps, so no margin would be a proof.
+It needs no takeover: if both regions return on such disks, they count the same bumps again. The alarm of the possible loss says so, and outlasts the other region's return (`TestTheAlarmOfALossSaysThatEpochsMayHaveBeenUsed`).
 
 **No design closes this** without opening its mirror image. Take two runs that begin from the same disks:
 
@@ -26,6 +27,9 @@ begins another term when such a shard waits (`failover/takeover.go`), and the sh
 
 The takeover sees the same in both, and so does the bump. Yet the takeover must be the higher in the first run, and the bump in the second. Only calendars could order them, as they do [two rivals](32-a-reseed-was-given-up-under-old-epochs.md),
 and a bump has no operator to date it. So the second run, which now holds whatever the clocks say, would rest on every node's calendar. We keep the second.
+
+A date from the operator does not help. It could lift the takeover above every earlier bump, but the bump of the second run must then pass that date without knowing it, or wait for an operator after every power loss.
+An *epoch* from the operator would tell the runs apart, if somebody outside has kept the highest that any tenant reached. Nothing can check that word, and one that is too high is the failed attempt below. There is no such option.
 
 An attempt had such a takeover count one more bump by itself. That passed this test, but would not pass two forgotten bumps, and it made a worse hole: the other region had never agreed to that bump, so when it returned and took over in turn,
 epoch 1,032,103 was followed by 22,102.

@@ -158,8 +158,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
 			"both regions may write the same tenants until they meet", here, other)
 	raise(standing.Skip.WasAbsent && !standing.LinkUp,
-		"%s had been down before it took over; if its disks are older than the last epoch bump, or %s had taken over first by an order with a later date, "+
-			"%[1]s may write under lower epochs than %[2]s did until they meet", here, other)
+		"%s had been down before it took over; if its disks are older than the last epoch bump, or it missed an earlier takeover by either region "+
+			"and some order had a wrong date, %[1]s may write under lower epochs than were used before, until it meets %[2]s", here, other)
 	raise(standing.Vouched && !standing.RemoteDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
 	raise(standing.Overlapped, "%[1]s still held a lease after %[2]s had taken over, so both may have acknowledged writes to the same tenants; "+
@@ -181,7 +181,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
 	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows. A takeover that was lost with them "+
-		"puts writes that were provisionally called stranded back in force, and a provisional revocation of a credential may be undone; see `homeport losses`", status.LossesOpen)
+		"puts writes that were provisionally called stranded back in force, and a provisional revocation of a credential may be undone. "+
+		"If shards went on from old disks with no current copy in either region, their epochs may have fallen or been used again; see `homeport losses`", status.LossesOpen)
 	return alarms
 }
 

@@ -84,9 +84,12 @@ func (l *leadership) gaveTenantsBack(standing lease.Standing, shards []*pb.Shard
 
 // mayHaveForgottenItsWrites reports whether some shard of this survivor has restarted since it took over, and cannot be confirmed. If its
 // disks are old, a vouch for the region is false. It can go on as all that is left only by a takeover, which raises its epochs.
+//
+// That takeover needs a new term even if the shard has forgotten this one. It may have carried this one out from the same old disks, under the same epochs.
 func (l *leadership) mayHaveForgottenItsWrites(standing lease.Standing, shards []*pb.ShardStatus) bool {
+	allTookOver := l.takeover != nil && l.takeover.record.GetTerm() == standing.Term && !l.takeover.running()
 	return standing.Deposed == l.region.Other() && !standing.RemoteDirectoryUp && slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
-		return s.GetTerm() >= standing.Term && s.GetState() == "waiting"
+		return (allTookOver || s.GetTerm() >= standing.Term) && s.GetState() == "waiting"
 	})
 }
 
