@@ -760,12 +760,12 @@ var mutants = []mutant{
 	},
 	{
 		"raise a tenant twice for one epoch bump",
-		[]edit{{"shard/raise.go", "r.firstEpochBumps + (r.epoch-r.firstEpoch)/epochsPerBump", "r.firstEpochBumps"}},
+		[]edit{{"shard/raise.go", "r.firstEpochBumps + (r.epoch-r.firstEpoch-r.importedEpochs)/epochsPerBump", "r.firstEpochBumps"}},
 		catcher{"internal/core", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},
 	},
 	{
 		"take a restored tenant's first epoch for a raise",
-		[]edit{{"shard/raise.go", "(r.epoch-r.firstEpoch)/", "r.epoch/"}},
+		[]edit{{"shard/raise.go", "(r.epoch-r.firstEpoch-r.importedEpochs)/", "r.epoch/"}},
 		catcher{"internal/core", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
 	},
 	{
@@ -817,7 +817,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a tenant over under the epoch that it has",
-		[]edit{{"shard/takeover.go", "t.handOver(name, t.home, c.here, epoch)", "t.handOver(name, t.home, c.here, min(epoch, t.epoch))"}},
+		[]edit{{"shard/takeover.go", "ownership.NextEpoch(max(used, undone), c.here)", "min(max(used, undone), t.epoch)"}},
 		catcher{"internal/core/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
 	},
 	{
