@@ -134,3 +134,100 @@ func TestATokenOutlivesTheReplayOfItsTenantsCreation(t *testing.T) {
 	c.converge()
 	equal(c, "the record", string(c.must(west, alice(get("shop", "bank", ""))).GetGet().Value), `"alice"`)
 }
+
+// A rotation is routine, and whoever makes it hands the new secret to the holder of the old.
+func TestARotationGivesNoSecretForAnotherTenantOfTheName(t *testing.T) {
+	c := newCluster(t, withOneLog)
+	c.create("acme", east)
+	c.cut()
+	c.must(east, creation("shop", east))
+	c.tokenOf(east, "alice", "shop")
+	rotation := func(secret string) *pb.Request {
+		request := tenantCredential(secret, "shop")
+		request.GetPutCredential().Credential.Name = "alice"
+		return request
+	}
+	c.must(east, rotation("her second"))
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.must(west, creation("shop", east))
+	c.bringBack(east)
+	for _, region := range []pb.Region{east, west} {
+		c.expect(pb.Code_CODE_CONFLICT, region, rotation("her third"))
+		c.expect(pb.Code_CODE_CONFLICT, region, rotation("her second"))
+	}
+}
+
+func ledgerOfShop() *pb.Request {
+	return &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: "shop", Kind: pb.KindAny}}}
+}
+
+// keptFromBob demands that the ledger has Alice's document, and that Bob's token can neither see it nor decide on it.
+func (c *cluster) keptFromBob(bob func(*pb.Request) *pb.Request) (item *pb.StrandedWrite) {
+	c.Helper()
+	items := c.must(west, ledgerOfShop()).GetListStranded().Items
+	item = items[len(items)-1]
+	equal(c, "the rescued document", string(item.Ops[0].Value), `"alice"`)
+	if seen := c.must(west, bob(ledgerOfShop())).GetListStranded().Items; len(seen) > 0 {
+		c.Fatalf("Bob's token lists %v", seen)
+	}
+	c.expect(pb.Code_CODE_NOT_FOUND, west, bob(force(item.Id)))
+	c.expect(pb.Code_CODE_NOT_FOUND, west, bob(resolve(item.Id, true)))
+	return item
+}
+
+// A disk returns with Alice's write after Bob has been given the name. Her creation is not filed with it.
+func TestARescuedWriteIsKeptFromAnotherTenantOfItsName(t *testing.T) {
+	t.Run("a takeover had filed its creation", func(t *testing.T) {
+		c := stocked(t)
+		c.cut()
+		c.must(east, creation("shop", east))
+		c.Run(time.Second)
+		old := c.disks(east)
+		c.must(east, put("shop", "bank", `"alice"`, ""))
+		c.Run(time.Second)
+		current := c.disks(east)
+		c.kill(east)
+		c.awaitOwner("acme", west)
+		c.must(west, creation("shop", east))
+		bob := c.tokenOf(west, "bob", "shop")
+		c.heal()
+		c.restartWith(east, old)
+		c.converge()
+		c.handOver(0, current[0])
+
+		item := c.keptFromBob(bob)
+		c.expect(pb.Code_CODE_PRECONDITION_FAILED, west, force(item.Id))
+		c.must(west, force(c.ledger(west)[0].Id)) // The two tenants are one.
+		c.must(west, bob(force(item.Id)))
+	})
+	t.Run("its creation has left the log", func(t *testing.T) {
+		c := stocked(t)
+		disks := c.loseInBothRegions(func() {
+			c.must(east, creation("shop", east))
+			c.must(east, put("shop", "bank", `"alice"`, ""))
+		})
+		c.create("shop", east)
+		bob := c.tokenOf(west, "bob", "shop")
+		c.handOver(0, disks[0])
+		equal(c, "the conflict", c.keptFromBob(bob).Conflict, pb.StrandedConflict_STRANDED_CONFLICT_TENANT)
+	})
+}
+
+// Alice's creation is rescued and discarded in the term in which Bob's write is made, and then stranded.
+func TestARescuedCreationHoldsUpNoWriteOfAnotherTenantOfItsName(t *testing.T) {
+	c := stocked(t)
+	disks := c.loseInACut(func() { c.must(east, creation("shop", east)) })
+	c.must(west, creation("shop", west))
+	bob := c.tokenOf(west, "bob", "shop")
+	c.handOver(0, disks[0])
+	c.must(west, resolve(c.ledger(west)[0].Id, true))
+	c.cut()
+	c.must(west, bob(put("shop", "bank", `"bob"`, "")))
+	c.kill(west)
+	c.awaitOwner("shop", east)
+	c.bringBack(west)
+	items := c.must(east, bob(ledgerOfShop())).GetListStranded().Items
+	equal(c, "the items that Bob sees", len(items), 1)
+	c.must(east, bob(resolve(items[0].Id, false)))
+}

@@ -35,19 +35,27 @@ func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *
 	switch state := s.unmadeCreation(write, watch).GetState(); {
 	case state == open:
 		return conflictEarlier
-	case state == discarded || !tenant.exists():
+	case state == discarded || !tenant.exists() || s.hasNoCreation(write, watch, tenant):
 		return conflictTenant
 	default:
 		return noConflict
 	}
 }
 
+// hasNoCreation reports whether a rescued write is of another tenant of the name, whose creation is not in the ledger. Only force can say that the two are one.
+func (s *source) hasNoCreation(write *shardpb.Item, watch *shardpb.Watch, tenant *row) bool {
+	to := writtenTo(write)
+	return to != (identity{}) && to != tenant.identity() && !slices.ContainsFunc(watch.Creations, func(name []byte) bool {
+		creation := &shardpb.Item{}
+		return s.load(s.item(name), creation) && follows(write, creation)
+	})
+}
+
 // unmadeCreation returns the creation that was stranded with a write, if that is open or discarded, and otherwise nil.
 func (s *source) unmadeCreation(write *shardpb.Item, watch *shardpb.Watch) *shardpb.Item {
 	for _, name := range watch.Creations {
 		creation := &shardpb.Item{}
-		if s.load(s.item(name), creation) && (creation.State == open || creation.State == discarded) &&
-			(creation.Write.Term == write.Write.Term || sameBranch(creation, write)) {
+		if s.load(s.item(name), creation) && (creation.State == open || creation.State == discarded) && follows(write, creation) {
 			return creation
 		}
 	}

@@ -242,9 +242,14 @@ func (a *audit) auditLog(origin pb.Region) {
 		if a.setAsideSettings(e); !a.becomesItem(e) {
 			continue
 		}
-		inLedger := log.StrandingOf(p.Incarnation, offset) != nil && a.get(a.item(itemName(p, e))) != nil
-		if a.checked(); !inLedger && (!isReplay(e) || a.isEmptied(e.Resolutions[0].Item)) { // auditLedger has those, and what was replayed
+		stranded := log.StrandingOf(p.Incarnation, offset) != nil
+		inLedger := stranded && a.get(a.item(itemName(p, e))) != nil
+		switch a.checked(); {
+		case inLedger || isReplay(e) && !a.isEmptied(e.Resolutions[0].Item): // auditLedger has those, and what was replayed
+		case stranded:
 			a.setAside(placedItem(p, e))
+		default:
+			a.setAsideWrite(placedItem(p, e), nil)
 		}
 	}
 }
@@ -295,7 +300,7 @@ func (a *audit) auditRecords() {
 			Fingerprint: xxh3.HashString(p.ETag() + name), Incomplete: true,
 		})
 		item.Offset = item.Write.Fingerprint // One write may have left several records.
-		a.setAside(item)
+		a.setAsideWrite(item, nil)
 	})
 }
 
@@ -337,7 +342,7 @@ func (a *audit) auditLedger() {
 			a.setAside(item)
 		case a.owes(p):
 			a.loadOps(item)
-			a.setAside(placedItem(p, item.Write))
+			a.setAsideWrite(placedItem(p, item.Write), item)
 		}
 	})
 }

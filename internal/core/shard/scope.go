@@ -37,6 +37,18 @@ func (r *row) identity() identity {
 	return identity{r.firstHome, r.creation}
 }
 
+// writtenTo returns the tenant that a rescued write was made in. It is zero for any other item, and if the replica could not tell.
+func writtenTo(item *shardpb.Item) identity { return identity{item.FirstHome, item.Creation} }
+
+// follows reports whether an item is of the tenant that a creation in the ledger made. A rescued item has
+// the term in which it was filed, which says nothing of a write that a takeover stranded.
+func follows(item, creation *shardpb.Item) bool {
+	if tenant := writtenTo(item); tenant != (identity{}) {
+		return tenant == identityOf(creation.Write)
+	}
+	return sameBranch(creation, item) || creation.Write.Term == item.Write.Term && (isRescued(item) || !isRescued(creation))
+}
+
 // madeFor returns the tenant that a token was made for. One of an earlier release may not say, and is good only for a tenant as old.
 func madeFor(scope *pb.TenantScope, tenant *row) identity {
 	if !scope.FirstHome.Valid() {
@@ -56,19 +68,43 @@ func outOfScope(scope *pb.TenantScope, name string, tenant *row) *pb.Error {
 // foreignItems returns a test for the items of a tenant's ledger that a token may not see: those of another tenant's stranded creation,
 // unless an operator has forced that. It does not ask the tenant's watch, which ends when the items are closed.
 func (s *source) foreignItems(scope *pb.TenantScope, name string, tenant *row) func(*shardpb.Item) bool {
+	if scope == nil {
+		return func(*shardpb.Item) bool { return false }
+	}
 	var foreign []*shardpb.Item
-	if scope != nil {
-		own := madeFor(scope, tenant)
-		s.firstOfEachEpoch(name, func(_, stored []byte) {
-			item := &shardpb.Item{}
-			if s.check(item.UnmarshalVT(stored)); s.err == nil && isCreation(item) && identityOf(item.Write) != own && (item.State != replayed || tenant.identity() != own) {
-				foreign = append(foreign, item)
-			}
-		})
-	}
+	own := []identity{madeFor(scope, tenant)}
+	s.firstOfEachEpoch(name, func(_, stored []byte) {
+		item := &shardpb.Item{}
+		switch s.check(item.UnmarshalVT(stored)); {
+		case s.err != nil || !isCreation(item) || identityOf(item.Write) == own[0]:
+		case item.State == replayed && tenant.identity() == own[0]:
+			own = append(own, identityOf(item.Write))
+		default:
+			foreign = append(foreign, item)
+		}
+	})
 	return func(item *shardpb.Item) bool {
+		if to := writtenTo(item); to != (identity{}) {
+			return !slices.Contains(own, to)
+		}
 		return slices.ContainsFunc(foreign, func(creation *shardpb.Item) bool {
-			return sameBranch(creation, item) || creation.Write.Term == item.Write.Term || tenant.exists() && item.Write.Epoch < tenant.firstEpoch
+			return follows(item, creation) || tenant.exists() && item.Write.Epoch < tenant.firstEpoch
 		})
 	}
+}
+
+// setAsideWrite says which tenant an item was written to, since its creation may not be filed with it, and the name may have gone to another.
+// It reads through a source of its own, so that damage costs no write. If the item is from the replica's ledger, stored is as it was there.
+func (a *audit) setAsideWrite(item, stored *shardpb.Item) {
+	s, name := a.source, item.Write.Tenant
+	to := parseRow(s.get(s.named(tableTenants, name))).identity()
+	if stored != nil {
+		if creation := s.unmadeCreation(stored, s.watchOf(name)); creation != nil {
+			to = identityOf(creation.Write)
+		}
+	}
+	if s.err == nil && !isCreation(item) {
+		item.FirstHome, item.Creation = to.firstHome, to.creation
+	}
+	a.setAside(item)
 }

@@ -102,6 +102,11 @@ func (st *controller) putCredential(c *credential) (*clusterMap, error) {
 	put.TenantFirstHome, put.TenantCreation = c.TenantFirstHome, c.TenantCreation
 	change := &clusterMap{Credentials: []*credential{put}}
 	valid := newestSecrets(list)[c.Name]
+	if c.Tenant != "" && valid.GetTenant() == c.Tenant &&
+		(valid.TenantCreation != c.TenantCreation || valid.TenantFirstHome.Valid() && valid.TenantFirstHome != c.TenantFirstHome) {
+		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was made for an earlier tenant named %q, and this one may be somebody else's: "+
+			"if it is the same client's, make a credential of another name", c.Name, c.Tenant)
+	}
 	for _, old := range list {
 		sameName, sameSecret := old.Name == c.Name, bytes.Equal(old.SecretHash, c.SecretHash)
 		if sameName {
