@@ -41,7 +41,11 @@ In both cases the retry of a stranded second use gets the answer of the first, a
 | The survivor refuses it until the rejoin | Tried. An ordinary repeat is then refused for as long as the region is dead, and so is the retry |
 | The survivor goes by each key's age at the time of the repeat, and tells nobody | Tried. It then lets keys be used again that the deposed region still has, and the model of the ledger found the same bug after the next takeover |
 | A survivor that was down refuses the repeats of older writes for an hour | Not built. It would be safe, but would refuse every ordinary repeat after such a takeover |
+| A takeover lets every received key expire that is over an hour old | Tried. The test above then passes, and the same story with the regions exchanged still fails: West takes over when the key is 63 minutes old and uses it again, and East then takes over with the key |
 | The owner keeps every key that it may have sent | Not built. It cannot tell a lost write from a lost acknowledgement, so a key first used as a cut begins would not expire in that cut. `TestTwoStrandedUsesOfOneKeyAreTwoWrites` requires that it does. Keeping all for a deposed region is bug 59 |
+
+**Only a refusal could close it.** Say a survivor was down, and is sent a write under a key that it has. If it was down for a minute, that is a repeat, and must write nothing. If it was down for two hours, it may be the retry of a second use, and must be written.
+Its disks and its messages are the same in both, so it can be right in both only by refusing until it meets the other region. Rivals that were up could do with less: no key is used again before 77 minutes, and a survivor refuses those that are between 61 and 77. That was not built.
 
 **The tests.** Those of `internal/core/expired_key_test.go`, and `TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger` in `internal/core/shard`.
 
