@@ -5,13 +5,11 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // East takes over on disks that lack an epoch bump and some of its own writes, so a client's retry there has a lower epoch
 // and a lower seq than its first try had in West. West then returns, and the first try is filed.
 func TestARetryUnderALowerEpochIsNotMadeTwice(t *testing.T) {
-	knownissue.Expect(t, 95, "the write is in force twice")
 	c := twoSitesWithATenantEach(t)
 	old := c.disks(east)
 	c.restartWith(west, c.disks(west))

@@ -1,11 +1,13 @@
 # 95. A retry under a lower epoch is made twice
 
-Still open.
-
 **How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), East took over on old disks, under lower epochs than West had used ([bug 33](33-a-failover-asked-for-a-false-vouch.md)). Clients retried there the writes that West had acknowledged.
 West then returned, although the operator had given it up, and its writes went to the ledger. Twelve items stayed open though their retries were in force. One more write was repeated under its key, and was made a second time.
 
-**Cause.** The ledger tells a retry from an older use of the same key by epoch and `seq` (`precedesFork` in `shard/namesakes.go`). East's disks lacked some of its own writes, so a retry could have both a lower epoch than the item
-and a `seq` from before the item's branch began. It then passes for an older use. The item stays open, and the next repeat is taken for its first retry.
+**Cause.** The ledger told a retry from an older use of the same key by epoch and `seq` (`precedesFork` in `shard/namesakes.go`). East's disks lacked some of its own writes, so a retry could have both a lower epoch than the item
+and a `seq` from before the item's branch began. It then passed for an older use. The item stayed open, and the next repeat was taken for its first retry.
 
-**Test.** `TestARetryUnderALowerEpochIsNotMadeTwice`, in `internal/core`, is expected to fail.
+**Fix.** A write of a later term than the item's is never an older use, whatever its epoch and `seq`. The log has the term of every offset.
+
+**Test.** `TestARetryUnderALowerEpochIsNotMadeTwice`, in `internal/core`.
+
+**Cost.** None.

@@ -187,7 +187,7 @@ var mutants = []mutant{
 	},
 	{
 		"take an older use of a key for a retry",
-		[]edit{{"shard/namesakes.go", "return s.precedesFork(r, item) || ", "return "}},
+		[]edit{{"shard/namesakes.go", "return s.precedesFork(r, item, now) || ", "return "}},
 		catcher{"internal/core", "TestAnOlderUseOfAKeySupersedesNoStrandedWrite"},
 	},
 	{
@@ -1194,6 +1194,11 @@ var mutants = []mutant{
 		"finish an upgrade while a member runs the previous release",
 		[]edit{{"region/directory/level.go", "case level(m.NewestLevel) < target:", "case false:"}},
 		catcher{"internal/core/region/directory", "TestTheLevelRisesOnlyOnAnOrderAndWhenEveryMemberKnowsIt"},
+	},
+	{
+		"take a retry in a later term for an older use of its key",
+		[]edit{{"shard/namesakes.go", " && uint64(now.logs().Position(r.origin, r.offset).Term) <= w.Term", ""}},
+		catcher{"internal/core", "TestARetryUnderALowerEpochIsNotMadeTwice"},
 	},
 	{
 		"take two creations with one home for one tenant",

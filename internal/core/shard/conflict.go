@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -40,12 +41,16 @@ type present interface {
 	// findIdempotencyRecord returns the idempotency record of a tenant's idempotency key, or nil.
 	findIdempotencyRecord(tenant, key string) *idempotencyRecord
 	storedRow(tenant string) *row
+	logs() *ownership.ShardState
 	// defaultQuota is the most bytes that a tenant with no quota of its own may hold, or zero for no limit.
 	defaultQuota() uint64
 }
 
 // storedRow returns a tenant's row as this batch will store it.
 func (c *change) storedRow(tenant string) *row { return c.current(tenant) }
+
+func (c *change) logs() *ownership.ShardState  { return c.shardState }
+func (r *reading) logs() *ownership.ShardState { return r.view.ShardState }
 
 func (c *change) defaultQuota() uint64  { return c.defaultMaxBytes }
 func (r *reading) defaultQuota() uint64 { return r.shard.DefaultMaxBytes }

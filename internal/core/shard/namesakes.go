@@ -145,8 +145,10 @@ func (s *source) namesakesOf(tenant, key string) (items []*shardpb.Item) {
 }
 
 // precedesFork reports whether a write that is in force was already so when an item was written.
-func (s *source) precedesFork(r *idempotencyRecord, item *shardpb.Item) bool {
-	return r.epoch <= item.Write.Epoch && r.seq <= findFork(s.watchOf(item.Write.Tenant), item).GetAfterSeq()
+// A takeover on old disks may use epochs and seqs again, so it takes the term to tell that a write came after one.
+func (s *source) precedesFork(r *idempotencyRecord, item *shardpb.Item, now present) bool {
+	w := item.Write
+	return r.epoch <= w.Epoch && r.seq <= findFork(s.watchOf(w.Tenant), item).GetAfterSeq() && uint64(now.logs().Position(r.origin, r.offset).Term) <= w.Term
 }
 
 // judgeRetry says whether an item has since been made again, or something else has taken its idempotency
@@ -170,9 +172,9 @@ func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
 		retry = cmp.Or(now.findIdempotencyRecord(w.Tenant, spareKey(key, w.Fingerprint)), parseIdempotencyRecord(s.get(s.keptRetry(w.Tenant, key, w.Fingerprint))))
 	}
 	switch {
-	case retry != nil && !s.isOtherUse(retry, item):
+	case retry != nil && !s.isOtherUse(retry, item, now):
 		return verdict{made: true, madeBy: retry.seq, replaced: retry.replaced}
-	case holder != nil && !s.isOtherUse(holder, item):
+	case holder != nil && !s.isOtherUse(holder, item, now):
 		return verdict{conflict: conflictKey}
 	default:
 		return verdict{}
@@ -181,8 +183,8 @@ func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
 
 // isOtherUse reports whether an idempotency record is of a use of an item's key that neither repeats the item nor has taken the key
 // from it: a write from before the item, or the replay of a different write of its branch.
-func (s *source) isOtherUse(r *idempotencyRecord, item *shardpb.Item) bool {
-	return s.precedesFork(r, item) || slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.seq), func(remade *shardpb.Item) bool {
+func (s *source) isOtherUse(r *idempotencyRecord, item *shardpb.Item, now present) bool {
+	return s.precedesFork(r, item, now) || slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.seq), func(remade *shardpb.Item) bool {
 		return remade.State == replayed && s.different(remade, item) &&
 			(r.fingerprint == item.Write.Fingerprint || writtenBefore(s.original(remade), s.original(item)))
 	})
@@ -199,7 +201,7 @@ func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, fi
 		if item.Write.Fingerprint != fingerprint || item.State != open && item.State != discarded {
 			return false
 		}
-		return item.State == open && c.precedesFork(first, item) || slices.ContainsFunc(namesakes, func(older *shardpb.Item) bool {
+		return item.State == open && c.precedesFork(first, item, c) || slices.ContainsFunc(namesakes, func(older *shardpb.Item) bool {
 			return older.State == replayed && older.RemadeBy == first.seq && writtenBefore(c.original(older), c.original(item)) && c.different(older, item)
 		})
 	})
