@@ -5,12 +5,10 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // West has taken over, and abandons its log for East. Under the shard's next leader a write is repeated, and asks for both regions.
 func TestAnAbandonedLogDoesNotCountAsDelivered(t *testing.T) {
-	knownissue.Expect(t, 102, "acknowledged as being in both regions")
 	c := newCluster(t, func(config *core.Config) {
 		config.Shards, config.LogRetention, config.LogBudgetBytes = 1, 2*time.Second, 1000
 	})
@@ -29,4 +27,9 @@ func TestAnAbandonedLogDoesNotCountAsDelivered(t *testing.T) {
 	if c.do(west, repeat).GetError() == nil {
 		t.Fatal("a write was acknowledged as being in both regions, though East has been dead since before it")
 	}
+
+	c.bringBack(east)
+	c.must(west, repeat)
+	equal(c, "West's backlog", c.status(west).Link.BacklogEvents, 0)
+	c.converge()
 }

@@ -1211,6 +1211,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged"},
 	},
 	{
+		"count an abandoned log as delivered",
+		[]edit{{"shard/retention.go", "proto.Uint64(knownDelivered(state))", "proto.Uint64(a.Outbox.End)"}},
+		catcher{"internal/core", "TestAnAbandonedLogDoesNotCountAsDelivered"},
+	},
+	{
 		"use a feature level before every member has recorded it",
 		[]edit{{"region/directory/level.go", "max(l.inUse, lowest(members, (*member).GetRecordedLevel))", "l.required"}},
 		catcher{"internal/core/region/directory", "TestALevelIsNotUsedUntilEveryMemberHasRecordedIt"},

@@ -113,7 +113,7 @@ func (ul *undoLog) storeOldestUndo(c *change) {
 
 // Delivered tells the leader how far the other region has the outbox. Its next proposal tells the replicas.
 func (s *Shard) Delivered(offset uint64) {
-	if offset > s.ShardState().UndoFloor {
+	if offset > s.KnownDelivered() {
 		s.delivery = &shardpb.Delivery{Term: s.ShardState().Term, Offset: offset}
 	}
 }
@@ -122,7 +122,7 @@ func (s *Shard) Delivered(offset uint64) {
 // the entry, and be vouched for, only this record shows that it must give way (yieldsTo in package ownership). Nor does anything else show
 // that a move on a returning disk was done (lost_decisions.go).
 func (s *Shard) RecordDelivery(term ownership.Term, offset uint64, done func(recorded bool)) {
-	recorded := func() bool { return s.ShardState().Term == uint64(term) && s.ShardState().UndoFloor >= offset }
+	recorded := func() bool { return s.ShardState().Term == uint64(term) && s.KnownDelivered() >= offset }
 	if recorded() {
 		done(true)
 		return

@@ -77,11 +77,24 @@ func newBatch(a *ownership.ShardState, keys sendersKeys, first uint64, entries [
 // deliver raises the undo floor to what the other region has: no fork offset can fall below that. The state
 // is not stored for this alone, since it happens a hundred times a second.
 func (ul *undoLog) deliver(c *change, term, offset uint64) {
-	if a := c.shardState; term == a.Term && a.Readable() && offset > a.UndoFloor {
+	if a := c.shardState; term == a.Term && a.Readable() && offset > knownDelivered(c.state) && offset >= a.UndoFloor {
 		ul.raiseUndoFloor(c, offset)
-		c.state.OwedBytes = 0
+		c.restated = c.restated || c.state.DeliveredBeforeAbandoning != nil
+		c.state.OwedBytes, c.state.DeliveredBeforeAbandoning = 0, nil
 	}
 }
+
+// knownDelivered returns how far the replicas know that the other region has the outbox. That is the undo floor,
+// unless a survivor has raised the floor to abandon entries that it never sent.
+func knownDelivered(state *shardpb.State) uint64 {
+	if state.DeliveredBeforeAbandoning != nil {
+		return *state.DeliveredBeforeAbandoning
+	}
+	return state.ShardState.UndoFloor
+}
+
+// KnownDelivered returns how far the replicas know that the other region has the outbox.
+func (s *Shard) KnownDelivered() uint64 { return knownDelivered(s.state) }
 
 // unneeded returns the offset through which the outbox is needed neither to send nor to undo.
 func (ul *undoLog) unneeded(c *change) uint64 {

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -41,6 +43,7 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 	}
 	if t.OwedBytes > 0 && state.OwedBytes > t.BudgetBytes && a.ForkOpen() {
 		// Only a deposed region is left to be re-seeded. For any other, writes are refused once the disk fills.
+		state.DeliveredBeforeAbandoning = proto.Uint64(knownDelivered(state))
 		ap.undos.raiseUndoFloor(c, a.Outbox.End)
 		ap.undos.dropUndos(c)
 		ap.logs.trim(c, c.here, a.Outbox.End)

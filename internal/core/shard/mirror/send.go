@@ -56,7 +56,7 @@ type flight struct {
 func (s *stream) resetSender() {
 	waiters := s.waiters
 	s.counted.forget()
-	s.sender = sender{delivered: s.shard.ShardState().UndoFloor, attempt: s.attempt + 1, fetching: s.fetching}
+	s.sender = sender{delivered: s.shard.KnownDelivered(), attempt: s.attempt + 1, fetching: s.fetching}
 	for _, w := range waiters {
 		w.done(false)
 	}

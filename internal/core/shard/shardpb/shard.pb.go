@@ -3727,6 +3727,8 @@ type State struct {
 	SecondBank bool `protobuf:"varint,15,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
 	// What the outbox has grown by since the other region last took anything.
 	OwedBytes uint64 `protobuf:"varint,20,opt,name=owed_bytes,json=owedBytes,proto3" json:"owed_bytes,omitempty"`
+	// How far the other region had the outbox when the rest was abandoned. It is set until that region has reached the undo floor.
+	DeliveredBeforeAbandoning *uint64 `protobuf:"varint,290,opt,name=delivered_before_abandoning,json=deliveredBeforeAbandoning,proto3,oneof" json:"delivered_before_abandoning,omitempty"`
 	// The undo floor at the last tick.
 	UndosDropped uint64 `protobuf:"varint,25,opt,name=undos_dropped,json=undosDropped,proto3" json:"undos_dropped,omitempty"`
 	// No undo refers to this entry of the outbox, or an earlier one.
@@ -4040,6 +4042,13 @@ func (x *State) GetSecondBank() bool {
 func (x *State) GetOwedBytes() uint64 {
 	if x != nil {
 		return x.OwedBytes
+	}
+	return 0
+}
+
+func (x *State) GetDeliveredBeforeAbandoning() uint64 {
+	if x != nil && x.DeliveredBeforeAbandoning != nil {
+		return *x.DeliveredBeforeAbandoning
 	}
 	return 0
 }
@@ -5210,7 +5219,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\x95\x11\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xfb\x11\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -5261,7 +5270,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vsecond_bank\x18\x0f \x01(\bR\n" +
 	"secondBank\x12\x1d\n" +
 	"\n" +
-	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12#\n" +
+	"owed_bytes\x18\x14 \x01(\x04R\towedBytes\x12D\n" +
+	"\x1bdelivered_before_abandoning\x18\xa2\x02 \x01(\x04H\x02R\x19deliveredBeforeAbandoning\x88\x01\x01\x12#\n" +
 	"\rundos_dropped\x18\x19 \x01(\x04R\fundosDropped\x12\"\n" +
 	"\funreferenced\x18\x16 \x01(\x04R\funreferenced\x12\x1f\n" +
 	"\vnoted_floor\x18\x17 \x01(\x04R\n" +
@@ -5279,7 +5289,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"dictionary\x12+\n" +
 	"\x11sent_dictionaries\x18\x1f \x03(\aR\x10sentDictionariesB\x14\n" +
 	"\x12_review_watches_atB\r\n" +
-	"\v_match_from\"\\\n" +
+	"\v_match_fromB\x1e\n" +
+	"\x1c_delivered_before_abandoning\"\\\n" +
 	"\x06Replay\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +

@@ -1461,6 +1461,10 @@ func (m *State) CloneVT() *State {
 			r.Loss = proto.Clone(rhs).(*homeportv1.LossWindow)
 		}
 	}
+	if rhs := m.DeliveredBeforeAbandoning; rhs != nil {
+		tmpVal := *rhs
+		r.DeliveredBeforeAbandoning = &tmpVal
+	}
 	if rhs := m.LostEntries; rhs != nil {
 		tmpContainer := make([]*LostEntries, len(rhs))
 		for k, v := range rhs {
@@ -5292,6 +5296,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeliveredBeforeAbandoning != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.DeliveredBeforeAbandoning))
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ItemsSetAside {
 		i--
 		if m.ItemsSetAside {
@@ -8172,6 +8183,9 @@ func (m *State) SizeVT() (n int) {
 	}
 	if m.ItemsSetAside {
 		n += 3
+	}
+	if m.DeliveredBeforeAbandoning != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.DeliveredBeforeAbandoning))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17595,6 +17609,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ItemsSetAside = bool(v != 0)
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveredBeforeAbandoning", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeliveredBeforeAbandoning = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28269,6 +28303,26 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ItemsSetAside = bool(v != 0)
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveredBeforeAbandoning", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DeliveredBeforeAbandoning = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
