@@ -28,8 +28,9 @@ A run that is found only after the switch is stored for the other region to fetc
 | A ledger that lacked an item called itself `complete`, and said that the item did not exist. It is now incomplete, and a decision on the item is `unavailable` | `TestAnItemThatAReseedWentWithoutArrivesOnceItIsFound`, `TestAnItemThatAReseedWentWithoutIsNotSaidToBeUnknown` |
 | A note with a decision in it crossed in another re-seed, whose receiver filled the item in and dropped the note. A discarded item was open again | `TestAReseedThatFillsInAnItemKeepsWhatWasDecidedAboutIt` |
 | Before a damaged shard gives way, it checks that it has found its unsent entries. The old bank's runs could pass for those | `TestTheRunsOfAKeptBankDoNotPassForUnsentWrites` |
+| The checks of other items took an item that was lacking for one that never existed. Without a tenant's stranded creation, its writes were shown to another tenant of that name, and replayed into it, and the name was created again under a lower epoch. A rescued item was filed twice, and a retry was forgotten, so that the write was made twice. A lacking item now counts as [set aside](60-damage-to-one-thing-stopped-a-shard.md), and a scan of the ledger also meets the notes that it passes | `shard/missing_items_test.go` |
 
 A shard that has lost its state on all three replicas does not know that it kept a bank, and `endReplay` deletes that without another search.
 
 **What it cost.** A shard whose re-seed lacked something takes up to twice its room on the disk, with an alarm, until the value is found or the record is written again. For an item that no replica will ever have,
-that lasts until the shard's next re-seed. The ledger is not called complete while it lacks an item. Documents that are deleted meanwhile stay in the old bank. The state has a new field and the bank a new table.
+that lasts until the shard's next re-seed. The ledger is not called complete while it lacks an item, and a replay that depends on it is refused. If it may be a tenant's creation, only an admin can list that tenant's items. Documents that are deleted meanwhile stay in the old bank. The state has a new field and the bank a new table.

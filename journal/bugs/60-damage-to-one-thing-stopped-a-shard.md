@@ -25,6 +25,10 @@ Missing is not always a harmless answer. With a tenant's stranded creation set a
 and the name could be created again under a lower epoch. A rescued item was also filed a second time by a rejoin. So a decision whose checks meet such an item is now refused, and the other two go by the item's note.
 An admin's discard checks nothing, and still works. `shard/lostitems_test.go` has all three.
 
+There were three more (`shard/missing_items_test.go`). The matching after a takeover closed a write as superseded, though only the missing item could show that its key had been used by another write: it now leaves that open.
+A second disk's copy of a rescued request was filed beside the missing one, and could be made twice: it is still filed, since it may be the last copy, but its replay is refused.
+And a discard that a takeover had stranded was forgotten: the note now keeps it.
+
 **Footers.** Each segment that has blocks of the index ends with a description of their pages, and the last that a change writes also lists the segments and the pages that are in force (`segments/footer.go`). A start that has no manifest
 puts the exact version together from those, and writes both manifests again. So the shard needs no re-seed, and a returning disk gives the ledger its outbox.
 We did not search the files for blocks instead. That needs no new format, but it cannot tell a page that was dropped from one in force, so deleted keys would come back.

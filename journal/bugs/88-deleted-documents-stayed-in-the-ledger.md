@@ -8,6 +8,10 @@
 The owner waits until the tenant has no open item, since one may refer to a closed item's documents, and until both regions have the decisions, since a takeover could otherwise open an item again.
 The entry cannot be undone, so both regions carry it out even if it is stranded.
 
+An item that was [set aside](60-damage-to-one-thing-stopped-a-shard.md) at that moment, or that [a re-seed had gone without](17-a-reseed-deleted-what-its-snapshot-lacked.md), at first came back whole and stayed so, in one region or in both.
+Its note now says that it was emptied, and an item that comes back begins the wait again (`TestAnItemThatWasMissingWhenItsTimeCameIsEmptiedInBothRegions`). It is still sought by the checksum that it had while whole,
+so the other region's emptied copy does not end its alarm.
+
 **The test.** `TestClosedItemsGiveUpTheirDocumentsOnceNothingCanNeedThem`, in `internal/core/shard`.
 
 **What it cost.** A discarded write can be read for only a day after the last decision, unless the ledger was exported. A shard ticks for that day even if it is idle, and then reads its ledger once.

@@ -18,6 +18,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core/storage/segments", "TestUnreadableFilesCostOnlyTheirOwnSpaceAndOnlyWhileTheyLast"},
 	},
 	{
+		"repair: take an item that a re-seed went without for one that never existed",
+		[]edit{{"shard/lacking.go", `c.state.ItemsSetAside = c.lacksItems("")`, ""}},
+		catcher{"internal/core/shard", "TestAnothersTenantHasNoPartInAWriteWhoseCreationAReseedWentWithout"},
+	},
+	{
 		"repair: replay a write whose creation is set aside",
 		[]edit{{"shard/lostitems.go", "s.metHidden = s.metHidden || hidden", ""}},
 		catcher{"internal/core/shard", "TestNoWriteEntersAnothersTenantWhileItsCreationIsSetAside"},

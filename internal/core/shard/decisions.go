@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -16,10 +17,17 @@ import (
 // noteStrandedDiscards marks the items that a stranded entry discarded. Both regions do, so whichever owns the tenant can close them.
 func (l *ledger) noteStrandedDiscards(c *change, e *shardpb.Entry) {
 	for _, r := range e.Resolutions {
-		if item := (&shardpb.Item{}); r.State == discarded && c.load(c.item(r.Item), item) && item.StrandedDiscardBy == nil {
-			item.StrandedDiscardBy = &r.Actor
-			c.set(c.item(r.Item), codec.Encode(item))
+		if r.State == discarded {
+			l.noteStrandedDiscard(c, r.Item, r.Actor)
 		}
+	}
+}
+
+func (l *ledger) noteStrandedDiscard(c *change, name []byte, actor string) {
+	l.editNote(c, name, func(note *shardpb.Lacking) { note.StrandedDiscardBy = cmp.Or(note.StrandedDiscardBy, &actor) })
+	if item := (&shardpb.Item{}); c.load(c.item(name), item) && item.StrandedDiscardBy == nil {
+		item.StrandedDiscardBy = &actor
+		c.set(c.item(name), codec.Encode(item))
 	}
 }
 

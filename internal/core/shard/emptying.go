@@ -73,13 +73,29 @@ func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
 // empty cannot be undone, so an entry has this effect in both regions even if it is stranded.
 func (l *ledger) empty(c *change, e *shardpb.Entry) {
 	for _, name := range e.Emptied {
-		if item := (&shardpb.Item{}); c.load(c.item(name), item) && item.State != open && !item.Emptied {
-			if len(item.Write.Ops) == 0 {
-				c.delete(c.itemPart(name, partOps))
-				c.delete(c.itemPart(name, partUndo))
-			}
-			item.Write.Ops, item.Write.Undo, item.Emptied = nil, nil, true
-			c.set(c.item(name), codec.Encode(item))
+		l.emptyItem(c, name)
+	}
+}
+
+func (l *ledger) emptyItem(c *change, name []byte) {
+	item := &shardpb.Item{}
+	switch {
+	case l.editNote(c, name, func(note *shardpb.Lacking) { note.Emptied = true }):
+		c.deleteParts(name)
+	case c.load(c.item(name), item) && item.State != open && !item.Emptied:
+		if len(item.Write.Ops) == 0 {
+			c.deleteParts(name)
+		}
+		item.Write.Ops, item.Write.Undo, item.Emptied = nil, nil, true
+		c.set(c.item(name), codec.Encode(item))
+	}
+}
+
+// deleteParts also ends the search for any that a re-seed went without.
+func (c *change) deleteParts(name []byte) {
+	for _, part := range []itemPart{partOps, partUndo} {
+		if c.delete(c.itemPart(name, part)); c.state.MayHaveStandIns {
+			c.delete(c.noteOf(c.itemPart(name, part)))
 		}
 	}
 }

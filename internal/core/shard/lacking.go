@@ -16,6 +16,9 @@ import (
 // lackingKey returns the portable key of the note for a portable key.
 func lackingKey(portable []byte) []byte { return append([]byte{byte(tableLacking)}, portable...) }
 
+// noteOf is lackingKey for a key of this bank.
+func (k keys) noteOf(key []byte) []byte { return k.local(lackingKey(k.portable(key))) }
+
 func lackingNote(sum engine.Checksum) []byte {
 	return codec.Encode(&shardpb.Lacking{Size: sum.Size, Crc: sum.CRC})
 }
@@ -56,6 +59,7 @@ func (bs *banks) reviewLacking(c *change) {
 			log.Trimmed = max(log.Trimmed, offsetOf(portable))
 		}
 	}
+	c.state.ItemsSetAside = c.lacksItems("")
 }
 
 // restoreLacking stores a value in place of its note, if it is the one that was noted.
@@ -71,15 +75,32 @@ func (bs *banks) restoreLacking(c *change, portable, value []byte) {
 	if d := note.Decided; d != nil {
 		bs.ledger.enactResolution(c, d, note.UnixMs)
 	}
+	if table(portable[0]) != tableLedger {
+		return
+	}
+	if by := note.StrandedDiscardBy; by != nil {
+		bs.ledger.noteStrandedDiscard(c, portable[1:], *by)
+	}
+	if note.Emptied {
+		bs.ledger.emptyItem(c, portable[1:])
+	}
+	c.emptyLater() // The last emptying has passed it over.
 }
 
 // deferResolution keeps what has been decided about an item that the shard lacks, for when it comes.
 func (l *ledger) deferResolution(c *change, name []byte, r *shardpb.Resolution, unixMs int64) {
-	key, note := c.local(lackingKey(c.portable(c.item(name)))), &shardpb.Lacking{}
-	if c.state.MayHaveStandIns && c.load(key, note) {
-		note.Decided, note.UnixMs = r, unixMs
-		c.set(key, codec.Encode(note))
+	l.editNote(c, name, func(note *shardpb.Lacking) { note.Decided, note.UnixMs = r, unixMs })
+}
+
+// editNote reports whether the item has a note. Whatever changes an item must do this too, or the regions will differ once it comes.
+func (l *ledger) editNote(c *change, name []byte, edit func(*shardpb.Lacking)) bool {
+	key, note := c.noteOf(c.item(name)), &shardpb.Lacking{}
+	if !c.state.MayHaveStandIns || !c.load(key, note) {
+		return false
 	}
+	edit(note)
+	c.set(key, codec.Encode(note))
+	return true
 }
 
 // lacksItems reports whether a re-seed has gone without some item of a tenant, or of any tenant for "".
@@ -88,8 +109,13 @@ func (s *source) lacksItems(tenant string) (lacks bool) {
 	if tenant != "" {
 		start, end = s.ofTenant(tableLedger, tenant)
 	}
-	s.scan(s.local(lackingKey(s.portable(start))), s.local(lackingKey(s.portable(end))), func(_, _ []byte) bool { lacks = true; return false })
+	s.scanNotes(start, end, func([]byte) bool { lacks = true; return false })
 	return lacks
+}
+
+// scanNotes visits the names of the items that have notes, between two keys of the ledger, until visit returns false.
+func (s *source) scanNotes(start, end []byte, visit func(name []byte) bool) {
+	s.check(s.from.Scan(s.noteOf(start), s.noteOf(end), func(key, _ []byte) bool { return visit(s.rest(key)[1:]) }))
 }
 
 // IsItem reports whether a lost value is an item of the ledger.

@@ -206,7 +206,10 @@ func (l *ledger) noteIfDecided(c *change, f *filing, item *shardpb.Item) {
 	if c.authority(item.Write.Tenant).owner != c.here {
 		return
 	}
-	if v := c.judgeRetry(item, c); v.made {
+	c.metHidden = false
+	if v := c.judgeRetry(item, c); v.made && c.metHidden {
+		return // The item that is missing may show that this was another write.
+	} else if v.made {
 		f.decided = append(f.decided, v.superseding(nameOf(item), ""))
 	} else if original := c.discardedOriginal(item); original != nil {
 		f.decided = append(f.decided, &shardpb.Resolution{Item: nameOf(item), State: discarded, Actor: original.ResolvedBy})

@@ -54,15 +54,22 @@ func (r *reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope)
 	if !r.view.mayList(q.State) {
 		end = start
 	}
-	var list *pb.ListStrandedResponse
-	r.atOneMoment(func() { list = r.pageOfLedger(q, scope, start, end) }) // a verdict rests on several keys
-	return &pb.Response{Body: &pb.Response_ListStranded{ListStranded: list}}
+	var response *pb.Response
+	r.atOneMoment(func() { // a verdict rests on several keys
+		if scope != nil && r.lacksCreation(q.Tenant) {
+			response = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "damage has destroyed what says whose stranded writes these are; "+
+				"try again once the alarm has ended, or have an admin list them").Response()
+		} else {
+			response = &pb.Response{Body: &pb.Response_ListStranded{ListStranded: r.pageOfLedger(q, scope, start, end)}}
+		}
+	})
+	return response
 }
 
 // pageOfLedger ends a page when it is full or has been enough work, even if it is still empty. It takes
 // an item larger than a page only as its first.
 // describeListed shows an item even if a record that it writes is lost, since the item may be all that can bring that back.
-func (r *reading) describeListed(name []byte, item *shardpb.Item) *pb.StrandedWrite {
+func (r *reading) describeListed(name []byte, item *shardpb.Item, lacksItems bool) *pb.StrandedWrite {
 	var metLost bool
 	store := r.from
 	r.from = storage.Omitting{Reader: store, Omits: func(d *engine.Damage) bool {
@@ -71,7 +78,11 @@ func (r *reading) describeListed(name []byte, item *shardpb.Item) *pb.StrandedWr
 		metLost = metLost || omits
 		return omits
 	}}
+	r.judgingListed, r.metHidden = lacksItems, false
 	described := r.describeItem(name, item, r)
+	if r.judgingListed = false; r.metHidden { // so its replay would be refused
+		described.Conflict, described.ConflictKey = conflictUnknown, ""
+	}
 	r.describeOps(described, item)
 	if r.from = store; metLost {
 		described.CurrentOmitted = true
@@ -86,7 +97,8 @@ func (r *reading) describeListed(name []byte, item *shardpb.Item) *pb.StrandedWr
 }
 
 func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope, start, end []byte) *pb.ListStrandedResponse {
-	complete := r.view.leading && r.view.LedgerComplete() && !r.lacksItems(q.Tenant)
+	lacksItems := r.lacksItems(q.Tenant)
+	complete := r.view.leading && r.view.LedgerComplete() && !lacksItems
 	list, room, work := &pb.ListStrandedResponse{Complete: complete}, newPage(q.Limit), page{itemsScannedPerPage, bytesReadPerPage}
 	foreign := r.foreignItems(scope, q.Tenant, r.storedRow(q.Tenant))
 	r.scan(start, end, func(key, value []byte) bool {
@@ -94,7 +106,7 @@ func (r *reading) pageOfLedger(q *pb.ListStrandedRequest, scope *pb.TenantScope,
 			list.Next = idSpelling.EncodeToString(r.rest(key))
 		} else if item := r.itemAskedFor(q, value); item != nil && !foreign(item) {
 			fetched := r.fetched
-			described := r.describeListed(r.rest(key), item)
+			described := r.describeListed(r.rest(key), item, lacksItems)
 			work.bytes -= r.fetched - fetched
 			if size := described.SizeVT() + limits.DecodedItemBytes*len(described.Ops); len(list.Items) > 0 && size > room.bytes {
 				list.Next = described.Id

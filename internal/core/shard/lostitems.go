@@ -16,6 +16,9 @@ import (
 // It is given a note, as if a re-seed had gone without it (lacking.go). Commands then take it for missing on every replica, whether or
 // not that can read it, and the note keeps what is decided about it. The item itself is not touched: a replica that was down
 // may have the last sound copy. Once the leader finds that, the note goes, and the decision takes effect.
+//
+// Missing is not always a harmless answer, whichever way the item got its note. So get and scan record that they have met one, and
+// whatever would replay or close another item on that answer refuses, or leaves the item open.
 
 // LostItems names the items of the ledger that are written off. It runs on the loop.
 func (s *Shard) LostItems() (items []*shardpb.LostValue) {
@@ -54,9 +57,11 @@ func (l *ledger) setAside(c *change, items []*shardpb.LostValue) {
 	}
 }
 
-// hides reports whether a key is that of an item which is set aside. Only commands are kept from those.
+func (s *source) mayHide() bool { return s.judgingListed || s.applying.GetItemsSetAside() }
+
+// hides reports whether a key is that of an item which has a note.
 func (s *source) hides(key []byte) bool {
-	hidden := s.applying.GetItemsSetAside() && bytes.HasPrefix(key, s.item(nil)) && s.get(s.local(lackingKey(s.portable(key)))) != nil
+	hidden := s.mayHide() && bytes.HasPrefix(key, s.item(nil)) && s.get(s.noteOf(key)) != nil
 	s.metHidden = s.metHidden || hidden
 	return hidden
 }
@@ -64,31 +69,51 @@ func (s *source) hides(key []byte) bool {
 // errRestsOnHidden refuses a decision whose checks have met such an item. It may be the creation that makes the write another tenant's.
 func errRestsOnHidden() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that depends on another of the tenant's stranded writes, which was lost to damage; "+
-		"try again once the alarm has ended, or have an admin force or discard this one")
+		"try again once the alarm has ended, or have an admin discard this one")
 }
 
-// hiddenEpoch returns the highest epoch among a tenant's items that are set aside. Their names have it.
+// hiddenEpoch returns the highest epoch among a tenant's items that have notes. Their names have it.
 func (s *source) hiddenEpoch(tenant string) (epoch uint64) {
-	if s.applying.GetItemsSetAside() {
+	if s.mayHide() {
 		start, end := s.ofTenant(tableLedger, tenant)
-		s.scan(s.local(lackingKey(s.portable(start))), s.local(lackingKey(s.portable(end))), func(key, _ []byte) bool {
-			epoch = epochOf(s.rest(key))
+		s.scanNotes(start, end, func(name []byte) bool {
+			epoch = epochOf(name)
 			return true
 		})
 	}
 	return epoch
 }
 
-// scanUnhidden is scan for a source that may hide some items.
-func (s *source) scanUnhidden(start, end []byte, visit func(key, value []byte) bool) {
-	from := storage.Omitting{Reader: s.from, Omits: func(d *engine.Damage) bool { return s.hides(d.Key) }}
-	s.check(from.Scan(start, end, func(key, value []byte) bool { return s.hides(key) || visit(key, value) }))
+// lacksCreation reports whether one of a tenant's items that have notes may be a creation, which has no seq.
+func (s *source) lacksCreation(tenant string) (lacks bool) {
+	start, end := s.ofTenant(tableLedger, tenant)
+	s.scanNotes(start, end, func(name []byte) bool {
+		lacks = bytes.HasPrefix(name, itemPrefix(tenant, epochOf(name), 0))
+		return !lacks
+	})
+	return lacks
 }
 
-// mayRepeatHidden reports whether a write has the idempotency key of an item that is set aside.
-func (l *ledger) mayRepeatHidden(c *change, e *shardpb.Entry) bool {
+// scanUnhidden is scan for a source that may hide some items. One that a re-seed went without has no key to meet, so only its note shows that the scan has passed it.
+func (s *source) scanUnhidden(start, end []byte, visit func(key, value []byte) bool) {
+	from := storage.Omitting{Reader: s.from, Omits: func(d *engine.Damage) bool { return s.hides(d.Key) }}
+	reached := end
+	s.check(from.Scan(start, end, func(key, value []byte) bool {
+		more := s.hides(key) || visit(key, value)
+		if !more {
+			reached = bytes.Clone(key)
+		}
+		return more
+	}))
+	if bytes.HasPrefix(start, s.item(nil)) {
+		s.scanNotes(start, reached, func([]byte) bool { s.metHidden = true; return false })
+	}
+}
+
+// mayRepeatHidden reports whether a write has the idempotency key of an item that has a note.
+func (l *ledger) mayRepeatHidden(c *change, tenant, key string) bool {
 	if c.state.ItemsSetAside {
-		for _, name := range l.findNamesakes(c, hashKey(e.Tenant, e.IdempotencyKey)) {
+		for _, name := range l.findNamesakes(c, hashKey(tenant, key)) {
 			if c.hides(c.item(name)) {
 				return true
 			}

@@ -96,13 +96,15 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	}
 	w, v := item.Write, judge(item, c)
 	anothers := !v.made && !isCreation(item) && c.mayBeAnothersTenant(item, c.current(w.Tenant))
+	wasDiscarded := c.discardedOriginal(item) != nil || item.StrandedDiscardBy != nil || c.original(item).StrandedDiscardBy != nil
+	mayBeFiledTwice := !v.made && isRescued(item) && rs.ledger.mayRepeatHidden(c, w.Tenant, replayKey(item)) // see wasRescued
 	switch {
-	case c.metHidden:
+	case c.metHidden || mayBeFiledTwice:
 		return errRestsOnHidden()
 	case v.made:
 		rs.close(c, v.superseding(name, r.Actor))
 		return nil
-	case c.discardedOriginal(item) != nil || item.StrandedDiscardBy != nil || c.original(item).StrandedDiscardBy != nil:
+	case wasDiscarded:
 		return errAlready(discarded)
 	case !isCreation(item) && !c.current(w.Tenant).exists():
 		return c.errTenantUndone(item)

@@ -13,7 +13,9 @@ type source struct {
 	dictionaries *dictionaries
 	// applying is the state, if the reads are a command's (lostitems.go).
 	applying *shardpb.State
-	// metHidden says that one of them has taken an item that is set aside for missing.
+	// judgingListed has a listing's reads go by the notes of items, as a command's do.
+	judgingListed bool
+	// metHidden says that a read has taken an item that has a note for missing.
 	metHidden bool
 	err       error
 	fetched   int // bytes, by get
@@ -45,7 +47,7 @@ func (s *source) load(key []byte, m interface{ UnmarshalVTUnsafe([]byte) error }
 
 // scan visits the keys from start up to end until visit returns false. It must copy what it keeps.
 func (s *source) scan(start, end []byte, visit func(key, value []byte) bool) {
-	if s.applying.GetItemsSetAside() {
+	if s.mayHide() {
 		s.scanUnhidden(start, end, visit)
 		return
 	}

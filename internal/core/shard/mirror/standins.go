@@ -148,7 +148,7 @@ func (s *stream) mayLackItems() bool {
 
 func (s *stream) standInAlarms() (alarms []string) {
 	since := "came with a re-seed, and "
-	if s.shard.State().ItemsSetAside {
+	if state := s.shard.State(); state.ItemsSetAside && !state.OldBankKept {
 		since = ""
 	}
 	for _, record := range s.unrestored {

@@ -134,7 +134,7 @@ func (s *stream) routine(standing lease.Standing) {
 		s.tick(standing)
 	case a.Writable() && s.shard.State().MatchFrom != nil && !s.shard.AwaitsItem():
 		s.step(shard.MatchStep)
-	case s.shard.EmptyingDue():
+	case s.shard.EmptyingDue() && !s.shard.AwaitsItem():
 		s.step(shard.EmptyStep)
 	}
 }

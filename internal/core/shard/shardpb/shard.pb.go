@@ -2187,10 +2187,13 @@ type Lacking struct {
 	Size  uint32                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
 	Crc   uint32                 `protobuf:"fixed32,2,opt,name=crc,proto3" json:"crc,omitempty"`
 	// What has been decided about the item since, if anything, and when.
-	Decided       *Resolution `protobuf:"bytes,3,opt,name=decided,proto3" json:"decided,omitempty"`
-	UnixMs        int64       `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Decided *Resolution `protobuf:"bytes,3,opt,name=decided,proto3" json:"decided,omitempty"`
+	UnixMs  int64       `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// As in Item, if that has happened since.
+	StrandedDiscardBy *string `protobuf:"bytes,5,opt,name=stranded_discard_by,json=strandedDiscardBy,proto3,oneof" json:"stranded_discard_by,omitempty"`
+	Emptied           bool    `protobuf:"varint,6,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Lacking) Reset() {
@@ -2249,6 +2252,20 @@ func (x *Lacking) GetUnixMs() int64 {
 		return x.UnixMs
 	}
 	return 0
+}
+
+func (x *Lacking) GetStrandedDiscardBy() string {
+	if x != nil && x.StrandedDiscardBy != nil {
+		return *x.StrandedDiscardBy
+	}
+	return ""
+}
+
+func (x *Lacking) GetEmptied() bool {
+	if x != nil {
+		return x.Emptied
+	}
+	return false
 }
 
 // LostValue names a value by its key, as in a Seed, and its checksum.
@@ -3742,7 +3759,7 @@ type State struct {
 	PreservedLog string `protobuf:"bytes,96,opt,name=preserved_log,json=preservedLog,proto3" json:"preserved_log,omitempty"`
 	// A re-seed has brought stand-ins, or notes of values that it lacked, and some may be left.
 	MayHaveStandIns bool `protobuf:"varint,97,opt,name=may_have_stand_ins,json=mayHaveStandIns,proto3" json:"may_have_stand_ins,omitempty"`
-	// Some items of the ledger may be stored and yet count as lacking. See lostitems.go.
+	// Some items of the ledger may have notes, and so count as lacking even if they are stored. See lostitems.go.
 	ItemsSetAside bool `protobuf:"varint,260,opt,name=items_set_aside,json=itemsSetAside,proto3" json:"items_set_aside,omitempty"`
 	// The spare bank still has the keys that the last re-seed replaced. See staging.go.
 	OldBankKept bool `protobuf:"varint,117,opt,name=old_bank_kept,json=oldBankKept,proto3" json:"old_bank_kept,omitempty"`
@@ -5076,12 +5093,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fnone_left_of\x18\x03 \x01(\x06R\n" +
 	"noneLeftOf\";\n" +
 	"\bSetAside\x12/\n" +
-	"\x05items\x18\x01 \x03(\v2\x19.homeport.shard.LostValueR\x05items\"~\n" +
+	"\x05items\x18\x01 \x03(\v2\x19.homeport.shard.LostValueR\x05items\"\xe5\x01\n" +
 	"\aLacking\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x10\n" +
 	"\x03crc\x18\x02 \x01(\aR\x03crc\x124\n" +
 	"\adecided\x18\x03 \x01(\v2\x1a.homeport.shard.ResolutionR\adecided\x12\x17\n" +
-	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\"C\n" +
+	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x123\n" +
+	"\x13stranded_discard_by\x18\x05 \x01(\tH\x00R\x11strandedDiscardBy\x88\x01\x01\x12\x18\n" +
+	"\aemptied\x18\x06 \x01(\bR\aemptiedB\x16\n" +
+	"\x14_stranded_discard_by\"C\n" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
@@ -5578,6 +5598,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_BumpedIncarnation)(nil),
 		(*Command_NoteDelivery)(nil),
 	}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[20].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[22].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[35].OneofWrappers = []any{}
