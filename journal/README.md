@@ -267,6 +267,8 @@ what that cost and which test shows it.
 - [105. A follower took more than it could save, and stopped](bugs/105-a-follower-took-more-than-it-could-save.md)
 - [98. A replaced process could be left running](bugs/98-a-replaced-process-was-left-running.md)
 - [99. A gateway showed its counts of bytes to a revoked token](bugs/99-a-gateway-showed-its-counters-to-a-revoked-token.md)
+- [105. A follower takes more than it can save, and stops](bugs/105-a-follower-took-more-than-it-could-save.md)
+- [103. Replicas that had lost adjacent pages were not merged](bugs/103-replicas-that-lost-adjacent-pages-were-not-merged.md)
 
 ## Old words and new
 

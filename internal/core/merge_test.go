@@ -127,3 +127,21 @@ func TestAMergedShardCanUndoItsWrites(t *testing.T) {
 		t.Fatal("the shard was re-seeded")
 	}
 }
+
+// Two replicas have lost neighbouring pages, of the records or of the outbox, and the third has nothing.
+func TestReplicasMergeIndexesThatAreDamagedInAdjacentPages(t *testing.T) {
+	for _, lost := range [][2]int{{0, smallWrites - 1}, {700, 640}, {300, 250}} {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			c := stocked(t)
+			c.cut()
+			c.putSmall(0, smallWrites)
+			c.checkpoint()
+			c.kill(east)
+			c.spoilText(c.nodes[east][0], smallDocument(lost[0]))
+			c.spoilText(c.nodes[east][1], smallDocument(lost[1]))
+			c.spoilShardZero(c.nodes[east][2], func(_ string, data []byte) { clear(data) })
+			c.start(east)
+			c.wantMerged(smallWrites)
+		})
+	}
+}

@@ -79,6 +79,17 @@ func Splice(id replica.GroupID, previous, key, value []byte) []byte {
 	return spliced
 }
 
+// Adjoins is replica.Config.Adjoins. Replicas have the same keys but for their runs, and the same last run in each series. So only
+// a run can show that its replica had a key which the other had not, and then only if the point lies within its series.
+func Adjoins(id replica.GroupID, previous, from, key, value []byte) bool {
+	k := keys{prefix: id.Prefix()}
+	if len(key) <= len(k.prefix) || !isRun(k.portable(key)) {
+		return true
+	}
+	in := key[:len(k.prefix)+1]
+	return bytes.Compare(from, in) <= 0 || bytes.HasPrefix(previous, in) && parseRun(offsetOf(key), value).holds(offsetOf(previous)+1)
+}
+
 // runs visits a series' runs from the one that would hold an offset, until visit returns false.
 func (s *source) runs(in series, offset uint64, visit func(run) bool) {
 	s.scan(in.key(offset), in.key(math.MaxUint64), func(key, value []byte) bool {

@@ -52,6 +52,8 @@ type Config struct {
 	Recall func(id GroupID, keys storage.Reader, key []byte, size int) iter.Seq[[]byte]
 	// Splice, if set, returns a shard's value without what another replica has put under the key before it, which may be nil. See merge.go.
 	Splice func(id GroupID, previous, key, value []byte) []byte
+	// Adjoins, if set, reports whether a replica's first key from some point on may follow another's last key before that point.
+	Adjoins func(id GroupID, previous, from, key, value []byte) bool
 	// Rebuild, if set, makes a shard's damaged values whole from their remains, its other keys and the proposals in its log.
 	// It returns nil for each that it cannot. See rebuild.go.
 	Rebuild func(id GroupID, keys storage.Reader, damage []*engine.Damage, proposals iter.Seq[[]byte]) [][]byte

@@ -36,6 +36,8 @@ type merge struct {
 	// last is the last key that was copied, and failed counts the donors that could read nothing after it.
 	last   []byte
 	failed int
+	// clearUntil is the furthest point before which some donor is known to have no more keys, and skippedTo is set once they go on from there.
+	clearUntil, skippedTo []byte
 	// switched says that the last key came from another donor.
 	switched bool
 	done     bool
@@ -134,7 +136,9 @@ func (m *merge) next(err error) {
 		g.whenIdle(m.install)
 	default:
 		request := &replicapb.PieceRequest{Start: g.id.Prefix(), End: g.id.prefixEnd()}
-		if m.last != nil {
+		if m.skippedTo != nil {
+			request.Start = m.skippedTo
+		} else if m.last != nil {
 			request.Start = after(m.last)
 		}
 		g.repairer.askForPiece(m.donors[0], request, func(reply *replicapb.RepairReply) {
@@ -154,7 +158,10 @@ var errLostEverywhere = errors.New("some keys cannot be read in any checkpoint a
 
 // take replicas a piece, and turns to the next donor if that ends at damage. It blocks.
 //
-// A donor always takes over right after the last key that was copied. So each key is either copied, or is known not to exist.
+// A donor takes over right after the last key that was copied. So each key is either copied, or is known not to exist.
+//
+// Say one replica has lost a page, and another the next. The second gives the first page's last key, and then neither can read on: the point
+// just after that key still lies in the first page. But the second has seen that page end, so they go on from the start of the next.
 func (m *merge) take(reply *replicapb.RepairReply) error {
 	g, piece := m.group, reply.GetPiece()
 	if piece == nil || !sameState(m.applied, reply.Saved) {
@@ -162,16 +169,25 @@ func (m *merge) take(reply *replicapb.RepairReply) error {
 	}
 	for d := (decoder{rest: piece.Pairs}); len(d.rest) > 0; {
 		key, value := d.bytes(), d.bytes()
+		if adjoins := g.host.config.Adjoins; m.skippedTo != nil && adjoins != nil && g.id != DirectoryGroup && !adjoins(g.id, m.last, m.skippedTo, key, value) {
+			return errLostEverywhere
+		}
 		if splice := g.host.config.Splice; m.switched && splice != nil && g.id != DirectoryGroup {
 			value = splice(g.id, m.last, key, value)
 		}
 		m.builder.Set(key, value)
-		m.last, m.failed, m.switched = key, 0, false
+		m.last, m.failed, m.switched, m.clearUntil, m.skippedTo = key, 0, false, nil, nil
 	}
 	switch {
 	case len(piece.HoleStart) > 0:
+		if bytes.Compare(piece.PageStart, piece.HoleStart) > 0 && bytes.Compare(piece.PageStart, m.clearUntil) > 0 {
+			m.clearUntil = bytes.Clone(piece.PageStart)
+		}
 		if m.failed++; m.failed == len(m.donors) {
-			return errLostEverywhere
+			if m.clearUntil == nil {
+				return errLostEverywhere
+			}
+			m.failed, m.skippedTo, m.clearUntil = 0, m.clearUntil, nil
 		}
 		m.donors, m.switched = append(m.donors[1:], m.donors[0]), true
 	case len(piece.Next) == 0:

@@ -455,7 +455,7 @@ func readPiece(from segments.Reader, request *replicapb.PieceRequest, last []byt
 	default:
 		piece.HoleStart, piece.Next = unread, request.End
 	}
-	if bytes.Compare(piece.HoleStart, request.End) >= 0 {
+	if piece.PageStart = d.PageStart; bytes.Compare(piece.HoleStart, request.End) >= 0 {
 		piece.HoleStart, piece.Next = nil, nil // only the overrun has met it
 	}
 	return piece, nil

@@ -35,6 +35,8 @@ type Damage struct {
 	Checksum Checksum
 	// PageEnd is the key from which an iterator can go on past damage to the index. It is nil if none can.
 	PageEnd []byte
+	// PageStart is where the page begins that an iterator could not read, if that is known.
+	PageStart []byte
 	// Remains are the bytes that failed the checksum, if the disk returned any. Space.Damage leaves them out.
 	Remains []byte
 	File    string

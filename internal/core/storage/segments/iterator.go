@@ -49,7 +49,7 @@ func (it *Iterator) open(page int) bool {
 		it.base = it.load(it.version.pages[page].base, &it.baseBuffer)
 		it.delta = it.load(it.version.pages[page].delta, &it.deltaBuffer)
 		if d, ok := errors.AsType[*engine.Damage](it.err); ok {
-			d.PageEnd = it.version.span(page).End
+			d.PageStart, d.PageEnd = it.version.span(page).Start, it.version.span(page).End
 		}
 	}
 	return it.err == nil

@@ -2114,7 +2114,9 @@ type Piece struct {
 	// Where to go on, unless that was all.
 	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// If set, the keys from here up to next cannot be read.
-	HoleStart     []byte `protobuf:"bytes,3,opt,name=hole_start,json=holeStart,proto3" json:"hole_start,omitempty"`
+	HoleStart []byte `protobuf:"bytes,3,opt,name=hole_start,json=holeStart,proto3" json:"hole_start,omitempty"`
+	// If set, the hole is a page of the index that begins here, and the replica has no key between the pairs and this.
+	PageStart     []byte `protobuf:"bytes,4,opt,name=page_start,json=pageStart,proto3" json:"page_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2166,6 +2168,13 @@ func (x *Piece) GetNext() []byte {
 func (x *Piece) GetHoleStart() []byte {
 	if x != nil {
 		return x.HoleStart
+	}
+	return nil
+}
+
+func (x *Piece) GetPageStart() []byte {
+	if x != nil {
+		return x.PageStart
 	}
 	return nil
 }
@@ -2919,12 +2928,14 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\fPieceRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
-	"\aoverrun\x18\x03 \x01(\bR\aoverrun\"P\n" +
+	"\aoverrun\x18\x03 \x01(\bR\aoverrun\"o\n" +
 	"\x05Piece\x12\x14\n" +
 	"\x05pairs\x18\x01 \x01(\fR\x05pairs\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x1d\n" +
 	"\n" +
-	"hole_start\x18\x03 \x01(\fR\tholeStart\"8\n" +
+	"hole_start\x18\x03 \x01(\fR\tholeStart\x12\x1d\n" +
+	"\n" +
+	"page_start\x18\x04 \x01(\fR\tpageStart\"8\n" +
 	"\n" +
 	"ProposalID\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x14\n" +

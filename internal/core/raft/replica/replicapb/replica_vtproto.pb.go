@@ -699,6 +699,11 @@ func (m *Piece) CloneVT() *Piece {
 		copy(tmpBytes, rhs)
 		r.HoleStart = tmpBytes
 	}
+	if rhs := m.PageStart; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PageStart = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2845,6 +2850,13 @@ func (m *Piece) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PageStart) > 0 {
+		i -= len(m.PageStart)
+		copy(dAtA[i:], m.PageStart)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PageStart)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.HoleStart) > 0 {
 		i -= len(m.HoleStart)
 		copy(dAtA[i:], m.HoleStart)
@@ -4124,6 +4136,10 @@ func (m *Piece) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.HoleStart)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PageStart)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -9029,6 +9045,40 @@ func (m *Piece) UnmarshalVT(dAtA []byte) error {
 			m.HoleStart = append(m.HoleStart[:0], dAtA[iNdEx:postIndex]...)
 			if m.HoleStart == nil {
 				m.HoleStart = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PageStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PageStart = append(m.PageStart[:0], dAtA[iNdEx:postIndex]...)
+			if m.PageStart == nil {
+				m.PageStart = []byte{}
 			}
 			iNdEx = postIndex
 		default:
