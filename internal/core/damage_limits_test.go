@@ -147,9 +147,9 @@ func TestReplicasAreMergedThoughTheOlderCannotApplyItsLog(t *testing.T) {
 
 // A node of East has the last copy of a record, which the others had overwritten before they were re-seeded with its stand-in.
 func TestAReplicaWithARecordThatNoKeptBankHasStillGivesItsShardAQuorum(t *testing.T) {
-	knownissue.Expect(t, 91, "West's backlog is")
 	c, _ := returnedWithAnOverwrittenRecord(t)
 	equal(c, "West's backlog", c.status(west).Link.BacklogEvents, 0)
+	equal(c, "the record", string(c.do(east, get("acme", "a", "")).GetGet().GetValue()), scrambled("a"))
 }
 
 func TestARecordThatNoKeptBankHasComesBackOnceTheThirdNodeStarts(t *testing.T) {
@@ -159,13 +159,37 @@ func TestARecordThatNoKeptBankHasComesBackOnceTheThirdNodeStarts(t *testing.T) {
 	c.awaitRecordInBothRegions("a")
 }
 
+// The replica takes the snapshot and restarts before any search has reached it.
+func TestTheLastCopyOfARecordOutlivesASnapshotAndARestart(t *testing.T) {
+	c, holder, _ := awayWithAnOverwrittenRecord(t)
+	c.dropFrom(east, isRepair)
+	c.startNode(east, holder, holder.disk)
+	c.insist(west, put("acme", "later", "1", ""), "")
+	c.Run(30 * time.Second)
+	equal(c, "West's backlog", c.status(west).Link.BacklogEvents, 0)
+	holder.crash()
+	c.startNode(east, holder, holder.disk)
+	c.Run(10 * time.Second)
+	c.heal()
+	c.Run(3 * time.Minute)
+	equal(c, "the record", string(c.do(east, get("acme", "a", "")).GetGet().GetValue()), scrambled("a"))
+}
+
 func returnedWithAnOverwrittenRecord(t *testing.T) (c *cluster, down *node) {
+	c, holder, down := awayWithAnOverwrittenRecord(t)
+	c.startNode(east, holder, holder.disk)
+	c.insist(west, put("acme", "later", "1", ""), "")
+	c.Run(3 * time.Minute)
+	return c, down
+}
+
+func awayWithAnOverwrittenRecord(t *testing.T) (c *cluster, holder, down *node) {
 	c = newCluster(t, tinyBudget, func(c *core.Config) { c.Shards, c.LogRetention = 1, time.Second })
 	c.create("acme", east)
 	c.must(east, put("acme", "a", scrambled("a"), ""))
 	c.putFiller(east, 100)
 	c.checkpoint()
-	holder, down := c.nodes[east][0], c.nodes[east][1]
+	holder, down = c.nodes[east][0], c.nodes[east][1]
 	holder.crash()
 	c.Run(5 * time.Second)
 	c.cut()
@@ -185,8 +209,5 @@ func returnedWithAnOverwrittenRecord(t *testing.T) (c *cluster, down *node) {
 	c.checkpoint()
 	equal(c, "that East has caught up", c.status(west).Link.BacklogEvents == 0, true)
 	down.kill()
-	c.startNode(east, holder, holder.disk)
-	c.insist(west, put("acme", "later", "1", ""), "")
-	c.Run(3 * time.Minute)
-	return c, down
+	return c, holder, down
 }

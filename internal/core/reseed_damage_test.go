@@ -228,7 +228,7 @@ func TestAReplacedNodeKeepsItsReplicaWhileTheShardHasAStandIn(t *testing.T) {
 }
 
 // The node that took the holder's place dies, so the shard is placed on the holder again.
-func TestAReplicaRefusesASnapshotThatHasAStandInForItsRecord(t *testing.T) {
+func TestARecordOutlivesASnapshotThatHasAStandInForIt(t *testing.T) {
 	c, holder, spare := standInForARecordOnAReplacedNode(t)
 	spare.kill()
 	c.returnUnasked(holder)

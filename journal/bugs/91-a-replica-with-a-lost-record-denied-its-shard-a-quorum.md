@@ -1,16 +1,14 @@
 # 91. A replica that had the record of a stand-in denied its shard a quorum
 
-Still open, if the leader never kept that version of the record.
-
 **How it showed.** A shard had a stand-in for a record. A node that had been down returned with that record, just as another died. The shard stopped until the dead one was started.
 
 **Cause.** The returning replica refused every snapshot with the stand-in, so as not to lose the record. The leader needed a quorum to put the record in the stand-in's place, and had none without that replica.
 
-**Fix.** The leader has its own damaged copy of the record in the bank that the re-seed kept, and repairs that from the returning replica, which takes no quorum. Its snapshot then has the record too. The sender now says so, and such a snapshot is taken (`Chunk.Carried`).
+**Fix.** The replica takes the snapshot, and keeps its record beside the state, under the record's checksum (`replica/lastcopies.go`). That is written in the same step as the snapshot. The leader's next search finds it there,
+and it goes with the first checkpoint that has no stand-ins. It keeps nothing if the snapshot has the record in the bank that the re-seed kept (`Chunk.Carried`). That was our first fix, and was not enough when that bank had another version.
 
-**Test.** `TestAReplicaThatHasTheRecordOfAStandInStillGivesItsShardAQuorum`, in `internal/core`.
+The replica still refuses the snapshot while its disk will not read the place where the record would be, or if it has no room for the snapshot beside its keys.
 
-**Cost.** A new field in a snapshot's chunks, and one more read for each stand-in that is sent.
+**Tests.** `TestAReplicaThatHasTheRecordOfAStandInStillGivesItsShardAQuorum`, `TestAReplicaWithARecordThatNoKeptBankHasStillGivesItsShardAQuorum`, `TestTheLastCopyOfARecordOutlivesASnapshotAndARestart` and `TestARecordThatNoKeptBankHasComesBackOnceTheThirdNodeStarts`, in `internal/core`.
 
-**What is open.** If the kept bank never had that version of the record, the replica still refuses, since it has the last copy. `TestAReplicaWithARecordThatNoKeptBankHasStillGivesItsShardAQuorum` shows it, and is expected to fail.
-The wait ends when the third node starts, on an empty disk if need be, and the record then comes back (`TestARecordThatNoKeptBankHasComesBackOnceTheThirdNodeStarts`).
+**Cost.** A new field in a snapshot's chunks, one more read for each stand-in that is sent, and a new kind of key in a replica's store.

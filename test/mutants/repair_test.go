@@ -233,9 +233,9 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAnOldDiskThatHasMovedAwayKeepsItsKeysWhileTheShardHasAStandIn"},
 	},
 	{
-		"repair: take a snapshot that has a stand-in for a sound record",
-		[]edit{{"raft/replica/tables.go", "g.repairer.mayHoldValueOf(key, value)", "false"}},
-		catcher{"internal/core", "TestAReplicaRefusesASnapshotThatHasAStandInForItsRecord"},
+		"repair: give up a sound record for a snapshot that has its stand-in",
+		[]edit{{"raft/replica/tables.go", "in.wouldLoseValueOf(&g.repairer, key, value)", "false"}},
+		catcher{"internal/core", "TestTheLastCopyOfARecordOutlivesASnapshotAndARestart"},
 	},
 	{
 		"repair: salvage without an entry that was written off while its node was down",

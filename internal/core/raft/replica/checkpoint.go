@@ -94,6 +94,7 @@ func (cp *checkpointer) seal() {
 		b := cp.keys.Batch()
 		b.Set(cp.id.appliedKey(), codec.Encode(cp.applied))
 		b.Set(cp.id.spareAppliedKey(), codec.Encode(cp.applied))
+		cp.repairer.dropLastCopies(b)
 		b.Commit()
 		cp.keys.Seal()
 		cp.sealed = checkpoint{cp.applied, cp.host.now}

@@ -150,6 +150,7 @@ func (hd *holder) loadLog(older *fragment) {
 func (hd *holder) loaded(err error) {
 	if hd.survives(err, "loading") {
 		hd.state.Loaded()
+		hd.repairer.loadedStandIns = hd.repairer.mayHaveStandIns()
 		hd.repairer.keepSkipped()
 	} else if hd.node != nil {
 		hd.stopRaft()

@@ -192,6 +192,9 @@ func (m *merge) take(reply *replicapb.RepairReply) error {
 		m.donors, m.switched = append(m.donors[1:], m.donors[0]), true
 	case len(piece.Next) == 0:
 		m.done = true
+		if err := g.repairer.carryLastCopies(m.builder); err != nil {
+			return err
+		}
 		m.builder.Set(g.id.spareAppliedKey(), codec.Encode(m.applied))
 		return m.builder.Finish()
 	}

@@ -280,6 +280,9 @@ func (r *reassembly) next(err error) {
 				return errUnsentOutOfReach
 			}
 			r.builder.Set(g.id.holesKey(), r.holes.encode())
+			if err := g.repairer.carryLastCopies(r.builder); err != nil {
+				return err
+			}
 			r.builder.Set(g.id.spareAppliedKey(), codec.Encode(r.applied))
 			return r.builder.Finish()
 		}, r.mark)

@@ -30,6 +30,7 @@ func (rr *repairer) remains(key []byte, sum engine.Checksum) []byte {
 func (rr *repairer) unreadable(key []byte, sum engine.Checksum) bool {
 	keys := &storage.Remains{Reader: rr.keys}
 	rr.recallFrom(keys, key, sum)
+	_, _ = keys.Get(rr.id.lastCopyKey(sum)) // Only whether the disk refuses matters.
 	return keys.Unreadable
 }
 
@@ -124,18 +125,29 @@ type StandInKeeper interface {
 // lacksValues reports whether the replica may need something that only a replica which the group has left still has.
 // Damage is known only in memory, so after a start it may until its keys have been scrubbed.
 func (rr *repairer) lacksValues() bool {
-	keeper, keeps := rr.state.(StandInKeeper)
-	return rr.repair.damaged > 0 || rr.keys.Unchecked() || rr.keys.DamageCount() > 0 || keeps && keeper.MayHaveStandIns()
+	return rr.repair.damaged > 0 || rr.keys.Unchecked() || rr.keys.DamageCount() > 0 || rr.mayHaveStandIns()
 }
 
-// mayHoldValueOf reports whether a snapshot's pair is a stand-in for a value that this replica has, or cannot tell that it lacks. It blocks.
+func (rr *repairer) mayHaveStandIns() bool {
+	keeper, keeps := rr.state.(StandInKeeper)
+	return keeps && keeper.MayHaveStandIns()
+}
+
+// wouldLoseValueOf reports whether a snapshot's pair is a stand-in for a value that the replica would give up with its keys. It blocks.
 //
-// The replica cannot store its value in the stand-in's place, since all replicas must have the same keys. So it refuses
-// the snapshot. The leader will have fetched the value by the time of a later one. It needs a quorum to put that in the stand-in's place, and
-// may have none without this replica. But it needs none to repair its own damaged copy, and a snapshot that has that is not refused (Chunk.Carried).
-func (rr *repairer) mayHoldValueOf(key, stored []byte) bool {
+// A value that it can read is kept (lastcopies.go), unless this is a rehearsal. Otherwise the replica refuses the snapshot.
+func (in *incoming) wouldLoseValueOf(rr *repairer, key, stored []byte) bool {
 	lost := rr.standsInFor(key, stored)
-	return lost != nil && (rr.recall(lost.Key, lost.Checksum) != nil || rr.unreadable(lost.Key, lost.Checksum))
+	switch {
+	case lost == nil:
+		return false
+	case rr.recall(lost.Key, lost.Checksum) == nil:
+		return rr.unreadable(lost.Key, lost.Checksum)
+	case in.builder == nil:
+		return true
+	}
+	in.lastCopies[string(rr.id.lastCopyKey(lost.Checksum))] = lost
+	return false
 }
 
 func (rr *repairer) standsInFor(key, stored []byte) *engine.Damage {

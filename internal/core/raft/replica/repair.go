@@ -106,6 +106,8 @@ type repairer struct {
 	merge         *merge
 	reassembly    *reassembly
 	holes         *Holes // as of the last Load
+	// loadedStandIns says that the keys may have last copies (lastcopies.go).
+	loadedStandIns bool
 }
 
 // HasLostValues reports whether every replica within reach has been asked in vain for some value.
@@ -526,7 +528,13 @@ func (rr *repairer) recall(key []byte, sum engine.Checksum) []byte {
 			return value
 		}
 	}
-	return rr.recallFrom(rr.keys, key, sum)
+	if value := rr.recallFrom(rr.keys, key, sum); value != nil {
+		return value
+	}
+	if value, _ := rr.keys.Get(rr.id.lastCopyKey(sum)); engine.ChecksumOf(value) == sum {
+		return value
+	}
+	return nil
 }
 
 func (rr *repairer) recallFrom(keys storage.Reader, key []byte, sum engine.Checksum) []byte {

@@ -26,6 +26,7 @@ type incoming struct {
 	// replacesNothing says that the replica was empty when the transfer began.
 	replacesNothing bool
 	writing         bool // off the loop
+	lastCopies      lastCopies
 	// rebuild is for the damaged value of the chunk that is being written, or rehearsed.
 	rebuild func([]*engine.Damage) [][]byte
 }
@@ -99,7 +100,7 @@ func (sn *snapshotter) receiveOffer(from *peer, id uint64, offer *replicapb.Offe
 			h.receiving++
 			sn.incoming = &incoming{id: id, from: from, offer: offer, replacesNothing: sn.log.last().index == 0 && !sn.holder.stateless, deadline: h.now + transferTimeout}
 			if !rehearse {
-				sn.incoming.builder = sn.keys.NewBuilder()
+				sn.incoming.builder, sn.incoming.lastCopies = sn.keys.NewBuilder(), lastCopies{}
 			}
 			sn.wake()
 		}

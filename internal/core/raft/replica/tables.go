@@ -14,7 +14,7 @@ import (
 var errBadChunk = errors.New("a malformed chunk")
 
 // eachPair visits a chunk's keys and values, and fails at one that the replica must not take. It blocks.
-func eachPair(g *Group, chunk *replicapb.Chunk, visit func(key, value []byte)) error {
+func (in *incoming) eachPair(g *Group, chunk *replicapb.Chunk, visit func(key, value []byte)) error {
 	if size, err := snappy.DecodedLen(chunk.Pairs); err != nil || size > limits.MessageBytes {
 		return errBadChunk
 	}
@@ -31,7 +31,7 @@ func eachPair(g *Group, chunk *replicapb.Chunk, visit func(key, value []byte)) e
 		if d.bad || !bytes.HasPrefix(key, prefix) {
 			return errBadChunk
 		}
-		if !carried[string(key)] && g.repairer.mayHoldValueOf(key, value) {
+		if !carried[string(key)] && in.wouldLoseValueOf(&g.repairer, key, value) {
 			return errMayHold
 		}
 		visit(key, value)
@@ -45,7 +45,7 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 	if chunk.Sequence == 1 {
 		in.builder.Set(id.appliedKey(), codec.Encode(in.offer.Applied))
 	}
-	if err := eachPair(g, chunk, in.builder.Set); err != nil {
+	if err := in.eachPair(g, chunk, in.builder.Set); err != nil {
 		return err
 	}
 	if w := chunk.Damaged; w != nil {
@@ -55,7 +55,7 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 		switch value, err := in.fillIn(g, chunk); {
 		case err != nil:
 			return err
-		case g.repairer.mayHoldValueOf(w.Key, value): // It has made the stand-in from the very record that it would give up.
+		case in.wouldLoseValueOf(&g.repairer, w.Key, value): // It has made the stand-in from the very record that it would give up.
 			return errMayHold
 		case value != nil:
 			in.builder.Set(w.Key, value)
@@ -64,6 +64,9 @@ func (in *incoming) write(g *Group, chunk *replicapb.Chunk) error {
 		}
 	}
 	if chunk.Last {
+		if err := in.lastCopies.write(&g.repairer, in.builder); err != nil {
+			return err
+		}
 		in.builder.Set(id.spareAppliedKey(), codec.Encode(in.offer.Applied))
 		return in.builder.Finish()
 	}
