@@ -34,7 +34,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: forget the retry of an item that is set aside",
-		[]edit{{"shard/namesakes.go", " || l.mayRepeatHidden(c, e)", ""}},
+		[]edit{{"shard/namesakes.go", " || l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey)", ""}},
 		catcher{"internal/core/shard", "TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileItsItemWasSetAside"},
 	},
 	{
