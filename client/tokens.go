@@ -81,7 +81,7 @@ func (c *Client) read(ctx context.Context, tenant, after string, request func(af
 	}
 	// Any other write that is in force there comes before that one, so the answer shows it. Ask whether each is.
 	for _, earlier := range writes[:len(writes)-1] {
-		_, fate := c.do(ctx, Call{Request: request(earlier.token), Prefer: result.Region, Pinned: true})
+		fate := c.askAgain(ctx, result, request(earlier.token))
 		if served(fate) || cutOff(fate) {
 			c.tokens.forget(tenant, earlier, nil)
 		}
@@ -91,6 +91,25 @@ func (c *Client) read(ctx context.Context, tenant, after string, request func(af
 	}
 	return result.Response, err
 }
+
+// askAgain makes a read where another was answered, and returns its error. Only that region's word shows that a write
+// is in force in that answer: a deposed region still serves a write that the survivor has stranded. A gateway or a node
+// may pass either read on, so it is not enough to send both to the same place.
+func (c *Client) askAgain(ctx context.Context, first Result, request *pb.Request) error {
+	regions := []pb.Region{first.Region}
+	if by := first.answerer(); by != first.Region && c.pin == 0 && c.region(by) != nil {
+		regions = append(regions, by)
+	}
+	for _, region := range regions {
+		result, err := c.do(ctx, Call{Request: request, Prefer: region, Pinned: true})
+		if !served(err) || result.answerer() == first.answerer() {
+			return err
+		}
+	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s answered the read, but could not be asked about this client's earlier writes; try again", first.answerer().Name())
+}
+
+func (r Result) answerer() pb.Region { return cmp.Or(r.AnsweredBy, r.Region) }
 
 func served(err error) bool { return err == nil || Code(err) == pb.Code_CODE_NOT_FOUND }
 

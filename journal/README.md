@@ -269,6 +269,7 @@ what that cost and which test shows it.
 - [99. A gateway showed its counts of bytes to a revoked token](bugs/99-a-gateway-showed-its-counters-to-a-revoked-token.md)
 - [105. A follower takes more than it can save, and stops](bugs/105-a-follower-took-more-than-it-could-save.md)
 - [103. Replicas that had lost adjacent pages were not merged](bugs/103-replicas-that-lost-adjacent-pages-were-not-merged.md)
+- [106. The Go client asked the wrong region about its own write](bugs/106-the-client-asked-the-wrong-region-about-its-write.md)
 
 ## Old words and new
 

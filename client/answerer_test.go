@@ -1,0 +1,62 @@
+package client_test
+
+import (
+	"errors"
+	"testing"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// West has taken over, and stranded the client's first write. East's door, like a gateway, has West answer for the second
+// write. It answers for the first from East, which has not heard of the takeover.
+func TestOnlyTheRegionThatAnsweredAReadSaysThatAnEarlierWriteIsInForce(t *testing.T) {
+	for name, reachesWest := range map[string]bool{"with an address in West": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			survivor := func(r *pb.Request) *pb.Response {
+				if r.GetGet().GetAfter() == "stranded" {
+					return refusing(pb.Code_CODE_STRANDED)(r)
+				}
+				return refusing(pb.Code_CODE_NOT_FOUND)(r)
+			}
+			detour := func(r *pb.Request) *pb.Response {
+				response := survivor(r)
+				response.AnsweredBy = pb.West
+				return response
+			}
+			east, west := stage(t, echo), []*actor(nil)
+			if reachesWest {
+				west = stage(t, survivor)
+			}
+			c := connect(t, east, west)
+			play := func(script func(*pb.Request) *pb.Response) {
+				for _, a := range east {
+					a.play(script)
+				}
+			}
+			for epoch, token := range []string{"stranded", "later"} {
+				play(func(*pb.Request) *pb.Response { return saved(token, uint64(epoch+1), 1) })
+				if _, err := c.In(pb.East).Put(t.Context(), "acme", token, []byte("1")); err != nil {
+					t.Fatal(err)
+				}
+			}
+			play(func(r *pb.Request) *pb.Response {
+				if r.GetGet().GetAfter() == "stranded" {
+					return echo(r)
+				}
+				return detour(r)
+			})
+			_, err := c.Get(t.Context(), "acme", "stranded")
+			if !reachesWest {
+				if client.Code(err) != pb.Code_CODE_UNAVAILABLE {
+					t.Fatalf("with only East's word for its write, the read gave %v", err)
+				}
+				play(detour)
+				_, err = c.Get(t.Context(), "acme", "stranded")
+			}
+			if !errors.Is(err, client.ErrStranded) {
+				t.Fatalf("the read of a stranded write gave %v", err)
+			}
+		})
+	}
+}
