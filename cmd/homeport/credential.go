@@ -100,7 +100,7 @@ func issue(s *session, c *client.Client, credential *pb.Credential) error {
 func markProvisional(s *session, result map[string]any, provisional bool) {
 	if provisional {
 		result["provisional"] = true
-		s.note("The end of the old token is provisional: the other region has not recorded it, and may honour that token until the link heals.")
+		s.note("The end of any old token is provisional: the other region has not recorded it, and may honour that token until the link heals.")
 	}
 }
 

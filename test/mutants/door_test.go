@@ -28,6 +28,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestATenantWithAQuotaCannotFillTheDisksDuringACut"},
 	},
 	{
+		"door: call a put final if it revokes nothing here",
+		[]edit{{"region/directory/credential_lease.go", "provisional := !agrees(", "provisional := len(s.entries) > 1 && !agrees("}},
+		catcher{"internal/core", "TestARotationOfANameThatTheRegionLacksIsProvisional"},
+	},
+	{
 		"door: answer a catch-up on credentials without a barrier",
 		[]edit{{"region/directory/credential_lease.go", "nonce uint64) {\n\tst.Barrier(func", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }(func"}},
 		catcher{"internal/core", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},

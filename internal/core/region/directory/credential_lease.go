@@ -57,8 +57,9 @@ type spreading struct {
 	version uint64
 	// expires is when every credential lease that was granted before the change has run out.
 	expires machine.Instant
-	// revoked has the entries that the change revoked. The other region has until remoteBy to show that it has them.
-	revoked  []*credential
+	// name is what was changed, and entries has all that is known of it. The other region has until remoteBy to show that it agrees.
+	name     string
+	entries  []*credential
 	remoteBy machine.Instant
 	done     func(provisional bool, err error)
 }
@@ -207,8 +208,8 @@ func (st *controller) answerCatchUp(to machine.Peer, edition, nonce uint64) {
 }
 
 // spread calls done once no node can judge a caller by an older cluster map than the committed one.
-// What was revoked is provisional unless the other region has shown that it has recorded that too.
-func (st *controller) spread(revoked []*credential, done func(provisional bool, err error)) {
+// The change of a name's entries is provisional unless the other region has shown that it honours no earlier secret of that name.
+func (st *controller) spread(name string, done func(provisional bool, err error)) {
 	if !st.current() {
 		done(false, ErrUnknown)
 		return
@@ -216,7 +217,8 @@ func (st *controller) spread(revoked []*credential, done func(provisional bool, 
 	now := st.m.Now()
 	st.grantor.spreading = append(st.grantor.spreading, spreading{
 		version: st.clusterMap().Version, expires: now.Add(withDrift(credentialLeaseLength(len(st.roll())))),
-		revoked: revoked, remoteBy: min(now.Add(pullGap), st.link.heard.Add(2*pullGap)), done: done,
+		name: name, entries: entriesOf(st.clusterMap().Credentials, name),
+		remoteBy: min(now.Add(pullGap), st.link.heard.Add(2*pullGap)), done: done,
 	})
 	st.finishSpreading()
 }
@@ -225,20 +227,33 @@ func (st *controller) finishSpreading() {
 	now := st.m.Now()
 	st.grantor.spreading = slices.DeleteFunc(st.grantor.spreading, func(s spreading) bool {
 		ends := st.credentialLeaseEndsBefore(s.version)
-		if len(s.revoked) > 0 {
+		if slices.ContainsFunc(s.entries, (*credential).GetRevoked) {
 			// An earlier controller may have granted to a node that is no member, and that this one has never heard.
 			ends = max(ends, st.began.Add(withDrift(credentialLeaseLength(len(st.roll())))))
 		}
 		if now < min(s.expires, ends) {
 			return false
 		}
-		provisional := len(s.revoked) > 0 && len(newer(st.remote.clusterMap.Credentials, s.revoked)) > 0
+		provisional := !agrees(entriesOf(st.remote.clusterMap.Credentials, s.name), s.entries)
 		if provisional && now < s.remoteBy {
 			return false
 		}
 		st.m.Soon(func() { s.done(provisional, nil) })
 		return true
 	})
+}
+
+// agrees reports whether the other region's entries of a name include these, and honour no secret that these lack.
+//
+// A put that revokes nothing here may still be meant as a rotation, of a name that only the other region has heard of.
+// That region's secret ends when it records the new one, unless its own is the later by the calendar.
+func agrees(theirs, entries []*credential) bool {
+	honoured := func(c *credential) bool { return !c.Revoked }
+	return len(newer(theirs, entries)) == 0 && !slices.ContainsFunc(newer(entries, effective(theirs)), honoured)
+}
+
+func entriesOf(list []*credential, name string) []*credential {
+	return slices.DeleteFunc(slices.Clone(list), func(c *credential) bool { return c.Name != name })
 }
 
 // credentialLeaseEndsBefore returns when the last credential lease runs out among the nodes that have not reported a version of the cluster map.

@@ -3,7 +3,6 @@ package directory
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"strings"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -75,7 +74,7 @@ func (st *controller) order(record *pb.AuditRecord, done func(error), change fun
 	})
 }
 
-// orderCredential changes a name's credentials, and answers once that has spread. It looks at all that is revoked of that name, and
+// orderCredential changes a name's credentials, and answers once that has spread. It looks at all that is known of that name, and
 // not at the change alone, since the repeat of a rotation changes nothing.
 func (st *controller) orderCredential(record *pb.AuditRecord, name string, reply func(*pb.Response), change func() (*clusterMap, error)) {
 	st.order(record, func(err error) {
@@ -83,8 +82,7 @@ func (st *controller) orderCredential(record *pb.AuditRecord, name string, reply
 			reply(refusal(cmp.Or(err, ErrUnknown)))
 			return
 		}
-		revoked := slices.DeleteFunc(revokedIn(st.clusterMap()), func(c *credential) bool { return c.Name != name })
-		st.spread(revoked, func(provisional bool, err error) {
+		st.spread(name, func(provisional bool, err error) {
 			response := outcomeOf(err)
 			if provisional {
 				response.GetDone().Provisional = true
