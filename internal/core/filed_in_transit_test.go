@@ -3,13 +3,10 @@ package core_test
 import (
 	"testing"
 	"time"
-
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // A disk returns with a write that its client has retried since. It is filed while its tenant is on its way from West to East.
 func TestARetryClosesAnItemThatIsFiledWhileItsTenantMoves(t *testing.T) {
-	knownissue.Expect(t, 104, "the retry is in force, and the ledger is: open")
 	c := stocked(t)
 	disks := c.loseInACut(func() { c.must(east, put("acme", "order", "1", "once")) })
 	c.must(west, put("acme", "order", "1", "once"))

@@ -56,6 +56,7 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 		} else {
 			w.effects.enact(c, b.Origin, offset, e)
 			w.handovers.raiseArrivals(c, e)
+			w.ledger.matchArrivals(c, e)
 			w.ledger.noteRescued(c, &filed, e)
 		}
 	}

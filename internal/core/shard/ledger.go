@@ -228,6 +228,20 @@ func (l *ledger) matchEarlierTerms(c *change) {
 	}
 }
 
+// matchArrivals begins to match the open items of tenants that the other region has moved here. If an item
+// crossed the move on the link, then neither region was the owner when it filed the item.
+func (l *ledger) matchArrivals(c *change, e *shardpb.Entry) {
+	if e.Kind != shardpb.Kind_KIND_MOVE || c.state.StrandedOpen == 0 {
+		return
+	}
+	for _, h := range e.Handovers {
+		passed := c.state.MatchFrom == nil || h.Tenant < string(c.state.MatchFrom)
+		if h.Owner == c.here && passed && c.watchOf(h.Tenant).Open > 0 {
+			c.state.MatchFrom, c.restated = append([]byte{}, h.Tenant...), true
+		}
+	}
+}
+
 // matchStep goes through a part of the ledger, which may have millions of items. An item that it has yet to reach is
 // listed as open, but cannot be made twice, since a replay asks the same questions first.
 func (rs *resolver) matchStep(c *change, step *shardpb.Step) {
@@ -244,7 +258,7 @@ func (rs *resolver) matchStep(c *change, step *shardpb.Step) {
 			return false
 		}
 		var item shardpb.Item
-		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open && item.StrandedBy < c.shardState.Term {
+		if c.check(item.UnmarshalVTUnsafe(value)); c.err == nil && item.State == open {
 			rs.ledger.noteIfDecided(c, &f, &item)
 		}
 		return c.err == nil
