@@ -163,10 +163,11 @@ func (f *fault) vouchForDoubted(doubted []replica.GroupID) bool {
 	return !takenOver
 }
 
-// waitingGroups returns those of the region's groups that wait to be confirmed.
+// waitingGroups returns those of the region's groups that wait to be confirmed. A new replica begins in that state,
+// which says nothing of its group until it has applied something.
 func (f *fault) waitingGroups() (waiting []replica.GroupID) {
 	for _, s := range f.replicas(f.region) {
-		if s.ShardState().GetWaiting() {
+		if s.AppliedIndex() != 0 && s.ShardState().GetWaiting() {
 			waiting = append(waiting, replica.GroupID(s.ID))
 		}
 	}
