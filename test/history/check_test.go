@@ -62,6 +62,10 @@ func TestAllowed(t *testing.T) {
 			s.filesHalfACommit()
 			s.commit(pb.West, "k6", put("d", "6"), unknown())
 		},
+		"an incomplete item that lacks its key after a loss of disks": func(s *story) {
+			s.itemHasKey("", true)
+			s.fault(LostDisks, "east")
+		},
 		"a record that is all that is left of a request": func(s *story) { s.filesRecord("5") },
 		"the record of a first attempt, whose retry after a takeover survived": func(s *story) {
 			s.filesAttemptAt(s.cut.Start + time.Second)
@@ -196,6 +200,15 @@ var violations = []struct {
 	{ruleLedger, "an item forgets its before long after disks were lost", func(s *story) {
 		s.Faults = append(s.Faults, &Fault{End: s.a1.End, Kind: LostDisks, Target: "west"})
 		s.forgetsBefore()
+	}},
+	{ruleLedger, "an incomplete item lacks its key, though no disks were lost", func(s *story) { s.itemHasKey("", true) }},
+	{ruleLedger, "a whole item lacks its key", func(s *story) {
+		s.itemHasKey("", false)
+		s.fault(LostDisks, "east")
+	}},
+	{ruleLedger, "an incomplete item has another key", func(s *story) {
+		s.itemHasKey("other", true)
+		s.fault(LostDisks, "east")
 	}},
 	{ruleLedger, "an item has the wrong current", func(s *story) { s.inBoth(func(e *ending) { e.ledger[0].Ops[0].Current = nil }) }},
 	{ruleLedger, "the takeover miscounts", func(s *story) { s.inBoth(func(e *ending) { e.takeover.StrandedWrites = 0 }) }},

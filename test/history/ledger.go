@@ -24,7 +24,9 @@ func (t *tenant) checkLedger() {
 		t.checkResolution(w)
 		t.checkDiscard(w)
 		t.checkConflict(w)
-		if len(w.acks) > 0 && w.acks[0].Request.GetCommit().IdempotencyKey != w.item.IdempotencyKey {
+		// An item that was made up from its records may lack its key, but cannot have another.
+		keyLost := w.item.Incomplete && w.item.IdempotencyKey == "" && t.disksLostSince(w.sent)
+		if len(w.acks) > 0 && w.acks[0].Request.GetCommit().IdempotencyKey != w.item.IdempotencyKey && !keyLost {
 			t.violate(ruleLedger, "an item has the wrong idempotency key", w.acks[0], w.item)
 		}
 	}

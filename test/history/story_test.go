@@ -347,6 +347,10 @@ func (s *story) forgetsBefore() {
 	s.inBoth(func(e *ending) { e.ledger[0].BeforeUnknown, e.ledger[0].Ops[0].Before = true, nil })
 }
 
+func (s *story) itemHasKey(key string, incomplete bool) {
+	s.inBoth(func(e *ending) { e.ledger[0].IdempotencyKey, e.ledger[0].Incomplete = key, incomplete })
+}
+
 func (s *story) ledgerSays(state pb.StrandedState) {
 	s.inBoth(func(e *ending) { e.ledger[0].State, e.ledger[0].Conflict = state, 0 })
 }
