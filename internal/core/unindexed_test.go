@@ -130,3 +130,38 @@ func TestATrimmedWriteThatBothRegionsHaveLostIsFiledFromADiskWithNoIndex(t *test
 	c.Run(time.Minute)
 	c.wantInForceOrFiled(west, "acme", "x")
 }
+
+// The first write that needs a dictionary carries it. That entry never crossed the link, and no index locates it or the stored dictionary.
+func TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	dictionary := c.adoptDictionary(east, "orders")
+	documents := map[string]string{"x": alike("x", 1), "y": alike("y", 2), "z": alike("z", 3)}
+	c.putCompressed(east, dictionary, "acme", "x", documents["x"])
+	c.pushOutOfTheRaftLog()
+	c.putCompressed(east, dictionary, "acme", "y", documents["y"])
+	c.pushOutOfTheRaftLog()
+	c.putCompressed(east, dictionary, "acme", "z", documents["z"]) // It is in no checkpoint.
+	c.spoilManifestsAndFooters()
+	c.start(east)
+	c.healsItself()
+	c.Run(30 * time.Second)
+	for key, document := range documents {
+		isOther := func(item *pb.StrandedWrite) bool { return string(item.Ops[0].Value) != document }
+		equal(c, "the items of "+key, len(slices.DeleteFunc(wholeLedger(c, west), isOther)), 1)
+	}
+}
+
+// A label cannot say that its entry is in force, and nothing lets an operator decide on a setting.
+func TestAnUnsentQuotaThatNoIndexLocatesIsSetAgain(t *testing.T) {
+	knownissue.Expect(t, 60, "the quota in east")
+	c := stocked(t)
+	c.cut()
+	c.must(east, setQuota("acme", new(uint64(1<<30))))
+	c.pushOutOfTheRaftLog()
+	c.spoilManifestsAndFooters()
+	c.start(east)
+	c.healsItself()
+	c.Run(30 * time.Second)
+	c.wantQuota("acme", 1<<30)
+}

@@ -50,6 +50,10 @@ A loss window is listed. If an entry's bytes are destroyed on every replica, to 
 We did not put what is found into the reassembled state. A label cannot say that its run is in force, and a run of an abandoned branch would take another write's token. So the writes are filed as `outcome_unknown`, with `may_be_in_force`.
 One whose records could still be read is listed twice: `incomplete` under its token, and whole.
 
+At first the search ignored the dictionaries that entries carry. If one had not crossed the link, every unsent write that was compressed with it was found and then dropped, with only a line in the log.
+The search now gathers those first, and also sets aside the commands of the Raft log that need them (`TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry`). If the carrying entry is itself destroyed, those writes stay in the kept files.
+A change of quota that is found in this way is not made again, since it may be of an abandoned branch, and the ledger has no item for a setting. `TestAnUnsentQuotaThatNoIndexLocatesIsSetAgain` is expected to fail.
+
 A label takes 27 bytes for each run. Each replica with a damaged index reads all its files and needs room to copy them, even if the others turn out to have had all that it hid.
 Runs from before labels are found only through the index, so their files are kept and their writes are not filed.
 

@@ -129,7 +129,7 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 	}
 	lacksEntries := trimmed || len(a.unreadable) > 0 || a.endUnknown
 	if len(a.unreadable) > 0 || a.endUnknown {
-		a.auditUnindexed(old.SearchUnindexed)
+		a.auditUnindexed(old)
 	}
 	if lacksEntries {
 		a.auditRecords()

@@ -1,9 +1,12 @@
 package shard
 
 import (
+	"slices"
+
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -38,13 +41,59 @@ type foundWrite struct {
 }
 
 // auditUnindexed sets aside the owed entries that the index did not lead to.
-func (a *audit) auditUnindexed(search func(yield func(key, value []byte)) error) {
+func (a *audit) auditUnindexed(old replica.OldKeys) {
+	// All dictionaries are gathered first, since the files are in no order.
+	carried := map[compression.ID][]byte{}
+	a.searchHidden(old, func(_ ownership.Position, e *shardpb.Entry) {
+		for _, stored := range e.Dictionaries {
+			carried[compression.IDOf(stored)] = stored
+		}
+	})
+	a.decompress = a.decompressor(func(id compression.ID) []byte {
+		if carried[id] != nil {
+			return carried[id]
+		}
+		return a.storedDictionary(id)
+	})
 	type version struct {
 		foundWrite
 		request uint64
 	}
-	seen := map[version]bool{}
-	err := search(func(key, value []byte) {
+	seen, requests := map[version]bool{}, map[uint64]bool{}
+	a.searchHidden(old, func(p ownership.Position, e *shardpb.Entry) {
+		if v := (version{foundWrite{p.Origin, e.Tenant, itemPlace{e.Epoch, e.Seq, p.Offset}}, requestOf(e)}); !seen[v] {
+			seen[v], a.found[v.foundWrite], requests[v.request] = true, true, true
+			a.setAsideFound(p, e)
+		}
+	})
+	if len(carried) > 0 {
+		a.auditCompressedCommands(old.Proposals, carried, requests)
+	}
+}
+
+// auditCompressedCommands sets aside the commands that made no known entry, and need a dictionary that a hidden entry carries.
+// They would be rescued from the Raft log (rescue.go), but the leader may never have that dictionary.
+func (a *audit) auditCompressedCommands(proposals []replica.Proposal, carried map[compression.ID][]byte, known map[uint64]bool) {
+	a.writesIn(a.own.Region, a.own.Outbox.Trimmed+1, func(_ uint64, e *shardpb.Entry) { known[requestOf(e)] = true })
+	a.checked()
+	needsCarried := func(op *pb.Op) bool { return carried[compression.Needs(op.Value)] != nil }
+	x := extraction{stored: map[regionsDictionary][]byte{}}
+	for _, p := range proposals {
+		for _, item := range x.itemsOf(p, a.own.Region) {
+			if known[requestOf(item.Write)] || !slices.ContainsFunc(item.Write.Ops, needsCarried) {
+				continue
+			}
+			if !isPlaced(item) { // A bare command would speak for all that was set aside before it (reachedOutbox).
+				item.LogOffset, item.MayBeInForce = a.own.Outbox.End+1, true
+			}
+			a.setAside(item)
+		}
+	}
+}
+
+// searchHidden visits each copy of each entry that is found at a hidden place.
+func (a *audit) searchHidden(old replica.OldKeys, visit func(ownership.Position, *shardpb.Entry)) {
+	err := old.SearchUnindexed(func(key, value []byte) {
 		origin := a.logOfRun(key)
 		if !origin.Valid() || !a.stateless && key[len(a.prefix)]&secondBank != a.bank { // without the state, the bank is a guess
 			return
@@ -52,13 +101,8 @@ func (a *audit) auditUnindexed(search func(yield func(key, value []byte)) error)
 		in := parseRun(offsetOf(key), value)
 		for i, raw := range in.items {
 			p, hidden := a.hiddenPlace(origin, in.first+uint64(i))
-			e := &shardpb.Entry{}
-			if !hidden || e.UnmarshalVT(raw) != nil {
-				continue
-			}
-			if v := (version{foundWrite{origin, e.Tenant, itemPlace{e.Epoch, e.Seq, p.Offset}}, requestOf(e)}); !seen[v] {
-				seen[v], a.found[v.foundWrite] = true, true
-				a.setAsideFound(p, e)
+			if e := (&shardpb.Entry{}); hidden && e.UnmarshalVT(raw) == nil {
+				visit(p, e)
 			}
 		}
 	})
