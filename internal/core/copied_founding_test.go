@@ -102,7 +102,6 @@ func TestASecondClusterOnOldDisksMakesNoSecondWriterBetweenTwoSites(t *testing.T
 // West re-seeds a second East, and so takes the tenant. Its directory alone then goes back to before that, and meets the first East's.
 // The two shards of the tenant cannot talk.
 func TestADirectoryThatForgotAReplacementMakesNoSecondWriter(t *testing.T) {
-	knownissue.Expect(t, 26, "both regions write")
 	c := newClusterOf(t, 6, manualFailover)
 	seats := nodesHolding(c, west, replica.DirectoryGroup)
 	tenant := tenantApartFrom(c, west, seats)
@@ -125,5 +124,12 @@ func TestADirectoryThatForgotAReplacementMakesNoSecondWriter(t *testing.T) {
 	inEast := c.doAt(later[0], put(tenant, "x", "2", "")).GetCommit()
 	if inWest != nil && inEast != nil {
 		c.Fatalf("both regions write: West under epoch %d, and then East under %d", inWest.Epoch, inEast.Epoch)
+	}
+	equal(c, "that West says why it waits", c.hasAlarm(west, "until they have met their peer shards"), true)
+	c.Blocked = nil
+	c.nodes[east] = later
+	c.converge()
+	if after := c.epochOfAWrite(west, tenant); after < inEast.GetEpoch() {
+		c.Fatalf("a write under epoch %d follows one under %d", after, inEast.GetEpoch())
 	}
 }

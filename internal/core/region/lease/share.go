@@ -45,6 +45,10 @@ func (s *share) learn(r *leasepb.FailoverTerm) {
 		return
 	}
 	another := r.Follows(s.failoverTerm)
+	if r.GetEpochBumps() > s.failoverTerm.GetEpochBumps() && s.bulletin.GetRemoteFounding() != nil {
+		s.bulletin = s.bulletin.CloneVT()
+		s.bulletin.RemoteFounding = nil // the directory may have forgotten it
+	}
 	s.failoverTerm, s.lastDeposedTerm = r.WithEpochBumps(s.failoverTerm.GetEpochBumps()), max(s.lastDeposedTerm, r.LastDeposedTerm(s.region))
 	if r.Deposed() == s.region {
 		s.expires = 0

@@ -53,6 +53,8 @@ type Standing struct {
 	WordHeldUp bool
 	// Stranger says that a second founding answers for the other region, and Disowned that the other region takes this one for such.
 	Stranger, Disowned bool
+	// RemoteFounding is the incarnation of the other region's directory that this region deals with, or zero if the node has not heard since the last epoch bump.
+	RemoteFounding uint64
 	// MovedUnseen says that the directory has left the machines that the other region knows, and so grants itself no lease.
 	MovedUnseen bool
 	// Overlapped says that the region has lately found that it held a lease after the other had taken over.

@@ -49,6 +49,9 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	}
 	news := peerShard.Incarnation != s.peerShardIncarnation
 	s.heard, s.peerShardRaftTerm, s.peerShardIncarnation, s.peerShardEnd = s.m.Now(), h.RaftTerm, peerShard.Incarnation, peerShard.Outbox.End
+	if s.metFounding = 0; peerShard.Term == a.Term || peerShard.Phase >= ownership.Phase_PHASE_SURRENDERED {
+		s.metFounding = h.Founding
+	}
 	if !h.IsReply || news {
 		from.greet(s.hello(true))
 	}

@@ -34,6 +34,8 @@ type upkeep struct {
 	itemsSetAside map[string]bool
 	// peerLedAt is the latest instant at which the peer shard is known to have been in this term, with no takeover in its log.
 	peerLedAt machine.Instant
+	// metFounding is the founding of the other region whose peer shard was last found to be no rival, or zero.
+	metFounding uint64
 }
 
 // VouchDisks is an operator's word that this region's disks are all that is left. Where the region
@@ -73,6 +75,9 @@ func (s *stream) tend(standing lease.Standing) {
 	}
 	if s.heardWithin(aloneAfter) {
 		s.vouchedFor = 0
+	}
+	if s.awaitsFounding(standing) && s.m.Now().Sub(s.greeted) >= helloPeriod {
+		s.greet() // only a hello names the founding
 	}
 	if s.setItemsAside() {
 		return
@@ -114,6 +119,10 @@ func (s *stream) takeoverAlarms() []string {
 		return []string{fmt.Sprintf("some shards restarted, and take no writes until %s has agreed to raise their epochs; "+
 			"if it is down, see `homeport failover`, and otherwise `homeport vouch region`", other)}
 	}
+	if s.awaitsFounding(standing) && !s.heardWithin(limits.PeerShardLostAfter) {
+		return []string{fmt.Sprintf("a directory restarted, and some shards that were once re-seeded take no writes until they have met their peer shards in %s; "+
+			"start those or mend the link, or see `homeport failover`", other)}
+	}
 	if !s.facts(standing).HeldBack() {
 		return nil
 	}
@@ -124,7 +133,7 @@ func (s *stream) takeoverAlarms() []string {
 // routine proposes the most urgent of the tasks that change no owner.
 func (s *stream) routine(standing lease.Standing) {
 	switch a := s.shard.ShardState(); {
-	case a.Writable() && a.Outbox.EpochBumps < standing.EpochBumps && standing.Deposed != a.Region:
+	case a.Writable() && a.Outbox.EpochBumps < standing.EpochBumps && standing.Deposed != a.Region && !s.awaitsFounding(standing):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_EpochBumps{EpochBumps: standing.EpochBumps}})
 	case a.Writable() && a.NeedsEpochBump && s.bumpedOrExcused(standing):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_BumpedIncarnation{BumpedIncarnation: a.Incarnation}})
@@ -137,6 +146,23 @@ func (s *stream) routine(standing lease.Standing) {
 	case s.shard.EmptyingDue() && !s.shard.AwaitsItem():
 		s.step(shard.EmptyStep)
 	}
+}
+
+// awaitsFounding reports whether the shard must put off an epoch bump, and so take no writes, until it has met its peer shard in the founding
+// that its directory names. The takeover for a re-seed is in no failover term, so only the directory's list of foundings fences the loser:
+//
+//  1. East is founded again. This shard re-seeds the second East, and so takes over the tenants of the first.
+//  2. West's directory goes back to before that, meets the first East's, and grants it a lease.
+//  3. The first East's shard has heard of none of this, and writes.
+//
+// The directory cannot be confirmed in step 2 without an epoch bump, which also puts the first East's epochs above this shard's.
+func (s *stream) awaitsFounding(standing lease.Standing) bool {
+	a := s.shard.ShardState()
+	if !a.Writable() || a.Outbox.EpochBumps >= standing.EpochBumps || ownership.Term(a.Term).Round() == 0 {
+		return false
+	}
+	excused := standing.Deposed.Valid() || standing.Vouched && !standing.RemoteDirectoryUp
+	return !excused && (s.metFounding == 0 || s.metFounding != standing.RemoteFounding)
 }
 
 // bumpedOrExcused reports whether a shard that may have forgotten writes has raised its epochs past theirs, and asks for that if not.
