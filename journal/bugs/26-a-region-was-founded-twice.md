@@ -24,6 +24,10 @@ The other region cannot tell a loss of disks from a move that it has not heard o
 Former machines that start on *copies* of their disks look like a power loss, after which nothing is re-seeded. So the witness notes the seats of each region's last lease holder, or survivor. A directory that waits to be confirmed,
 and sits elsewhere, goes on waiting until that lease is over (`namesakeWrites`).
 
+The takeover for a re-seed is in no failover term, so West's directory can forget it, on older disks, and grant the first East a lease again. But it cannot be confirmed without an epoch bump.
+A shard whose term comes from a re-seed puts that bump off, and so takes no writes, until it has met its peer shard in the founding that its directory now names (`awaitsFounding` in `mirror/upkeep.go`).
+The first East writes alone meanwhile, under raised epochs, as after any takeover that was forgotten. The directory could not enforce this itself without waiting for every shard after each restart.
+
 **Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `unseen_move_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
 
 **Cost.** [The runbook](../../docs/runbooks/needs-a-human.md) has each wait and its end.
@@ -34,13 +38,22 @@ and sits elsewhere, goes on waiting until that lease is over (`namesakeWrites`).
 - A region that has moved its directory unseen and then lost power is a stranger. With `manual-failover`, between two sites, or if both regions lost power, it waits for `vouch region` or a failover.
 - Out of contact, a second dead machine of the directory is not replaced, and without a witness a second is not drained.
 - A region that starts on other machines than it last ran on waits until its last lease is over, and for as long as the witness hears the earlier machines write.
+- After an epoch bump, a shard that has been through a re-seed since the last failover takes no writes until it has met its peer shard, unless the same leader has already met it in that founding.
 - The lease record, a founding, the ask and the answers have more fields.
 
 **What is left.** Each case needs a first East that has moved and still runs, out of reach, and disks that were put back. Each has a test in `copied_founding_test.go` that is expected to fail.
 
-- East moves during a cut, and keeps its lease from the witness. Its former machines start on copies, and neither they nor West reach the witness. Refusing the witness's lease after an unseen move would close this, and hold up more drains. It was not tried.
-- Both regions start on old or empty disks, and no witness hears both Easts. That [looks just like](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) a power loss or a new cluster, so the only fix is an operator's word after every power loss of both regions.
-- West's directory goes back to before it replaced the first East, while a shard keeps the re-seed's takeover. It then grants the first East a lease, and both write until the two shards meet. The shard would have to record which founding it took over from, and tell its directory. It was not tried.
+- East moves during a cut, and keeps its lease from the witness. Its former machines start on copies, and neither they nor West reach the witness. A fix is possible, and two were tried:
+  - *No lease from the witness after an unseen move.* This closes it, and a power loss still needs nobody. A drain must then wait for the link, as it does between two sites, or a plain cut would stop writes. So a survivor could not drain a second machine of its directory,
+    and two changes of address in a cut would need a vouch. Six tests of the other rules here get their first East by a drain in a cut, and can then no longer be set up. They have yet to be replaced, so the rule is not in.
+  - *No confirmation until the witness has answered.* The test passes, but a region that loses power while the witness is down stays down, and so does one whose operator stopped the witness as the runbook says
+    (`TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords` fails).
+- Both regions start on old or empty disks, and no witness hears both Easts. The machines that start see [just what they would](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) after a power loss or in a new cluster, and the first East sees just a cut.
+  One side would have to stop, so any fix makes either a power loss of both regions or a plain cut need an operator.
+
+**What the operator is told** in those two cases. While the Easts are apart, no alarm names a second writer. After old disks, the copies and West list a possible loss and warn that epochs may have fallen, as after any power loss of both regions. After empty disks in both there is nothing to list.
+The first East says that West cannot be reached, and that it has moved its directory if that was unseen. Once it reaches West, West says that East "has been founded again", and the first East that West "knows another directory".
+With a witness it then loses its lease. Between two sites it keeps it, though that alarm says otherwise, and both write until one is stopped.
 
 A false `vouch` for a second founding gives two writers too, as any false word may.
 

@@ -78,6 +78,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestTheWitnessPassesOnTheLogUpToAMoveAndCannotReadOrChangeIt"},
 	},
 	{
+		"identity: write past an epoch bump though the directory may have forgotten a re-seed",
+		[]edit{{"shard/mirror/upkeep.go", " && !s.awaitsFounding(standing):", ":"}},
+		catcher{"internal/core", "TestADirectoryThatForgotAReplacementMakesNoSecondWriter"},
+	},
+	{
 		"identity: re-seed while the last founding's lease may run",
 		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
 		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},
