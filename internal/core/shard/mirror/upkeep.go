@@ -121,7 +121,7 @@ func (s *stream) takeoverAlarms() []string {
 	}
 	if s.awaitsFounding(standing) && !s.heardWithin(limits.PeerShardLostAfter) {
 		return []string{fmt.Sprintf("a directory restarted, and some shards that were once re-seeded take no writes until they have met their peer shards in %s; "+
-			"start those or mend the link, or see `homeport failover`", other)}
+			"start those or mend the link, or see `homeport vouch region` or `homeport failover`", other)}
 	}
 	if !s.facts(standing).HeldBack() {
 		return nil
@@ -161,7 +161,7 @@ func (s *stream) awaitsFounding(standing lease.Standing) bool {
 	if !a.Writable() || a.Outbox.EpochBumps >= standing.EpochBumps || ownership.Term(a.Term).Round() == 0 {
 		return false
 	}
-	excused := standing.Deposed.Valid() || standing.Vouched && !standing.RemoteDirectoryUp
+	excused := standing.Deposed.Valid() || standing.Vouched // a takeover fences every founding, and a vouch says that nothing was forgotten
 	return !excused && (s.metFounding == 0 || s.metFounding != standing.RemoteFounding)
 }
 
