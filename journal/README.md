@@ -237,39 +237,39 @@ what that cost and which test shows it.
 - [72. A cut leaves a tenant that is being moved with no writer](bugs/72-a-cut-leaves-a-moving-tenant-with-no-writer.md)
 - [73. A restart of the process after a torn write voided `vouch-after`](bugs/73-a-restart-after-a-torn-write-voided-the-standing-word.md)
 - [74. A reader whose mark is past the end of a log is not told of a loss](bugs/74-a-logs-reader-is-not-told-of-a-loss.md)
+- [75. A replaced leader told the other region that it had every revocation](bugs/75-a-replaced-leader-ended-a-catch-up.md)
+- [76. A discard's actor was read from a reused buffer, and the regions never agreed again](bugs/76-a-discards-actor-was-read-from-a-reused-buffer.md)
 - [77. A move that had failed ran again](bugs/77-a-failed-move-ran-again.md)
 - [78. A gateway cut a digest off after 10 s](bugs/78-a-gateway-cut-a-digest-off.md)
-- [76. A discard's actor was read from a reused buffer, and the regions never agreed again](bugs/76-a-discards-actor-was-read-from-a-reused-buffer.md)
-- [75. A replaced leader told the other region that it had every revocation](bugs/75-a-replaced-leader-ended-a-catch-up.md)
+- [79. Rivals whose directories could not talk took over in turn without end](bugs/79-rivals-took-over-in-turn.md)
+- [80. Nobody was told that a region with stopped clocks had written too late](bugs/80-nobody-was-told-of-stopped-clocks.md)
 - [81. Reads that were stuck took every slot of a busy node](bugs/81-stuck-reads-took-every-slot.md)
 - [82. A flood from one address overflowed the kernel's queue, and kept out all others](bugs/82-a-flood-overflowed-the-kernels-queue.md)
 - [83. Strangers in the lobby filled the kernel's receive buffers](bugs/83-strangers-filled-the-receive-buffers.md)
 - [84. Damage to an acknowledged write passed for a tear](bugs/84-damage-to-an-acknowledged-write-passed-for-a-tear.md)
 - [85. A shard that had lost its state took the wrong bank, and deleted the right one](bugs/85-a-shard-that-lost-its-state-took-the-wrong-bank.md)
+- [86. Falsely vouched disks cut off a write that both regions had](bugs/86-falsely-vouched-disks-cut-off-a-both-write.md)
+- [87. An export of the ledger dropped line breaks](bugs/87-an-export-dropped-line-breaks.md)
+- [88. Deleted documents stayed in the ledger for ever](bugs/88-deleted-documents-stayed-in-the-ledger.md)
 - [89. A halted shard took over, and stranded writes that both regions had](bugs/89-a-halted-shard-stranded-writes-that-both-regions-had.md)
 - [90. A run of the outbox was lost, though each of its writes had a sound copy](bugs/90-a-run-was-lost-though-each-write-had-a-sound-copy.md)
 - [91. A replica that had the record of a stand-in denied its shard a quorum](bugs/91-a-replica-with-a-lost-record-denied-its-shard-a-quorum.md)
 - [92. A zeroed record was lost, though its command was intact](bugs/92-a-zeroed-record-was-lost-though-its-command-was-intact.md)
-- [86. Falsely vouched disks cut off a write that both regions had](bugs/86-falsely-vouched-disks-cut-off-a-both-write.md)
 - [93. An old torn write kept a shard waiting for a missing machine](bugs/93-an-old-tear-kept-a-shard-waiting.md)
-- [96. A raise past an import passed for epoch bumps](bugs/96-a-raise-past-an-import-passed-for-epoch-bumps.md)
-- [97. A shard took over twice under one epoch](bugs/97-a-shard-took-over-twice-under-one-epoch.md)
-- [79. Rivals whose directories could not talk took over in turn without end](bugs/79-rivals-took-over-in-turn.md)
-- [80. Nobody was told that a region with stopped clocks had written too late](bugs/80-nobody-was-told-of-stopped-clocks.md)
-- [87. An export of the ledger dropped line breaks](bugs/87-an-export-dropped-line-breaks.md)
-- [88. Deleted documents stayed in the ledger for ever](bugs/88-deleted-documents-stayed-in-the-ledger.md)
 - [94. A leader that was forgotten and heard at once blocked every election](bugs/94-a-forgotten-leader-blocked-every-election.md)
 - [95. A retry under a lower epoch is made twice](bugs/95-a-retry-under-a-lower-epoch-was-made-twice.md)
-- [100. A rotation of a name that the region lacks is not called provisional](bugs/100-a-rotation-of-an-unknown-name-was-not-provisional.md)
-- [101. Two foundings meet, and both regions stop](bugs/101-two-foundings-met-and-both-regions-stopped.md)
-- [102. An abandoned log counts as delivered](bugs/102-an-abandoned-log-counted-as-delivered.md)
-- [104. An item that is filed while its tenant moves stays open, though its retry is in force](bugs/104-an-item-filed-during-a-move-stayed-open.md)
-- [105. A follower took more than it could save, and stopped](bugs/105-a-follower-took-more-than-it-could-save.md)
+- [96. A raise past an import passed for epoch bumps](bugs/96-a-raise-past-an-import-passed-for-epoch-bumps.md)
+- [97. A shard took over twice under one epoch](bugs/97-a-shard-took-over-twice-under-one-epoch.md)
 - [98. A replaced process could be left running](bugs/98-a-replaced-process-was-left-running.md)
 - [99. A gateway showed its counts of bytes to a revoked token](bugs/99-a-gateway-showed-its-counters-to-a-revoked-token.md)
-- [105. A follower takes more than it can save, and stops](bugs/105-a-follower-took-more-than-it-could-save.md)
+- [100. A rotation of a name that the region lacks is not called provisional](bugs/100-a-rotation-of-an-unknown-name-was-not-provisional.md)
+- [101. Two foundings meet, and both regions stop](bugs/101-two-foundings-met-and-both-regions-stopped.md)
+- [102. An abandoned log counted as delivered](bugs/102-an-abandoned-log-counted-as-delivered.md)
 - [103. Replicas that had lost adjacent pages were not merged](bugs/103-replicas-that-lost-adjacent-pages-were-not-merged.md)
+- [104. An item that is filed while its tenant moves stays open, though its retry is in force](bugs/104-an-item-filed-during-a-move-stayed-open.md)
+- [105. A follower took more than it could save, and stopped](bugs/105-a-follower-took-more-than-it-could-save.md)
 - [106. The Go client asked the wrong region about its own write](bugs/106-the-client-asked-the-wrong-region-about-its-write.md)
+- [107. A second founding acknowledges a rotation that the first never hears of](bugs/107-a-second-founding-acknowledged-a-rotation.md)
 
 ## Old words and new
 

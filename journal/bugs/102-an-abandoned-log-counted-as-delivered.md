@@ -1,4 +1,4 @@
-# 102. An abandoned log counts as delivered
+# 102. An abandoned log counted as delivered
 
 **How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), a survivor acknowledged repeats with `Durability: both` in a cut, while the other region showed that it lacked those writes.
 In another run the survivor then came back on old disks, and 17 such acknowledgements were lost. A possible loss was listed.
