@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "7013907a3441018de2e8b8150452200be96a415e"
+const previousRelease = "7aa17e137c0007ea282cf5778b276d2ab786ea33"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
