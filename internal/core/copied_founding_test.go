@@ -21,28 +21,27 @@ func (c *cluster) copyBeside(founders, later []*node, disks []*memfs.FS) {
 	c.restartWith(east, disks)
 }
 
-// East moves during a cut, and keeps its lease from the witness. To West the copies are an East that has only lost power.
-func copiedAfterAnUnseenMove(t *testing.T) (c *cluster, founders, later []*node) {
+// East moves during a cut. To West the copies are an East that has only lost power.
+func copiedAfterAnUnseenMove(t *testing.T, move func(*cluster) (former, moved []*node)) (c *cluster, founders, later []*node) {
 	c = newCluster(t, manualFailover)
 	c.create("acme", east)
 	c.Run(5 * time.Second)
 	c.cut()
 	old := c.disks(east)
-	founders, later = c.readdressFounders()
+	founders, later = move(c)
 	c.copyBeside(founders, later, old)
 	return c, founders, later
 }
 
 func TestCopiesOfARegionsDisksWaitOutTheLeaseOfItsMovedSelf(t *testing.T) {
-	c, founders, later := copiedAfterAnUnseenMove(t)
+	c, founders, later := copiedAfterAnUnseenMove(t, (*cluster).moveOnAWord)
 	var epoch uint64
 	equal(c, "the last writer", c.writeThrough(30*time.Second, &epoch, later[0], founders[0]), founders[0])
 }
 
 // Only the first East reaches the witness, so nothing tells the copies or West of it.
 func TestCopiesOfARegionsDisksThatMissTheWitnessMakeNoSecondWriter(t *testing.T) {
-	knownissue.Expect(t, 26, "acknowledged a write under epoch 1, after one under")
-	c, founders, later := copiedAfterAnUnseenMove(t)
+	c, founders, later := copiedAfterAnUnseenMove(t, (*cluster).readdressFounders)
 	inReach := func(p machine.Peer) bool { return p.Site == machine.Witness || isAt(later, p) }
 	c.Blocked = func(from, to machine.Peer) bool { return inReach(from) != inReach(to) }
 	var epoch uint64
@@ -109,7 +108,7 @@ func TestADirectoryThatForgotAReplacementMakesNoSecondWriter(t *testing.T) {
 	c.Run(5 * time.Second)
 	c.cut()
 	putBack := c.copyDisksOf(west, seats)
-	founders, later := c.foundAgain()
+	founders, later := c.foundAgainUnseen()
 	c.awaitOwner(tenant, west)
 	c.converge()
 	c.kill(east)

@@ -11,10 +11,10 @@ import (
 
 // foundedTwiceUnseen is foundedTwice, but East moves during a cut. So West still takes the founders' addresses for its directory's.
 func foundedTwiceUnseen(t *testing.T, configure ...func(*core.Config)) (c *cluster, founders, later []*node) {
-	c = newClusterOf(t, 6, configure...)
+	c = newCluster(t, configure...)
 	c.create("acme", east)
 	c.cut()
-	founders, later = c.foundAgain()
+	founders, later = c.foundAgainUnseen()
 	return c, founders, later
 }
 
@@ -41,7 +41,7 @@ func TestAFoundingOnOtherMachinesStartsNoTakeoverWhereThoseAreManual(t *testing.
 	c := newClusterOf(t, 6, manualFailover)
 	c.create("acme", east)
 	c.cut()
-	c.drainFounders()
+	c.moveOnAWord()
 	c.must(east, put("acme", "x", "1", ""))
 	c.kill(east)
 	c.heal()
@@ -85,10 +85,12 @@ func TestASecondFoundingOfTheSurvivorMakesNoSecondWriter(t *testing.T) {
 	c.create("acme", west)
 	c.kill(west)
 	c.awaitOwner("acme", east)
-	_, later := c.foundAgain()
+	founders, later := c.readdress(c.nodes[east])
+	c.foundBeside(founders, later)
 	c.startWestBeside(later)
 	var epoch uint64
 	c.writeThrough(40*time.Second, &epoch, later[0], c.nodes[west][0])
+	equal(c, "that the first East holds a lease", later[0].core.Vitals().HoldsLease, false)
 }
 
 // startWestBeside starts West with the addresses of both foundings in its settings.

@@ -146,7 +146,7 @@ func TestADirectoryThatMissedATakeoverLetsNoReseedPassTheWitness(t *testing.T) {
 	putBack()
 	c.kill(west) // putBack started them, and West is to stay down while East moves
 
-	founders, later := c.foundAgain()
+	founders, later := c.foundAgainUnseen()
 	apart, isGrant, mended := c.Blocked, false, false
 	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
 		isGrant = topic == machine.TopicGrant
@@ -172,7 +172,11 @@ func TestADirectoryThatMissedATakeoverLetsNoReseedPassTheWitness(t *testing.T) {
 
 // The drains are ordered with the link up. The second would take the directory off the seats that West knows, so it waits for the heal.
 func TestACutDuringADrainStopsNoWrites(t *testing.T) {
-	c := newClusterOf(t, 6, twoSites)
+	t.Run("two sites", func(t *testing.T) { cutDuringADrain(newClusterOf(t, 6, twoSites)) })
+	t.Run("a witness", func(t *testing.T) { cutDuringADrain(newClusterOf(t, 6)) })
+}
+
+func cutDuringADrain(c *cluster) {
 	c.create("acme", east)
 	c.Run(5 * time.Second)
 	seats := nodesHolding(c, east, replica.DirectoryGroup)

@@ -13,14 +13,35 @@ import (
 // readdressFounders restarts East's first three nodes in turn, each with its own disk at another address. Unlike a drain, that
 // moves the directory whether or not West hears of it. It returns empty machines at the former addresses, and the nodes.
 func (c *cluster) readdressFounders() (former, moved []*node) {
-	for _, n := range c.nodes[east][:3] {
+	return c.readdress(c.nodes[east][:3])
+}
+
+func (c *cluster) readdress(nodes []*node) (former, moved []*node) {
+	for _, n := range nodes {
 		former = append(former, &node{name: n.name, peer: n.peer, machine: n.machine, disk: memfs.NewCrashable()})
 		n.crash()
 		n.peer.Address = "later-" + n.peer.Address
 		c.startNode(east, n, n.disk)
 		c.Run(8 * time.Second)
 	}
-	return former, c.nodes[east][:3]
+	return former, nodes
+}
+
+// moveOnAWord moves all of East while West cannot hear it. A vouch then gets it the witness's lease again, so that nothing but the witness can stop it.
+func (c *cluster) moveOnAWord() (former, moved []*node) {
+	c.Helper()
+	former, moved = c.readdress(c.nodes[east])
+	c.must(east, vouch("region"))
+	c.Run(2 * time.Second)
+	equal(c, "that East holds a lease", moved[0].core.Vitals().HoldsLease, true)
+	return former, moved
+}
+
+// foundAgainUnseen is foundAgain for an East that West cannot hear.
+func (c *cluster) foundAgainUnseen() (founders, later []*node) {
+	founders, later = c.moveOnAWord()
+	c.foundBeside(founders, later)
+	return founders, later
 }
 
 func TestARegionThatHasMovedUnseenWaitsForTheLinkOrAWord(t *testing.T) {

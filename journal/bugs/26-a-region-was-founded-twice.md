@@ -18,8 +18,8 @@ A shard takes over for a re-seed only once its directory names the peer shard's 
 
 The other region cannot tell a loss of disks from a move that it has not heard of, so the region that moves must keep its seats true (`lease/seats.go`):
 
-- It keeps the seats that the other region has recorded, those that it has told of without an answer, and those that the witness has noted. A directory that could have a quorum without any one of these sets grants itself no lease. The witness may still serve it.
-- It makes no move that the other region has not heard of, and that would cost it its lease, by itself, nor to replace a dead machine. A drain makes one only while the witness renews the lease, and otherwise waits. A change of address cannot be held back.
+- It keeps the seats that the other region has recorded, those that it has told of without an answer, and those that the witness has noted. A directory that could have a quorum without any one of these sets grants itself no lease. Unless that set is only the witness's, it takes none from the witness either.
+- It makes no move that the other region has not heard of, and that would cost it its lease, by itself, to replace a dead machine or for a drain. A change of address cannot be held back.
 
 Former machines that start on *copies* of their disks look like a power loss, after which nothing is re-seeded. So the witness notes the seats of each region's last lease holder, or survivor. A directory that waits to be confirmed,
 and sits elsewhere, goes on waiting until that lease is over (`namesakeWrites`).
@@ -36,22 +36,17 @@ The first East writes alone meanwhile, under raised epochs, as after any takeove
 - A stranger waits 6 s and the named founding is then taken over, even with `manual-failover` if the stranger's disks are empty or it was itself replaced. One that has lost power since is known by its seats. Between two sites that needs `failover --confirm-down`.
 - If one region loses all its disks and the other restarts on unproved disks before they meet, with no witness that ran throughout, an operator must give that word too. The operators of the simulator and of the lease's random faults give it in that state alone.
 - A region that has moved its directory unseen and then lost power is a stranger. With `manual-failover`, between two sites, or if both regions lost power, it waits for `vouch region` or a failover.
-- Out of contact, a second dead machine of the directory is not replaced, and without a witness a second is not drained.
+- Out of contact, a second dead machine of the directory is not replaced, and a second is not drained. Two changes of address then stop writes until a vouch.
 - A region that starts on other machines than it last ran on waits until its last lease is over, and for as long as the witness hears the earlier machines write.
 - After an epoch bump, a shard that has been through a re-seed since the last failover takes no writes until it has met its peer shard, unless the same leader has already met it in that founding.
 - The lease record, a founding, the ask and the answers have more fields.
 
-**What is left.** Each case needs a first East that has moved and still runs, out of reach, and disks that were put back. Each has a test in `copied_founding_test.go` that is expected to fail.
+**What is left.** It needs a first East that has moved and still runs, out of reach, and disks that were put back. It has a test in `copied_founding_test.go` that is expected to fail.
 
-- East moves during a cut, and keeps its lease from the witness. Its former machines start on copies, and neither they nor West reach the witness. A fix is possible, and two were tried:
-  - *No lease from the witness after an unseen move.* This closes it, and a power loss still needs nobody. A drain must then wait for the link, as it does between two sites, or a plain cut would stop writes. So a survivor could not drain a second machine of its directory,
-    and two changes of address in a cut would need a vouch. Six tests of the other rules here get their first East by a drain in a cut, and can then no longer be set up. They have yet to be replaced, so the rule is not in.
-  - *No confirmation until the witness has answered.* The test passes, but a region that loses power while the witness is down stays down, and so does one whose operator stopped the witness as the runbook says
-    (`TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords` fails).
 - Both regions start on old or empty disks, and no witness hears both Easts. The machines that start see [just what they would](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) after a power loss or in a new cluster, and the first East sees just a cut.
   One side would have to stop, so any fix makes either a power loss of both regions or a plain cut need an operator.
 
-**What the operator is told** in those two cases. While the Easts are apart, no alarm names a second writer. After old disks, the copies and West list a possible loss and warn that epochs may have fallen, as after any power loss of both regions. After empty disks in both there is nothing to list.
+**What the operator is told**. While the Easts are apart, no alarm names a second writer. After old disks, the copies and West list a possible loss and warn that epochs may have fallen, as after any power loss of both regions. After empty disks in both there is nothing to list.
 The first East says that West cannot be reached, and that it has moved its directory if that was unseen. Once it reaches West, West says that East "has been founded again", and the first East that West "knows another directory".
 With a witness it then loses its lease. Between two sites it keeps it, though that alarm says otherwise, and both write until one is stopped.
 

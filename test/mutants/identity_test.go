@@ -28,6 +28,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestARegionThatHasMovedUnseenWaitsForTheLinkOrAWord"},
 	},
 	{
+		"identity: take the witness's lease after a move that the other region has not heard of",
+		[]edit{{"region/lease/keeper.go", " && !k.isUnseen(k.seats)", ""}},
+		catcher{"internal/core", "TestCopiesOfARegionsDisksThatMissTheWitnessMakeNoSecondWriter"},
+	},
+	{
 		"identity: record a founding that has told of no seats",
 		[]edit{{"region/lease/founding.go", "len(f.GetSeats()) == 0 || asked", "f == nil || asked"}},
 		catcher{"internal/core", "TestAFoundingIsNotRecordedWithoutItsSeats"},

@@ -145,8 +145,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 		"if it has only moved and lost power, see `homeport vouch`; otherwise start the earlier ones, or if they are down and no witness votes, see `homeport failover --confirm-down`", here, other)
 	raise(standing.Disowned, "%[2]s or the witness knows another directory of %[1]s than this one, so this one gets no lease; "+
 		"do not vouch for %[1]s unless that directory's machines are stopped for good", here, other)
-	raise(standing.MovedUnseen && !standing.RemoteDirectoryUp, "%[1]s has moved its directory off the machines that %[2]s knows, and takes writes only while a witness renews its lease; "+
-		"mend the link or start %[2]s, or if the former machines will stay stopped or keep their disks until then, see `homeport vouch`", here, other)
+	raise(standing.MovedUnseen && !standing.RemoteDirectoryUp, "%[1]s has moved its directory off the machines that %[2]s knows, and takes no writes until %[2]s has heard of that; "+
+		"mend the link or start %[2]s, or if the former machines will not be started on empty or older disks until then, see `homeport vouch`", here, other)
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
 	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.fence.unconfirmed(),
 		"%s has lost its lease since it took over, and no witness renews it; if %s is still down and has not taken over in turn, see `homeport vouch`; "+

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
-	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
 	"tidewell.dev/homeport/internal/core/region/placement"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -131,7 +130,7 @@ func (st *controller) step(g *group, target []string, repairing bool, busy map[s
 	if coming == "" || busy[s.node] >= pace {
 		return nil
 	}
-	if g.Id == uint32(replica.DirectoryGroup) && !st.mayReseat(leaving, append(slices.Clip(staying), coming)) {
+	if g.Id == uint32(replica.DirectoryGroup) && !st.mayReseat(append(slices.Clip(staying), coming)) {
 		return nil
 	}
 	busy[coming]++
@@ -143,18 +142,15 @@ func (st *controller) step(g *group, target []string, repairing bool, busy map[s
 }
 
 // SetMaySit gives the test of whether the directory can move to some addresses without costing the region its lease.
-func (s *Service) SetMaySit(maySit func(addresses []string, drain bool) bool) { s.maySit = maySit }
+func (s *Service) SetMaySit(maySit func(addresses []string) bool) { s.maySit = maySit }
 
 // mayReseat reports whether the directory may go to these nodes now.
-func (st *controller) mayReseat(leaving, nodes []string) bool {
-	drained := func(name string) bool {
-		return st.up(name) && findMember(st.clusterMap(), name).GetDuty() != directorypb.Duty_DUTY_SERVING
-	}
+func (st *controller) mayReseat(nodes []string) bool {
 	var addresses []string
 	for _, name := range nodes {
 		addresses = append(addresses, findMember(st.clusterMap(), name).GetPeer())
 	}
-	return st.maySit(addresses, slices.ContainsFunc(leaving, drained))
+	return st.maySit(addresses)
 }
 
 // leaver returns the node, if any, that should leave the group next: one that is lost, then one that

@@ -77,7 +77,7 @@ type Service struct {
 	voidUntil machine.Instant
 	alone     func() (alone, vouched bool)
 
-	maySit func(addresses []string, drain bool) bool
+	maySit func(addresses []string) bool
 }
 
 // New returns a service that knows what the node knew when it last ran. It does nothing until Start.
@@ -99,7 +99,7 @@ func New(m machine.Machine, c Config) *Service {
 	s.agent = agent{Service: s, ticket: s.random()}
 	s.bootstrapper = bootstrapper{Service: s, answers: map[string]*directorypb.Tell{}}
 	s.alone = func() (bool, bool) { return true, true }
-	s.maySit = func([]string, bool) bool { return true }
+	s.maySit = func([]string) bool { return true }
 	s.view.Store(&view{nearMap: &clusterMap{}, remoteMap: &clusterMap{}})
 	saved := s.saved.load()
 	s.near.publish(amended(&clusterMap{}, saved.Near), s.random())

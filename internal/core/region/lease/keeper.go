@@ -214,7 +214,7 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	if left := time.Duration(a.GetNamesakeOutstanding()); left > 0 {
 		k.namesakeUntil = now.Add(left)
 	}
-	if a.GetGranted() && k.registered() {
+	if a.GetGranted() && k.registered() && !k.isUnseen(k.seats) {
 		k.share.extend(asked, k.config.Length.lasts())
 		k.share.extendUptime(asked, uptimeLasts)
 	}

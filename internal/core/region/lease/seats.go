@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
-	"tidewell.dev/homeport/internal/machine"
 )
 
 // The other region takes a founding at the seats that it has recorded for the end of the one before (founding.go). This
@@ -15,7 +14,8 @@ import (
 //  3. If the first East granted its own lease, nothing would stop it. Both would write.
 //
 // So the lease record keeps the seats that the other region has recorded, and a directory that could have a quorum without
-// them grants itself no lease. The witness may still do so, since a re-seed waits for the witness.
+// them grants itself no lease. Nor does it take one from the witness: the former machines may start on copies of their disks, and
+// then look like a power loss, after which the other region waits for no witness.
 //
 // The link may fail after the other region has recorded a move, and before it has said so. So new seats go into the lease record
 // before they are told of, and count beside the known ones until the answer comes. No further seats are told of meanwhile.
@@ -70,15 +70,10 @@ func (k *keeper) amendSeats(c *leasepb.LeaseRecord) bool {
 	return true
 }
 
-// maySit reports whether the directory could move to these seats and keep its lease in a cut. A drain may count on the witness
-// for that, while it answers. Call it at the directory's leader.
-func (s *Service) maySit(seats []string, drain bool) bool {
+// maySit reports whether the directory could move to these seats and keep its lease in a cut. Call it at the directory's leader.
+func (s *Service) maySit(seats []string) bool {
 	l := s.leadership()
-	return l != nil && (!l.keeper.isUnseen(seats) || drain && l.keeper.witnessRenews(s.m.Now()))
-}
-
-func (k *keeper) witnessRenews(now machine.Instant) bool {
-	return !k.twoSites() && k.witness.GetGranted() && k.witnessUp(now)
+	return l != nil && !l.keeper.isUnseen(seats)
 }
 
 // HasQuorumBeyond reports whether a directory with those seats could have a quorum without any of the known ones.
