@@ -6,18 +6,24 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // East has moved, and its founders found it again beside West's old disks. Then the two foundings meet, a moment before
-// the first meets West. The first never stopped, and the witness has known where it sits throughout.
+// the first meets West. The first never stopped.
 func TestARegionThatMeetsItsSecondFoundingNeedsNoOperator(t *testing.T) {
-	knownissue.Expect(t, 101, "nobody writes, though every fault has ended")
-	c := newClusterOf(t, 6)
+	t.Run("empty disks", func(t *testing.T) { meetSecondFounding(newClusterOf(t, 6), false) })
+	t.Run("empty disks and two sites", func(t *testing.T) { meetSecondFounding(newClusterOf(t, 6, twoSites), false) })
+	t.Run("old disks", func(t *testing.T) { meetSecondFounding(newClusterOf(t, 6), true) })
+}
+
+func meetSecondFounding(c *cluster, copies bool) {
 	c.create("acme", east)
 	c.Run(5 * time.Second)
-	old := c.disks(west)
+	old, oldEast := c.disks(west), c.disks(east)
 	founders, later := c.foundAgain()
+	if copies {
+		c.restartWith(east, oldEast)
+	}
 	c.kill(west)
 	for i, n := range c.nodes[west] {
 		n.disk = old[i]
@@ -38,5 +44,5 @@ func TestARegionThatMeetsItsSecondFoundingNeedsNoOperator(t *testing.T) {
 			return
 		}
 	}
-	t.Fatalf("nobody writes, though every fault has ended: %v", c.status(east).Alarms)
+	c.Fatalf("nobody writes, though every fault has ended: %v", c.status(east).Alarms)
 }

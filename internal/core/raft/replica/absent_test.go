@@ -484,13 +484,15 @@ func TestOnlyALaterRestartIDListsTheForkOfAReplicaThatHasMovedAway(t *testing.T)
 		leader string
 		ids    []uint32
 		listed bool
+		asleep bool
 	}{
-		{"the first to answer", []uint32{1, 2}, false},
-		{"one from before the last Restart", []uint32{1}, false},
-		{"one of another history", []uint32{7}, false},
-		{"the same, after a further Restart", []uint32{7, 8}, true},
+		{"one that slept through the last Restart", []uint32{1}, false, true},
+		{"the first that is known to lead", []uint32{1, 2}, false, false},
+		{"one from before the last Restart", []uint32{1}, false, false},
+		{"one of another history", []uint32{7}, false, false},
+		{"the same, after a further Restart", []uint32{7, 8}, true, false},
 	} {
-		if listed := g.historian.forkIsListed(&replicapb.Report{Lineage: step.ids}); listed != step.listed {
+		if listed := g.historian.forkIsListed(&replicapb.Report{Lineage: step.ids, MayBeReplaced: step.asleep}); listed != step.listed {
 			t.Fatalf("after the report of %s, that the fork is listed is %v", step.leader, listed)
 		}
 	}

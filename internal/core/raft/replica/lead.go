@@ -21,6 +21,8 @@ type leadership struct {
 	reached   map[string]uint64
 	restarted bool // it has proposed a Restart
 	branched  bool // it has proposed a Branch, or needs none
+	// forks has, by node, when it first heard that a replica which has moved away is Forked. See rival.go.
+	forks map[string]heardFork
 
 	proposals []byte // this round's, as one entry's data
 	unapplied int    // bytes
@@ -70,6 +72,7 @@ func (rep *replicator) beginLeadership() {
 	rep.logger().Debug("leading", "term", rep.term())
 	last := rep.log.last().index
 	rep.lead = &leadership{began: rep.host.m.Now(), followers: map[string]*follower{}, restartID: last, nextRestartID: last, reached: map[string]uint64{}}
+	rep.lead.forks = map[string]heardFork{}
 	for _, node := range rep.others() {
 		rep.lead.reached[node] = rep.log.head.Commit // a guess, which is right for a leader that has just stopped
 	}

@@ -23,6 +23,7 @@ func (vf *verifier) report() *replicapb.Report {
 		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
 		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
 		Renamed: vf.renamed, InTouch: vf.inTouch(), NewFor: uint64(vf.newFor()), ForkedSince: vf.forkedSince,
+		Forked: vf.log.head.Forked && vf.unplaced(),
 	}
 }
 
@@ -33,7 +34,7 @@ func (vf *verifier) sendReport(to *peer, ask bool) {
 	r := vf.report()
 	r.Ask, r.Echo = ask, vf.reports[to.name].GetNonce()
 	if r.Leading && !isMember(r.Membership, to.name) {
-		r.Holdings = vf.eraser.holdings()
+		r.Holdings, r.MayBeReplaced = vf.eraser.holdings(), !vf.historian.ledSinceFork(to.name)
 	}
 	vf.pipeline.acked = position{} // the receiver may start counting afresh
 	to.send(envelope{group: vf.id, report: r})
@@ -101,7 +102,7 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 	switch {
 	case vf.lead != nil:
 		vf.replicator.hearReport(from, r)
-		vf.historian.hearOfFork(r)
+		vf.historian.hearOfFork(from.name, r)
 	case r.Leading && r.Echo == vf.nonce && r.RecoveryGeneration.GetNumber() == vf.recoveryGeneration():
 		vf.hearLeader(from, r)
 	case from == vf.leader && (r.Suspect || !r.Elected && r.Term >= vf.term()):

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // A Lossy Restart reports what the group lost before it. A rival history with a Restart of its own may have acknowledged
@@ -15,10 +16,22 @@ import (
 // A Restart that is not known to be committed does not count. No write is proposed before it is applied, and the
 // commit index is saved with every append, so the replica holds no write that came after it.
 func (hs *historian) noteFork(winner *replicapb.Report) {
+	if hs.isOtherFounding(winner) {
+		return
+	}
 	if committed, _ := hs.lineage(); !hs.eraser.erasing && (winner == nil || !holdsRestartID(winner, lastRestartID(committed))) {
 		hs.log.head.Forked = true
 		hs.log.saveHead()
 	}
+}
+
+// isOtherFounding reports whether this replica is of a directory that sat on other machines than the winner's. A Restart would list nothing
+// then, since a directory lists no losses. It would only make the winner wait to be confirmed, and so pass for a second founding itself.
+// If the other region has dealt with this replica's directory, it takes the winner over in any case (lease/founding.go).
+func (hs *historian) isOtherFounding(winner *replicapb.Report) bool {
+	own, others := hs.membership().GetVoters(), winner.GetMembership().GetVoters()
+	shared := len(own) + len(others) - len(union(own, others))
+	return hs.id == DirectoryGroup && 2*shared < len(others) && !slices.Contains(others, hs.host.name)
 }
 
 // reportFork has a voter that is Forked suspect a loss until a Lossy Restart follows. The suspicion that it raised on comparing
@@ -40,13 +53,16 @@ func (hs *historian) reportFork() {
 
 // forkIsListed is reportFork for a replica that has moved away, and so sends no Raft message. Its reports ask the leader for a Lossy
 // Restart, and it stays until the leader's show one. Only such a Restart leaves a restart ID. But a leader that has been
-// replaced may answer too, so an ID counts only if it follows the one that the request named.
+// replaced may answer too, so an ID counts only if it follows the one that the request named. And that must be the last there was
+// when the fork was noted, so it is taken only from a leader that is known to have led since.
 func (hs *historian) forkIsListed(leader *replicapb.Report) bool {
 	vf, restartID := &hs.verifier, lastRestartID(leader.Lineage)
 	switch {
 	case !hs.log.head.Forked:
 	case vf.forkedSince == nil || !holdsRestartID(leader, *vf.forkedSince):
-		vf.forkedSince = &restartID
+		if !leader.MayBeReplaced {
+			vf.forkedSince = &restartID
+		}
 	case *vf.forkedSince != restartID:
 		vf.forkedSince, hs.log.head.Forked = nil, false
 		hs.log.saveHead()
@@ -54,8 +70,29 @@ func (hs *historian) forkIsListed(leader *replicapb.Report) bool {
 	return !hs.log.head.Forked
 }
 
+// heardFork is when a leader first had a report of a fork under a nonce.
+type heardFork struct {
+	nonce uint64
+	at    machine.Instant
+}
+
+// ledSinceFork reports whether a roll call has shown that this replica had no successor when it heard of a node's fork.
+func (hs *historian) ledSinceFork(node string) bool {
+	if hs.lead == nil {
+		return false
+	}
+	heard, ok := hs.lead.forks[node]
+	return ok && heard.nonce == hs.verifier.reports[node].GetNonce() && hs.LedAt() >= heard.at
+}
+
 // hearOfFork runs on the leader. It is not Leading from then until the Restart is applied, so it is asked for only one.
-func (hs *historian) hearOfFork(r *replicapb.Report) {
+func (hs *historian) hearOfFork(node string, r *replicapb.Report) {
+	if r.Forked && hs.lead != nil && !hs.ledSinceFork(node) {
+		if hs.lead.forks[node].nonce != r.Nonce {
+			hs.lead.forks[node] = heardFork{r.Nonce, hs.host.m.Now()}
+		}
+		hs.host.CallRoll()
+	}
 	if r.ForkedSince != nil && hs.status.Leading && r.Echo == hs.verifier.nonce && *r.ForkedSince == lastRestartID(hs.applied.Lineage) {
 		hs.verifier.owe(suspectedLoss{term: hs.term() + 1, lossy: true})
 		hs.publish()

@@ -766,6 +766,10 @@ type Report struct {
 	Holdings []byte `protobuf:"bytes,70,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	// From a replica that has moved away and is Forked: its leader's last restart ID, after which it asks for another. See rival.go.
 	ForkedSince *uint32 `protobuf:"fixed32,71,opt,name=forked_since,json=forkedSince,proto3,oneof" json:"forked_since,omitempty"`
+	// It has moved away, and is Forked.
+	Forked bool `protobuf:"varint,270,opt,name=forked,proto3" json:"forked,omitempty"`
+	// From a leader to a node that is no member: no roll call has shown that it still led when it heard of that node's fork.
+	MayBeReplaced bool `protobuf:"varint,271,opt,name=may_be_replaced,json=mayBeReplaced,proto3" json:"may_be_replaced,omitempty"`
 	// It is Raft's leader in its term, even if it has yet to commit anything and so is not leading.
 	Elected bool `protobuf:"varint,16,opt,name=elected,proto3" json:"elected,omitempty"`
 	// It leads, and most voters know that its membership is committed.
@@ -963,6 +967,20 @@ func (x *Report) GetForkedSince() uint32 {
 		return *x.ForkedSince
 	}
 	return 0
+}
+
+func (x *Report) GetForked() bool {
+	if x != nil {
+		return x.Forked
+	}
+	return false
+}
+
+func (x *Report) GetMayBeReplaced() bool {
+	if x != nil {
+		return x.MayBeReplaced
+	}
+	return false
 }
 
 func (x *Report) GetElected() bool {
@@ -2798,7 +2816,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xdf\x06\n" +
+	"heirNonces\"\xa1\a\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -2826,7 +2844,9 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\anew_for\x18\xae\x01 \x01(\x04R\x06newFor\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x12\x1a\n" +
 	"\bholdings\x18F \x01(\fR\bholdings\x12&\n" +
-	"\fforked_since\x18G \x01(\aH\x00R\vforkedSince\x88\x01\x01\x12\x18\n" +
+	"\fforked_since\x18G \x01(\aH\x00R\vforkedSince\x88\x01\x01\x12\x17\n" +
+	"\x06forked\x18\x8e\x02 \x01(\bR\x06forked\x12'\n" +
+	"\x0fmay_be_replaced\x18\x8f\x02 \x01(\bR\rmayBeReplaced\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedB\x0f\n" +
 	"\r_forked_sinceJ\x04\b)\x10*\"\x87\x04\n" +

@@ -250,6 +250,8 @@ func (m *Report) CloneVT() *Report {
 	r.InTouch = m.InTouch
 	r.NewFor = m.NewFor
 	r.Damaged = m.Damaged
+	r.Forked = m.Forked
+	r.MayBeReplaced = m.MayBeReplaced
 	r.Elected = m.Elected
 	r.MembershipAnnounced = m.MembershipAnnounced
 	if rhs := m.Pending; rhs != nil {
@@ -1497,6 +1499,30 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeReplaced {
+		i--
+		if m.MayBeReplaced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.Forked {
+		i--
+		if m.Forked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.NewFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewFor))
@@ -3695,6 +3721,12 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.NewFor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewFor))
+	}
+	if m.Forked {
+		n += 3
+	}
+	if m.MayBeReplaced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6437,6 +6469,46 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Forked = bool(v != 0)
+		case 271:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeReplaced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeReplaced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
