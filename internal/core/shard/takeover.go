@@ -188,6 +188,12 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	rc.outbox.append(c, e)
 }
 
+// WasReseeded reports whether this shard or its peer shard has ever taken over alone, to re-seed the other.
+func (s *Shard) WasReseeded() bool {
+	isRound := func(term uint64) bool { return ownership.Term(term).Round() > 0 }
+	return isRound(s.ShardState().Term) || slices.ContainsFunc(s.State().Takeovers, func(t *takeoverRecord) bool { return isRound(t.Term) })
+}
+
 // countTaken counts the tenants that a takeover took from the other region, and not those of its own
 // whose epochs it only raised.
 func countTaken(handovers []*shardpb.Handover) uint64 {

@@ -156,9 +156,10 @@ func (s *stream) routine(standing lease.Standing) {
 //  3. The first East's shard has heard of none of this, and writes.
 //
 // The directory cannot be confirmed in step 2 without an epoch bump, which also puts the first East's epochs above this shard's.
+// A later failover changes nothing, since one that the second East ordered fences no founding of East.
 func (s *stream) awaitsFounding(standing lease.Standing) bool {
 	a := s.shard.ShardState()
-	if !a.Writable() || a.Outbox.EpochBumps >= standing.EpochBumps || ownership.Term(a.Term).Round() == 0 {
+	if !a.Writable() || a.Outbox.EpochBumps >= standing.EpochBumps || !s.shard.WasReseeded() {
 		return false
 	}
 	excused := standing.Deposed.Valid() || standing.Vouched // a takeover fences every founding, and a vouch says that nothing was forgotten
