@@ -270,6 +270,10 @@ what that cost and which test shows it.
 - [105. A follower took more than it could save, and stopped](bugs/105-a-follower-took-more-than-it-could-save.md)
 - [106. The Go client asked the wrong region about its own write](bugs/106-the-client-asked-the-wrong-region-about-its-write.md)
 - [107. A second founding acknowledges a rotation that the first never hears of](bugs/107-a-second-founding-acknowledged-a-rotation.md)
+- [116. A later failover hid a re-seed from the rule that fences a first founding](bugs/116-a-later-failover-hid-a-re-seed.md)
+- [117. A lease outlasted a move that the other region had not heard of](bugs/117-a-lease-outlasted-an-unseen-move.md)
+- [118. The witness noted a move after it had told the other region the former seats](bugs/118-the-witness-noted-a-move-too-late.md)
+- [119. An earlier Restart passed for the listing of a fork](bugs/119-an-earlier-restart-passed-for-the-listing-of-a-fork.md)
 
 ## Old words and new
 

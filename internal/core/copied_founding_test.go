@@ -78,6 +78,7 @@ func TestASecondClusterWaitsWhileTheWitnessHearsTheFirstEast(t *testing.T) {
 			for _, n := range later {
 				n.kill()
 			}
+			c.bootWitnessAgain()
 			c.converge()
 		})
 	}
@@ -101,6 +102,10 @@ func TestASecondClusterOnOldDisksMakesNoSecondWriterBetweenTwoSites(t *testing.T
 // West re-seeds a second East, and so takes the tenant. Its directory alone then goes back to before that, and meets the first East's.
 // The two shards of the tenant cannot talk.
 func TestADirectoryThatForgotAReplacementMakesNoSecondWriter(t *testing.T) {
+	forgetAReplacement(t, func(*cluster, string) {})
+}
+
+func forgetAReplacement(t *testing.T, meanwhile func(c *cluster, tenant string)) {
 	c := newClusterOf(t, 6, manualFailover)
 	seats := nodesHolding(c, west, replica.DirectoryGroup)
 	tenant := tenantApartFrom(c, west, seats)
@@ -111,6 +116,7 @@ func TestADirectoryThatForgotAReplacementMakesNoSecondWriter(t *testing.T) {
 	founders, later := c.foundAgainUnseen()
 	c.awaitOwner(tenant, west)
 	c.converge()
+	meanwhile(c, tenant)
 	c.kill(east)
 	c.nodes[east] = slices.Concat(later, founders)
 	apart := func(a, b machine.Peer) bool {

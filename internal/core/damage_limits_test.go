@@ -75,6 +75,7 @@ func TestAHaltedShardThatIsBehindGivesWayOverALiveLinkAndKeepsItsUnsentWrite(t *
 	c.dropFrom(east, entries)
 	c.restartWith(west, old)
 	c.Run(3 * time.Second)
+	c.eventually("West is confirmed", func() bool { return c.nodes[west][0].core.Vitals().HoldsLease })
 	c.adoptDictionary(west, "sku-66427") // which has the same ID
 	c.dropFrom(west, entries)
 	c.must(west, put("zenith", "x", scrambled("x"), ""))

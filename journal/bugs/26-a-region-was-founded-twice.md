@@ -24,36 +24,48 @@ The other region cannot tell a loss of disks from a move that it has not heard o
 Former machines that start on *copies* of their disks look like a power loss, after which nothing is re-seeded. So the witness notes the seats of each region's last lease holder, or survivor. A directory that waits to be confirmed,
 and sits elsewhere, goes on waiting until that lease is over (`namesakeWrites`).
 
+The lease that a region had as it moved is waited out ([bug 117](117-a-lease-outlasted-an-unseen-move.md)).
+
+Both regions may start on old or empty disks, and then confirm each other. Only the witness can know of a move that both have forgotten (`lease/blackout.go`):
+
+- Two directories that wait deal with each other only once the witness has answered, and last saw each region's lease where its directory now sits. That memory does not expire, since a survivor needs nobody. The leases of a witness that has restarted are waited out.
+- What it has told them stays true while they wait ([bug 118](118-the-witness-noted-a-move-too-late.md)). Afterwards it serves no East that sits elsewhere than the one which West deals with.
+
+If two Easts do come to write, that ends when the first reaches West. West answers that it keeps to a rival, and the first East then takes no lease, its own or the witness's, and records that (`supplanted`). It writes until its lease runs out, which is 3.25 s by default.
+West keeps to the second even if that is silent, unless the first goes on by an operator's word or West may itself have forgotten it.
+
 The takeover for a re-seed is in no failover term, so West's directory can forget it, on older disks, and grant the first East a lease again. But it cannot be confirmed without an epoch bump.
-A shard whose term comes from a re-seed puts that bump off, and so takes no writes, until it has met its peer shard in the founding that its directory now names (`awaitsFounding` in `mirror/upkeep.go`).
+A shard that has ever been through a re-seed ([bug 116](116-a-later-failover-hid-a-re-seed.md)) puts that bump off, and so takes no writes, until it has met its peer shard in the founding that its directory now names (`awaitsFounding` in `mirror/upkeep.go`).
 The first East writes alone meanwhile, under raised epochs, as after any takeover that was forgotten. The directory could not enforce this itself without waiting for every shard after each restart.
 
-**Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `unseen_move_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
+**Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `second_cluster_test.go`, `unseen_move_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml`, `model/copies.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
 
 **Cost.** [The runbook](../../docs/runbooks/needs-a-human.md) has each wait and its end.
 
-- A re-seed begins up to 4 s later if the region held a lease just before. It waits for the witness, if there is one, and for both directories.
+- A re-seed begins up to 5.25 s later. It waits for the witness, if there is one, and for both directories.
 - A stranger waits 6 s and the named founding is then taken over, even with `manual-failover` if the stranger's disks are empty or it was itself replaced. One that has lost power since is known by its seats. Between two sites that needs `failover --confirm-down`.
 - If one region loses all its disks and the other restarts on unproved disks before they meet, with no witness that ran throughout, an operator must give that word too. The operators of the simulator and of the lease's random faults give it in that state alone.
 - A region that has moved its directory unseen and then lost power is a stranger. With `manual-failover`, between two sites, or if both regions lost power, it waits for `vouch region` or a failover.
 - Out of contact, a second dead machine of the directory is not replaced, and a second is not drained. Two changes of address then stop writes until a vouch.
 - A region that starts on other machines than it last ran on waits until its last lease is over, and for as long as the witness hears the earlier machines write.
-- After an epoch bump, a shard that has been through a re-seed since the last failover takes no writes until it has met its peer shard, unless the same leader has already met it in that founding.
+- After an epoch bump, a shard that has been through a re-seed takes no writes until it has met its peer shard, unless the same leader has already met it in that founding.
+- With a witness, a new cluster and one that has lost power in both regions wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted.
 - The lease record, a founding, the ask and the answers have more fields.
 
-**What is left.** It needs a first East that has moved and still runs, out of reach, and disks that were put back. It has a test in `copied_founding_test.go` that is expected to fail.
+**What is left.** East has moved, grants its own lease, and is out of everyone's reach. Its former machines and West start on disks from before the move, or on empty ones. Either there are two sites, or East is the survivor and the witness has been restarted and has not heard it since.
+Both then write until the first East reaches West. [No fix is possible](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) that leaves a power loss of both regions and a plain cut without an operator.
+`TestASecondClusterOnOldDisksMakesNoSecondWriterBetweenTwoSites` shows it, and is expected to fail.
+A witness that is restarted while a second cluster on *empty* disks waits for it also lets that start during the last seconds of the first East's lease. That restart is the operator's word that the first East is stopped.
 
-- Both regions start on old or empty disks, and no witness hears both Easts. The machines that start see [just what they would](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) after a power loss or in a new cluster, and the first East sees just a cut.
-  One side would have to stop, so any fix makes either a power loss of both regions or a plain cut need an operator.
-
-**What the operator is told**. While the Easts are apart, no alarm names a second writer. After old disks, the copies and West list a possible loss and warn that epochs may have fallen, as after any power loss of both regions. After empty disks in both there is nothing to list.
-The first East says that West cannot be reached, and that it has moved its directory if that was unseen. Once it reaches West, West says that East "has been founded again", and the first East that West "knows another directory".
-With a witness it then loses its lease. Between two sites it keeps it, though that alarm says otherwise, and both write until one is stopped.
+**What the operator is told.** Each side says what it cannot rule out. A region that has ever moved, and renews its own lease out of contact, has the alarm that it "once ran on other machines", and that those may be writing.
+After old disks, the second cluster has the alarm that the regions "restarted together", until its possible losses are cleared. One on empty disks has no alarm, since it is a new cluster for all that it can know.
+Once the first East has reached West, it says that West "knows another directory", and West that East "has been founded again".
 
 A false `vouch` for a second founding gives two writers too, as any false word may.
 
 **What failed.**
 
+- No directory at all was confirmed until the witness had answered. A region that lost power while the witness was down then stayed down. Only two that wait together need it.
 - Every founding on empty disks was made a stranger, whatever its addresses. A region that had only lost its disks could then not rejoin by itself between two sites or as the survivor.
 - A region that awaited confirmation accepted any founding, and later any at its recorded seats. Both let a second East in.
 - The re-seed waited a fixed time for the witness, which went on renewing the first East's lease if West could not reach it.

@@ -9,12 +9,22 @@ These are the limits of [the rules on foundings](../bugs/26-a-region-was-founded
 **A second founding that is vouched for.** `vouch region` says that the region's disks are current, which is false while an earlier founding runs. Between two sites the second founding then grants its own lease, whatever West does.
 It sees just what it would if the earlier machines were gone, where the word is true and must be obeyed. Its status warns against the word beforehand, and has an alarm while it rests on it.
 
-**A second cluster.** East has moved to new machines and grants its own lease, out of everyone's reach. Its former machines start on copies of their disks from before the move, and so do West's.
-Those six machines are then exactly as they would be after a power loss in both regions, from which a cluster must recover by itself. The same goes for empty disks in both regions, which is how a new cluster starts.
-No message distinguishes the runs, so only an operator's word for every such start could. After old disks, both regions list a possible loss. A witness that hears both Easts does distinguish them, and the second then waits.
+**A second cluster.** Take three runs between two sites, all of which begin with the same cluster at some moment:
 
-**What the witness says of seats** is as good as its memory. It could mislead a region on old disks in two ways, if the other region is a survivor that has moved and been founded again as well:
-an earlier boot of the witness answers after it was replaced, or the survivor first tells the witness of its move between the witness's answer and its reading of the replacement.
+1. Both regions lose power at that moment, and start again. They must go on by themselves.
+2. East moves to new machines, and its former ones are switched off. Later the link is cut. East must go on writing.
+3. As 2. During the cut, East's former machines and West start on copies of their disks from that moment, out of the new machines' reach.
+
+The machines that start have the same disks and get the same messages in 3 as in 1. The new machines have the same in 3 as in 2. So both write in 3. The same goes for empty disks in both regions, with a new cluster as the first run. No narrower rule escapes that:
+
+- Whatever the former machines or West record of the move, the copies are from before it. A mark that is made in advance can be preceded too. The watermark in a machine's memory is gone after a reboot.
+- Whatever a drain waits to see, such as the former machines' disks being erased, says nothing of copies.
+- A region that has ever moved could stop in every cut. That gives up 2, for good. A word that no copies exist could lift it, but is the same promise that the runbook asks for now.
+
+A witness that has run throughout does tell 3 from 1, and is asked. One that has restarted, and does not hear a survivor, is as it would be if all three sites had lost power.
+
+**An earlier boot of the witness** that answers after it was replaced knows nothing of later moves. But it then runs beside its successor, at one address, and is heard only by machines on old or empty disks. That is a copy of the witness, and so the case above:
+West sees just what it would if East had never moved and had lost its disks. The survivor has the same alarm.
 
 ## A witness that restarts while a region is dead
 
@@ -35,4 +45,4 @@ It cannot: only a Restart that lists a loss leaves an ID.
 
 But any *different* ID ended the wait, even an earlier one or another history's, as a leader that has been replaced may report. Now only an ID that follows the one in the request does.
 `TestOnlyALaterRestartIDListsTheForkOfAReplicaThatHasMovedAway` shows that on reports alone; no story of a cluster has reached it.
-If the very first answer is from a leader that slept through the last Restart, that Restart still passes for the one that was asked for. It did list a loss, and the replica's writes go to the ledger in any case.
+The very first answer could mislead too: that is [bug 119](../bugs/119-an-earlier-restart-passed-for-the-listing-of-a-fork.md).

@@ -33,6 +33,41 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestCopiesOfARegionsDisksThatMissTheWitnessMakeNoSecondWriter"},
 	},
 	{
+		"identity: let two directories that wait confirm each other without the witness",
+		[]edit{{"region/lease/blackout.go", "return w == nil || Has", "return Has"}},
+		catcher{"internal/core", "TestASecondClusterThatMissesTheWitnessWaits"},
+	},
+	{
+		"identity: forget where a survivor sat once the witness no longer hears it",
+		[]edit{{"region/witness/boot.go", "now, s.writerSeats, other.writerSeats", "now, nil, nil"}},
+		catcher{"internal/core", "TestASecondClusterWaitsForASurvivorThatTheWitnessNoLongerHears"},
+	},
+	{
+		"identity: trust a witness that has just restarted",
+		[]edit{{"region/lease/blackout.go", "return !leasesOver ||", "return !leasesOver && false ||"}},
+		catcher{"internal/core", "TestASecondClusterWaitsOutTheLeasesOfAWitnessThatHasRestarted"},
+	},
+	{
+		"identity: let the witness serve a founding that the other region has forgotten",
+		[]edit{{"region/witness/boot.go", "return forgotten ||", "return forgotten && false ||"}},
+		catcher{"internal/core", "TestTheWitnessServesNoEastThatWestHasForgotten"},
+	},
+	{
+		"identity: let the witness serve a move while the other region waits",
+		[]edit{{"region/witness/boot.go", "mayHold && l.judge", "(mayHold || true) && l.judge"}},
+		catcher{"internal/core", "TestTheWitnessServesNoMoveThatItFirstHearsOfWhileWestWaits"},
+	},
+	{
+		"identity: grant one's own lease though the other region deals with a rival",
+		[]edit{{"region/lease/keeper.go", " || k.supplanted() ||", " ||"}},
+		catcher{"internal/core", "TestBetweenTwoSitesTheFirstEastStopsOnceItHasMetWest"},
+	},
+	{
+		"identity: confirm copies before the lease that the region had as it moved is over",
+		[]edit{{"region/lease/amend.go", " || !k.formerLeaseOver(now)", ""}},
+		catcher{"internal/core", "TestASecondEastWaitsOutTheLeaseThatTheFirstHadAsItMoved"},
+	},
+	{
 		"identity: record a founding that has told of no seats",
 		[]edit{{"region/lease/founding.go", "len(f.GetSeats()) == 0 || asked", "f == nil || asked"}},
 		catcher{"internal/core", "TestAFoundingIsNotRecordedWithoutItsSeats"},

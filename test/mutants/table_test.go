@@ -450,7 +450,7 @@ var mutants = []mutant{
 	},
 	{
 		"count a lease from its arrival",
-		[]edit{{"region/lease/keeper.go", "k.registered() {\n\t\tk.share.extend(asked,", "k.registered() {\n\t\tk.share.extend(now,"}},
+		[]edit{{"region/lease/keeper.go", "(k.seats) {\n\t\tk.share.extend(asked,", "(k.seats) {\n\t\tk.share.extend(now,"}},
 		catcher{"internal/core", "TestAGrantThatArrivesLateDoesNotLastLonger"},
 	},
 	{

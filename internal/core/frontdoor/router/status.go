@@ -144,7 +144,13 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(standing.Stranger, "%[2]s has been founded again, and %[1]s ignores that while the earlier machines may still be running; "+
 		"if it has only moved and lost power, see `homeport vouch`; otherwise start the earlier ones, or if they are down and no witness votes, see `homeport failover --confirm-down`", here, other)
 	raise(standing.Disowned, "%[2]s or the witness knows another directory of %[1]s than this one, so this one gets no lease; "+
-		"do not vouch for %[1]s unless that directory's machines are stopped for good", here, other)
+		"do not vouch for %[1]s unless that directory's machines are stopped for good. If both have held a lease, keep the disks of both", here, other)
+	raise(standing.AwaitsWitness, "%s and %s have both started on disks that may be old or empty, and wait for the witness: it is silent, or last saw one of them on other machines. "+
+		"Start it. If it answers, stop those machines for good and restart it. If these disks are current, see `homeport vouch`", here, other)
+	raise(standing.AfterBlackout && status.LossesOpen > 0, "%s and %s restarted together; if either had moved to other machines since these disks were written, "+
+		"and those still run, they may be writing the same tenants. Stop them, and keep their disks", here, other)
+	raise(standing.HasMoved && !standing.LinkUp, "%[1]s once ran on other machines, and now renews its own lease; if those and %[2]s have been started on old or empty disks, "+
+		"they may be writing the same tenants. Start no such disks while %[1]s runs here", here, other)
 	raise(standing.MovedUnseen && !standing.RemoteDirectoryUp, "%[1]s has moved its directory off the machines that %[2]s knows, and takes no writes until %[2]s has heard of that; "+
 		"mend the link or start %[2]s, or if the former machines will not be started on empty or older disks until then, see `homeport vouch`", here, other)
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())

@@ -74,7 +74,8 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
 		k.confirm(c)
 		if k.movedUnseen() {
-			c.KnownSeats, c.ToldSeats, c.WitnessSeats = k.seats, nil, k.seats
+			knowSeats(c, k.seats)
+			c.WitnessSeats = k.seats
 		}
 		// Only a survivor may do without the witness. Any other region would look dead to the witness and to
 		// the other region, which would take over while this one went on granting its own lease.
@@ -126,7 +127,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 // even for a survivor whose vote it holds: it knows nothing of what the region wrote after these disks were copied.
 func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	// The witness or a node may know of a failover term that both directories have missed.
-	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) || k.namesakeWrites(now) {
+	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) || k.namesakeWrites(now) || k.blackoutHolds(now) || !k.formerLeaseOver(now) {
 		return nil
 	}
 	k.confirm(c)
@@ -155,10 +156,11 @@ func (k *keeper) confirm(c *leasepb.LeaseRecord) {
 	}
 	if k.waiting() {
 		if slices.Equal(k.echoedSeats, k.seats) {
-			c.KnownSeats, c.ToldSeats = k.seats, nil
+			knowSeats(c, k.seats)
 		} else if len(c.GetToldSeats()) == 0 {
 			c.ToldSeats = k.seats // a directory that waits tells of the seats that it has
 		}
+		c.AfterBlackout = k.remoteWaited && c.GetIncarnation() != 0
 		c.Incarnation = k.incarnation
 		c.Voted, c.Vouched, c.Alone, c.Lingering = false, false, false, false
 	}
@@ -228,6 +230,7 @@ func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 		k.share.learnProposal(epochBumpProposal{k.proposedEpochBumps, proposed})
 	}
 	if a.word {
+		k.wordGiven = proposed
 		k.share.extendUptime(proposed, uptimeLasts)
 	}
 }

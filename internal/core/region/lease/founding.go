@@ -54,6 +54,16 @@ type foundings struct {
 	disownedUntil machine.Instant
 	// namesakeUntil is when the lease of another founding of this region is over, as of the witness's latest word of one.
 	namesakeUntil machine.Instant
+	// supplantedAt is when the latest ask was made to which the other region answered that it keeps to a rival of this founding.
+	supplantedAt machine.Instant
+	// wordGiven is when the last amendment that rests on an operator's word was proposed, or zero.
+	wordGiven machine.Instant
+	// remoteWaits says that the named founding waited to be confirmed at its latest answer, and remoteWaited that it has at any.
+	remoteWaits, remoteWaited bool
+	// grantedUntil is when the leases that the other region and the witness gave this region are over, as they have told a directory that waits.
+	grantedUntil machine.Instant
+	// witnessSince is when the witness's present boot first answered.
+	witnessSince machine.Instant
 	// remoteStamp is that of its latest answer.
 	remoteStamp *leasepb.Stamp
 }
@@ -66,6 +76,7 @@ func (k *keeper) dealsWith(incarnation uint64) bool {
 
 func (k *keeper) ownFounding() *leasepb.Founding {
 	f := &leasepb.Founding{Incarnation: k.incarnation, Seats: k.seatsToTell(), Empty: k.leaseRecord.GetIncarnation() == 0}
+	f.OnWord = !k.waiting() && (k.leaseRecord.GetVouched() || k.leaseRecord.GetEpochBumpOwed())
 	if f.Empty {
 		f.Vacated = k.vacated
 	}
@@ -79,6 +90,9 @@ func (k *keeper) observeFounding(now machine.Instant, c *leasepb.LeaseRecord) {
 		k.named, k.predecessorUntil = now, now.Add(Longest.WaitOut())
 	case c.GetRemoteFounding().GetIncarnation() != k.leaseRecord.GetRemoteFounding().GetIncarnation():
 		k.named, k.predecessorUntil, k.answerer, k.witnessTold = now, k.outstanding, nil, false
+		if k.leaseRecord.GetRemoteFounding() != nil && !k.isSurvivor() && (k.twoSites() || k.share.failoverTerm.Deposed() == k.region) {
+			k.predecessorUntil = now.Add(Longest.WaitOut()) // it may have granted its own lease until it moved unseen, just now
+		}
 	}
 }
 
@@ -100,6 +114,9 @@ func (k *keeper) predecessorsOver(now machine.Instant) bool {
 func (k *keeper) counts(asked machine.Instant, a *leasepb.RegionAnswer) bool {
 	if k.remoteStamp = a.GetStamp(); a.GetDisowns() {
 		k.disownedUntil, k.formerSeats = max(k.disownedUntil, asked.Add(contactTimeout)), a.GetKnownSeats()
+	}
+	if a.GetSupplanted() && !k.waiting() {
+		k.supplantedAt = max(k.supplantedAt, asked)
 	}
 	k.hearFounding(asked, a.GetFounding(), a.GetWaiting())
 	return !a.GetDisowns() && k.dealsWith(a.GetFounding().GetIncarnation())
@@ -144,6 +161,10 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		c.Replacements++
 		return &amendment{leaseRecord: c, what: "took a new incarnation of the other region's directory in place of the last"}
 	}
+	if c.GetSupplanted() != k.supplanted() {
+		c.Supplanted = k.supplanted()
+		return &amendment{leaseRecord: c}
+	}
 	if c.GetPredecessorLingers() && k.predecessorsOver(now) {
 		c.PredecessorLingers = false
 		return &amendment{leaseRecord: c}
@@ -153,6 +174,9 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 
 // mayReplace reports whether the answerer may take the named founding's place. One that still answers keeps it.
 func (k *keeper) mayReplace(now machine.Instant) bool {
+	if k.answererWaits && k.awaitsWitness(k.answerer.GetSeats()) {
+		return false
+	}
 	if !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) {
 		return true
 	}
@@ -161,7 +185,8 @@ func (k *keeper) mayReplace(now machine.Instant) bool {
 
 // isStranger reports whether the answerer may be running beside the founding that the lease record names.
 //
-// One that does not wait was vouched for, or was confirmed by this region at a time that it has forgotten.
+// One that does not wait was vouched for, or was confirmed by this region at a time that it has forgotten. If the named one
+// has confirmed this region since then, it had no word and yet writes, so each is a rival of the other.
 func (k *keeper) isStranger() bool {
 	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) {
 		return false
@@ -173,7 +198,24 @@ func (k *keeper) isStranger() bool {
 		witnessed := displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && hasEmptied(k.answerer, k.witnessedSeats())
 		return !witnessed && !k.confirmedDown()
 	}
-	return !displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && k.answererWaits
+	mayBeSuccessor := !k.answererWaits && (k.answerer.GetOnWord() || k.waiting() || k.leaseRecord.GetEpochBumpOwed())
+	return !displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && !mayBeSuccessor
+}
+
+// supplants reports whether the named founding keeps its place against an incarnation that asks for it: that one is a
+// stranger, or the named one goes on answering beside it.
+func (k *keeper) supplants(now machine.Instant, incarnation uint64) bool {
+	bothAnswer := !k.waiting() && k.remoteHeard.Sub(k.answererSince) >= listen
+	return k.answerer.GetIncarnation() == incarnation && (bothAnswer || k.strangerAnswers(now))
+}
+
+// supplanted reports whether the other region has said that of this founding. It then takes no lease, its own or the witness's,
+// until the other region deals with it or an operator gives a word. The lease record keeps that, since the link may fail again.
+func (k *keeper) supplanted() bool {
+	if latest := max(k.remoteHeard, k.wordGiven); max(latest, k.supplantedAt) != 0 {
+		return k.supplantedAt > latest
+	}
+	return k.leaseRecord.GetSupplanted()
 }
 
 // confirmedDown reports whether an operator has just said that the other region's earlier directory is down. It then grants itself
@@ -218,12 +260,13 @@ func (k *keeper) mustMakeWay(now machine.Instant) bool {
 func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb.Bulletin {
 	c := k.leaseRecord
 	b.Founding, b.RemoteFounding, b.PredecessorLingers = k.ownFounding(), c.GetRemoteFounding(), c.GetPredecessorLingers()
-	b.MovedUnseen = k.movedUnseen()
+	b.MovedUnseen, b.HasMoved = k.movedUnseen(), k.hasMoved() && k.grantsItself(now)
+	b.AwaitsWitness, b.AfterBlackout = k.heldByWitness(now), c.GetAfterBlackout()
 	b.Disowned = slices.Clip(c.GetReplacedFoundings())
 	if b.Stranger = k.strangerAnswers(now); b.Stranger {
 		b.Disowned = append(b.Disowned, k.answerer.GetIncarnation())
 	}
-	b.IsDisowned = now < k.disownedUntil && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout || k.namesakeWrites(now)
+	b.IsDisowned = now < k.disownedUntil && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout || k.namesakeWrites(now) || k.supplanted()
 	return b
 }
 

@@ -136,7 +136,7 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 
 func (k *keeper) grantsItself(now machine.Instant) bool {
 	switch {
-	case !k.current() || !k.share.present(now) || k.movedUnseen():
+	case !k.current() || !k.share.present(now) || k.supplanted() || k.movedUnseen():
 		return false
 	case k.isSurvivor() && k.leaseRecord.GetVoted():
 		return now.Sub(k.awake) >= listen // the witness holds the vote, so it gives none to the other region
@@ -156,6 +156,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		return &leasepb.RegionAnswer{
 			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(), Waiting: k.waiting(),
 			Disowns: true, KnownSeats: slices.Concat(k.leaseRecord.GetRemoteFounding().GetSeats(), k.witnessedSeats()),
+			Supplanted: k.supplants(now, ask.GetFounding().GetIncarnation()),
 		}
 	}
 	// An asker that has missed a failover term would take the lease for the term it knows, and acknowledge
@@ -167,8 +168,12 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		// A short lease does not end a longer one that the other region's last leader was given.
 		k.outstanding = max(k.outstanding, now.Add(k.remoteLength.WaitOut()))
 	}
+	var outstanding time.Duration
+	if ask.GetWaiting() {
+		outstanding = k.outstanding.Sub(now)
+	}
 	return &leasepb.RegionAnswer{
-		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: k.concedes(),
+		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: k.concedes(), OwnOutstanding: int64(outstanding),
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
 		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
 		Settings: k.leaseRecord.GetSettings(), InEffectFor: int64(k.inEffectFor(now)),
@@ -187,8 +192,10 @@ func (k *keeper) hearRegion(now machine.Instant, a *leasepb.RegionAnswer) {
 		return
 	}
 	k.noteOverlap(now, a)
+	k.noteGranted(now, a.GetOwnOutstanding())
 	if asked >= k.remoteHeard {
 		k.remoteSettings, k.echoedSeats = a.GetSettings(), a.GetKnownSeats()
+		k.remoteWaits, k.remoteWaited = a.GetWaiting(), k.remoteWaited || a.GetWaiting()
 	}
 	k.remoteHeard, k.remoteUnsure = max(k.remoteHeard, asked), k.remoteUnsure || a.GetUnsure()
 	k.remoteEstablished = k.remoteEstablished || a.GetEstablished()
@@ -208,13 +215,17 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	if asked < k.began || asked < k.witnessHeard {
 		return
 	}
+	if a.GetStamp().GetBootId() != k.witness.GetStamp().GetBootId() {
+		k.witnessSince = now
+	}
 	k.witness, k.witnessHeard = a, asked
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
 	k.noteWitnessTold()
+	k.noteGranted(now, a.GetOwnOutstanding())
 	if left := time.Duration(a.GetNamesakeOutstanding()); left > 0 {
 		k.namesakeUntil = now.Add(left)
 	}
-	if a.GetGranted() && k.registered() && !k.isUnseen(k.seats) {
+	if a.GetGranted() && k.registered() && !k.supplanted() && !k.isUnseen(k.seats) {
 		k.share.extend(asked, k.config.Length.lasts())
 		k.share.extendUptime(asked, uptimeLasts)
 	}

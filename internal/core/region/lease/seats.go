@@ -2,8 +2,10 @@ package lease
 
 import (
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // The other region takes a founding at the seats that it has recorded for the end of the one before (founding.go). This
@@ -61,7 +63,7 @@ func (k *keeper) amendSeats(c *leasepb.LeaseRecord) bool {
 		if !slices.Equal(k.echoedSeats, c.GetToldSeats()) {
 			return false
 		}
-		c.KnownSeats, c.ToldSeats = c.GetToldSeats(), nil
+		knowSeats(c, c.GetToldSeats())
 	case len(k.seats) > 0 && !slices.Equal(k.seats, c.GetKnownSeats()):
 		c.ToldSeats = k.seats
 	default:
@@ -69,6 +71,33 @@ func (k *keeper) amendSeats(c *leasepb.LeaseRecord) bool {
 	}
 	return true
 }
+
+// formerLeaseOver reports whether a directory that waits has outwaited the lease which its region had as it made such a move. That was
+// before this leadership, which needed a machine that the move had left in place. A region that is deposed has been waited out.
+// If it cannot have granted that lease itself, the other region and the witness say when theirs are over, which is usually long ago.
+func (k *keeper) formerLeaseOver(now machine.Instant) bool {
+	isNew := k.leaseRecord.GetIncarnation() == 0 && !k.remoteEstablished
+	if isNew || k.share.failoverTerm.Deposed() == k.region || now.Sub(k.began) >= Longest.WaitOut() {
+		return true
+	}
+	witnessed := k.witness.GetActive() && k.remoteSettings.HasWitness() && !k.share.failoverTerm.IsSurvivor(k.region)
+	return witnessed && now >= k.grantedUntil
+}
+
+func (k *keeper) noteGranted(now machine.Instant, nanoseconds int64) {
+	if nanoseconds > 0 {
+		k.grantedUntil = max(k.grantedUntil, now.Add(time.Duration(nanoseconds)))
+	}
+}
+
+// knowSeats records that the other region has these seats, or is to be taken to have them.
+func knowSeats(c *leasepb.LeaseRecord, seats []string) {
+	c.SeatsLeft += uint64(countBeyond(c.GetKnownSeats(), seats))
+	c.KnownSeats, c.ToldSeats = seats, nil
+}
+
+// hasMoved reports whether this directory could outlive one that started on seats which it once had.
+func (k *keeper) hasMoved() bool { return 2*k.leaseRecord.GetSeatsLeft() > uint64(len(k.seats)) }
 
 // maySit reports whether the directory could move to these seats and keep its lease in a cut. Call it at the directory's leader.
 func (s *Service) maySit(seats []string) bool {

@@ -57,6 +57,12 @@ type Standing struct {
 	RemoteFounding uint64
 	// MovedUnseen says that the directory has left the machines that the other region knows, and so grants itself no lease.
 	MovedUnseen bool
+	// AwaitsWitness says that both directories wait, and that the witness is silent or last saw one of them on other machines.
+	AwaitsWitness bool
+	// AfterBlackout says that both directories had restarted when this one was last confirmed, so both may be from before a move.
+	AfterBlackout bool
+	// HasMoved says that the region grants its own lease, and that such a start on its former machines would not stop it.
+	HasMoved bool
 	// Overlapped says that the region has lately found that it held a lease after the other had taken over.
 	Overlapped bool
 }

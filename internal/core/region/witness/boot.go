@@ -47,6 +47,10 @@ type side struct {
 	// disowns are the incarnations of the other region's directory that this one has replaced, as of so many replacements.
 	disowns      []uint64
 	replacements uint64
+	// names is the founding that it deals with instead.
+	names *leasepb.Founding
+	// waited is when a directory of the region last asked while it waited, or zero if one that is confirmed has asked since.
+	waited machine.Instant
 	// seats are all that the region's directories have told this boot of, sorted. See lease/seats.go.
 	seats []string
 	// writerSeats are those of the region's founding that was last seen to have a lease, which is over by writerUntil.
@@ -56,7 +60,9 @@ type side struct {
 
 // noteWriter runs for an ask from a founding that may hold a lease. See namesakeWrites in lease/founding.go.
 func (s *side) noteWriter(now machine.Instant, ask *leasepb.Ask) {
-	s.writerSeats, s.writerUntil = ask.GetSeats(), now.Add(lease.Announced(ask.GetLength()).WaitOut())
+	if s.writerUntil = now.Add(lease.Announced(ask.GetLength()).WaitOut()); len(ask.GetSeats()) > 0 {
+		s.writerSeats = ask.GetSeats()
+	}
 }
 
 // noteSurvivor runs for every ask. A survivor grants its own lease, even if the other region has replaced it.
@@ -85,6 +91,7 @@ func newBoot(random uint64) *boot { return &boot{id: random | 1} }
 func (l *boot) successor(random uint64) *boot {
 	next := newBoot(random)
 	next.failoverTerm, next.east.disowns, next.west.disowns = l.failoverTerm, l.east.disowns, l.west.disowns
+	next.east.writerSeats, next.west.writerSeats = l.east.writerSeats, l.west.writerSeats
 	return next
 }
 
@@ -106,9 +113,24 @@ func (l *boot) believes(s *side, ask *leasepb.Ask) bool {
 		(ask.GetLeaseRecord().GetIncarnation() == s.incarnation || machine.Instant(echo.GetInstant()) >= s.switched)
 }
 
-// disowned reports whether an ask is from a founding that the other region has replaced. See lease/founding.go.
+// disowned reports whether an ask is from a founding that the other region has replaced. See lease/founding.go. One
+// that it has forgotten with its disks is in no list, but it deals with another on other machines.
 func (l *boot) disowned(r pb.Region, ask *leasepb.Ask) bool {
-	return slices.Contains(l.side(r.Other()).disowns, ask.GetFounding().GetIncarnation())
+	other, f := l.side(r.Other()), ask.GetFounding()
+	forgotten := !ask.GetWaiting() && !f.GetOnWord() && f.GetIncarnation() != other.names.GetIncarnation() &&
+		lease.HasQuorumBeyond(ask.GetSeats(), other.names.GetSeats())
+	return forgotten || slices.Contains(other.disowns, f.GetIncarnation())
+}
+
+// hearMove notes an ask's seats, and returns them if it has. It notes no new ones while the other region waits, since that acts on
+// those that it has been told of, and may be about to deal with a second founding there. A directory that has left them gets no lease meanwhile.
+func (l *boot) hearMove(r pb.Region, ask *leasepb.Ask) (noted []string, mayHold bool) {
+	s, f := l.side(r), ask.GetFounding()
+	isNew := func(seat string) bool { return !slices.Contains(s.seats, seat) }
+	if l.side(r.Other()).waited != 0 && len(s.seats) > 0 && !f.GetOnWord() && slices.ContainsFunc(f.GetSeats(), isNew) {
+		return nil, !lease.HasQuorumBeyond(ask.GetSeats(), s.seats)
+	}
+	return s.noteSeats(f.GetSeats()), true
 }
 
 // displaced reports whether the region's lease record names a boot that this one cannot replace.
@@ -136,15 +158,19 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 	a := &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: &leasepb.Stamp{BootId: l.id, Instant: int64(now)}}
 	if l.believes(s, ask) {
 		l.read(now, r, leaseRecord)
+		if machine.Instant(ask.GetEcho().GetInstant()) >= s.waited {
+			s.waited = 0
+		}
+		noted, mayHold := l.hearMove(r, ask)
 		switch {
 		case leaseRecord.GetWitness() == l.id:
 			s.asked, s.outstanding = now, max(s.outstanding, now.Add(s.length.WaitOut()))
-			a.Granted = l.judge(now, r, ask)
+			a.Granted = mayHold && l.judge(now, r, ask)
 		case other.replaces != nil:
 			a.Replaces = s.replaces
 		}
 		a.Voted = s.voted // no late ask can release it now
-		a.Replacements, a.Seats = s.replacements, s.noteSeats(ask.GetFounding().GetSeats())
+		a.Replacements, a.Seats = s.replacements, noted
 	}
 	if a.Granted {
 		s.noteWriter(now, ask)
@@ -152,8 +178,11 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 	if ask.GetWaiting() && now < s.writerUntil && lease.HasQuorumBeyond(s.writerSeats, ask.GetSeats()) {
 		a.NamesakeOutstanding = int64(s.writerUntil.Sub(now))
 	}
+	if ask.GetWaiting() {
+		s.waited, a.WriterSeats, a.OtherWriterSeats = now, s.writerSeats, other.writerSeats
+	}
 	if ask.GetWaiting() && l.active() {
-		a.OtherSeats = other.seats
+		a.OtherSeats, a.OwnOutstanding = other.seats, int64(s.outstanding.Sub(now))
 	}
 	s.backlog, a.OtherBacklog = ask.Backlog, other.backlog
 	a.FailoverTerm, a.Active, a.Attempt = l.failoverTerm, l.active(), s.attempt
@@ -177,7 +206,7 @@ func (l *boot) read(now machine.Instant, r pb.Region, c *leasepb.LeaseRecord) {
 		s.incarnation, s.switched, s.replacements = c.GetIncarnation(), now, 0
 	}
 	if c.GetReplacements() >= s.replacements {
-		s.disowns, s.replacements = c.GetReplacedFoundings(), c.GetReplacements()
+		s.disowns, s.names, s.replacements = c.GetReplacedFoundings(), c.GetRemoteFounding(), c.GetReplacements()
 	}
 	if s.replaces == nil {
 		s.replaces = new(c.GetWitness())

@@ -7,6 +7,7 @@
 //     except to record an operator's word. So its grant proves that the asker has not been taken over.
 //   - A vote is released only when the region that asked for it has committed a later attempt.
 //   - It does not answer a founding of a region that the other region has replaced.
+//   - What it tells a region that waits of the other's seats stays true until that region is confirmed, but for an operator's word.
 //   - A boot grants and votes only after both directories have registered it, and so after it has
 //     read every decision that an earlier boot's vote allowed.
 package witness

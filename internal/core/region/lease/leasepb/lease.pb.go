@@ -267,7 +267,13 @@ type LeaseRecord struct {
 	// The last of its seats that the witness was known to have heard of.
 	WitnessSeats []string `protobuf:"bytes,56,rep,name=witness_seats,json=witnessSeats,proto3" json:"witness_seats,omitempty"`
 	// The last founding of the other region that had to make way for one on other machines.
-	Ousted        *Founding `protobuf:"bytes,57,opt,name=ousted,proto3" json:"ousted,omitempty"`
+	Ousted *Founding `protobuf:"bytes,57,opt,name=ousted,proto3" json:"ousted,omitempty"`
+	// The other region has said that it deals with a rival of this directory, which therefore takes no lease.
+	Supplanted bool `protobuf:"varint,70,opt,name=supplanted,proto3" json:"supplanted,omitempty"`
+	// How many known seats this directory has left.
+	SeatsLeft uint64 `protobuf:"varint,71,opt,name=seats_left,json=seatsLeft,proto3" json:"seats_left,omitempty"`
+	// When this directory was last confirmed, the other had restarted too. See blackout.go.
+	AfterBlackout bool `protobuf:"varint,72,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -442,6 +448,27 @@ func (x *LeaseRecord) GetOusted() *Founding {
 	return nil
 }
 
+func (x *LeaseRecord) GetSupplanted() bool {
+	if x != nil {
+		return x.Supplanted
+	}
+	return false
+}
+
+func (x *LeaseRecord) GetSeatsLeft() uint64 {
+	if x != nil {
+		return x.SeatsLeft
+	}
+	return 0
+}
+
+func (x *LeaseRecord) GetAfterBlackout() bool {
+	if x != nil {
+		return x.AfterBlackout
+	}
+	return false
+}
+
 // Founding tells one directory of a region from any other that has the region's name.
 type Founding struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -451,7 +478,9 @@ type Founding struct {
 	// It was founded on empty disks, and has yet to be confirmed.
 	Empty bool `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`
 	// While it is empty: those seats of the founding before it at which it has members that hold no directory.
-	Vacated       []string `protobuf:"bytes,4,rep,name=vacated,proto3" json:"vacated,omitempty"`
+	Vacated []string `protobuf:"bytes,4,rep,name=vacated,proto3" json:"vacated,omitempty"`
+	// It goes on because of an operator's word, and the other region has yet to agree.
+	OnWord        bool `protobuf:"varint,70,opt,name=on_word,json=onWord,proto3" json:"on_word,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +541,13 @@ func (x *Founding) GetVacated() []string {
 		return x.Vacated
 	}
 	return nil
+}
+
+func (x *Founding) GetOnWord() bool {
+	if x != nil {
+		return x.OnWord
+	}
+	return false
 }
 
 // Settings are those that bear on the right to write.
@@ -1037,8 +1073,12 @@ type RegionAnswer struct {
 	Disowns bool   `protobuf:"varint,52,opt,name=disowns,proto3" json:"disowns,omitempty"`
 	Stamp   *Stamp `protobuf:"bytes,53,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The seats that the answerer's lease record has for the asker's region.
-	KnownSeats []string  `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
-	Settings   *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
+	KnownSeats []string `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
+	// With disowns: the founding that the answerer deals with may be running beside the asker's, and will not give way to it.
+	Supplanted bool `protobuf:"varint,70,opt,name=supplanted,proto3" json:"supplanted,omitempty"`
+	// To a directory that waits: nanoseconds until every lease that the answerer gave its region is surely over.
+	OwnOutstanding int64     `protobuf:"varint,71,opt,name=own_outstanding,json=ownOutstanding,proto3" json:"own_outstanding,omitempty"`
+	Settings       *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Nanoseconds for which the answerer's takeover has been in effect, or less. It decides nothing.
 	InEffectFor   int64 `protobuf:"varint,7,opt,name=in_effect_for,json=inEffectFor,proto3" json:"in_effect_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1159,6 +1199,20 @@ func (x *RegionAnswer) GetKnownSeats() []string {
 	return nil
 }
 
+func (x *RegionAnswer) GetSupplanted() bool {
+	if x != nil {
+		return x.Supplanted
+	}
+	return false
+}
+
+func (x *RegionAnswer) GetOwnOutstanding() int64 {
+	if x != nil {
+		return x.OwnOutstanding
+	}
+	return 0
+}
+
 func (x *RegionAnswer) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
@@ -1199,8 +1253,13 @@ type WitnessAnswer struct {
 	OtherSeats []string `protobuf:"bytes,52,rep,name=other_seats,json=otherSeats,proto3" json:"other_seats,omitempty"`
 	// To a directory that waits: nanoseconds for which another founding of its own region, on other machines, may still hold a lease.
 	NamesakeOutstanding int64 `protobuf:"varint,53,opt,name=namesake_outstanding,json=namesakeOutstanding,proto3" json:"namesake_outstanding,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// To a directory that waits: the seats at which its own region, and the other, were last seen to have a lease.
+	WriterSeats      []string `protobuf:"bytes,70,rep,name=writer_seats,json=writerSeats,proto3" json:"writer_seats,omitempty"`
+	OtherWriterSeats []string `protobuf:"bytes,71,rep,name=other_writer_seats,json=otherWriterSeats,proto3" json:"other_writer_seats,omitempty"`
+	// And nanoseconds until every lease that the witness gave its own region is surely over, if the witness is active.
+	OwnOutstanding int64 `protobuf:"varint,72,opt,name=own_outstanding,json=ownOutstanding,proto3" json:"own_outstanding,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WitnessAnswer) Reset() {
@@ -1334,6 +1393,27 @@ func (x *WitnessAnswer) GetOtherSeats() []string {
 func (x *WitnessAnswer) GetNamesakeOutstanding() int64 {
 	if x != nil {
 		return x.NamesakeOutstanding
+	}
+	return 0
+}
+
+func (x *WitnessAnswer) GetWriterSeats() []string {
+	if x != nil {
+		return x.WriterSeats
+	}
+	return nil
+}
+
+func (x *WitnessAnswer) GetOtherWriterSeats() []string {
+	if x != nil {
+		return x.OtherWriterSeats
+	}
+	return nil
+}
+
+func (x *WitnessAnswer) GetOwnOutstanding() int64 {
+	if x != nil {
+		return x.OwnOutstanding
 	}
 	return 0
 }
@@ -1559,7 +1639,11 @@ type Bulletin struct {
 	// This directory has left the seats that the other region knows.
 	MovedUnseen bool `protobuf:"varint,56,opt,name=moved_unseen,json=movedUnseen,proto3" json:"moved_unseen,omitempty"`
 	// This region has lately found that it held a lease after the other had taken over.
-	Overlapped    bool `protobuf:"varint,57,opt,name=overlapped,proto3" json:"overlapped,omitempty"`
+	Overlapped bool `protobuf:"varint,57,opt,name=overlapped,proto3" json:"overlapped,omitempty"`
+	// See Standing.
+	AwaitsWitness bool `protobuf:"varint,70,opt,name=awaits_witness,json=awaitsWitness,proto3" json:"awaits_witness,omitempty"`
+	AfterBlackout bool `protobuf:"varint,71,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
+	HasMoved      bool `protobuf:"varint,72,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1720,6 +1804,27 @@ func (x *Bulletin) GetOverlapped() bool {
 	return false
 }
 
+func (x *Bulletin) GetAwaitsWitness() bool {
+	if x != nil {
+		return x.AwaitsWitness
+	}
+	return false
+}
+
+func (x *Bulletin) GetAfterBlackout() bool {
+	if x != nil {
+		return x.AfterBlackout
+	}
+	return false
+}
+
+func (x *Bulletin) GetHasMoved() bool {
+	if x != nil {
+		return x.HasMoved
+	}
+	return false
+}
+
 // Parcel goes from a node to one of the other region, by way of the witness. See mirror/parcel.go.
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1797,7 +1902,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xa6\x06\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\x8c\a\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1822,12 +1927,19 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
 	"told_seats\x187 \x03(\tR\ttoldSeats\x12#\n" +
 	"\rwitness_seats\x188 \x03(\tR\fwitnessSeats\x120\n" +
-	"\x06ousted\x189 \x01(\v2\x18.homeport.lease.FoundingR\x06ousted\"r\n" +
+	"\x06ousted\x189 \x01(\v2\x18.homeport.lease.FoundingR\x06ousted\x12\x1e\n" +
+	"\n" +
+	"supplanted\x18F \x01(\bR\n" +
+	"supplanted\x12\x1d\n" +
+	"\n" +
+	"seats_left\x18G \x01(\x04R\tseatsLeft\x12%\n" +
+	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\"\x8b\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
 	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x18\n" +
-	"\avacated\x18\x04 \x03(\tR\avacated\"k\n" +
+	"\avacated\x18\x04 \x03(\tR\avacated\x12\x17\n" +
+	"\aon_word\x18F \x01(\bR\x06onWord\"k\n" +
 	"\bSettings\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12'\n" +
 	"\x0fmanual_failover\x18\x02 \x01(\bR\x0emanualFailover\x12\x1c\n" +
@@ -1866,7 +1978,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"remoteEcho\x12\x14\n" +
 	"\x05seats\x184 \x03(\tR\x05seatsB\n" +
 	"\n" +
-	"\b_backlog\"\xbf\x04\n" +
+	"\b_backlog\"\x88\x05\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1880,9 +1992,13 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\adisowns\x184 \x01(\bR\adisowns\x12+\n" +
 	"\x05stamp\x185 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12\x1f\n" +
 	"\vknown_seats\x186 \x03(\tR\n" +
-	"knownSeats\x124\n" +
+	"knownSeats\x12\x1e\n" +
+	"\n" +
+	"supplanted\x18F \x01(\bR\n" +
+	"supplanted\x12'\n" +
+	"\x0fown_outstanding\x18G \x01(\x03R\x0eownOutstanding\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
-	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\"\xbe\x04\n" +
+	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\"\xb8\x05\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -1899,7 +2015,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x05seats\x183 \x03(\tR\x05seats\x12\x1f\n" +
 	"\vother_seats\x184 \x03(\tR\n" +
 	"otherSeats\x121\n" +
-	"\x14namesake_outstanding\x185 \x01(\x03R\x13namesakeOutstandingB\v\n" +
+	"\x14namesake_outstanding\x185 \x01(\x03R\x13namesakeOutstanding\x12!\n" +
+	"\fwriter_seats\x18F \x03(\tR\vwriterSeats\x12,\n" +
+	"\x12other_writer_seats\x18G \x03(\tR\x10otherWriterSeats\x12'\n" +
+	"\x0fown_outstanding\x18H \x01(\x03R\x0eownOutstandingB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlog\"\xae\x02\n" +
 	"\bShareAsk\x12+\n" +
@@ -1920,7 +2039,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x14proposed_epoch_bumps\x18\x8c\x01 \x01(\x04R\x12proposedEpochBumps\x12\"\n" +
 	"\fproposal_age\x18\x8d\x01 \x01(\x03R\vproposalAgeB\f\n" +
 	"\n" +
-	"_vouch_age\"\x9f\x05\n" +
+	"_vouch_age\"\x8a\x06\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -1944,7 +2063,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fmoved_unseen\x188 \x01(\bR\vmovedUnseen\x12\x1e\n" +
 	"\n" +
 	"overlapped\x189 \x01(\bR\n" +
-	"overlapped\":\n" +
+	"overlapped\x12%\n" +
+	"\x0eawaits_witness\x18F \x01(\bR\rawaitsWitness\x12%\n" +
+	"\x0eafter_blackout\x18G \x01(\bR\rafterBlackout\x12\x1b\n" +
+	"\thas_moved\x18H \x01(\bR\bhasMoved\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +

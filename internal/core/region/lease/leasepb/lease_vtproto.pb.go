@@ -71,6 +71,9 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.Replacements = m.Replacements
 	r.PredecessorLingers = m.PredecessorLingers
 	r.Ousted = m.Ousted.CloneVT()
+	r.Supplanted = m.Supplanted
+	r.SeatsLeft = m.SeatsLeft
+	r.AfterBlackout = m.AfterBlackout
 	if rhs := m.ReplacedFoundings; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -109,6 +112,7 @@ func (m *Founding) CloneVT() *Founding {
 	r := new(Founding)
 	r.Incarnation = m.Incarnation
 	r.Empty = m.Empty
+	r.OnWord = m.OnWord
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -328,6 +332,8 @@ func (m *RegionAnswer) CloneVT() *RegionAnswer {
 	r.Waiting = m.Waiting
 	r.Disowns = m.Disowns
 	r.Stamp = m.Stamp.CloneVT()
+	r.Supplanted = m.Supplanted
+	r.OwnOutstanding = m.OwnOutstanding
 	r.Settings = m.Settings.CloneVT()
 	r.InEffectFor = m.InEffectFor
 	if rhs := m.KnownSeats; rhs != nil {
@@ -362,6 +368,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.Outstanding = m.Outstanding
 	r.Replacements = m.Replacements
 	r.NamesakeOutstanding = m.NamesakeOutstanding
+	r.OwnOutstanding = m.OwnOutstanding
 	if rhs := m.Replaces; rhs != nil {
 		tmpVal := *rhs
 		r.Replaces = &tmpVal
@@ -379,6 +386,16 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OtherSeats = tmpContainer
+	}
+	if rhs := m.WriterSeats; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.WriterSeats = tmpContainer
+	}
+	if rhs := m.OtherWriterSeats; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OtherWriterSeats = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -462,6 +479,9 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.IsDisowned = m.IsDisowned
 	r.MovedUnseen = m.MovedUnseen
 	r.Overlapped = m.Overlapped
+	r.AwaitsWitness = m.AwaitsWitness
+	r.AfterBlackout = m.AfterBlackout
+	r.HasMoved = m.HasMoved
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -658,6 +678,37 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AfterBlackout {
+		i--
+		if m.AfterBlackout {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.SeatsLeft != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SeatsLeft))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Supplanted {
+		i--
+		if m.Supplanted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Ousted != nil {
 		size, err := m.Ousted.MarshalToSizedBufferVT(dAtA[:i])
@@ -880,6 +931,18 @@ func (m *Founding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnWord {
+		i--
+		if m.OnWord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.Vacated) > 0 {
 		for iNdEx := len(m.Vacated) - 1; iNdEx >= 0; iNdEx-- {
@@ -1482,6 +1545,25 @@ func (m *RegionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.OwnOutstanding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnOutstanding))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.Supplanted {
+		i--
+		if m.Supplanted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.KnownSeats) > 0 {
 		for iNdEx := len(m.KnownSeats) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.KnownSeats[iNdEx])
@@ -1650,6 +1732,35 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OwnOutstanding != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnOutstanding))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.OtherWriterSeats) > 0 {
+		for iNdEx := len(m.OtherWriterSeats) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.OtherWriterSeats[iNdEx])
+			copy(dAtA[i:], m.OtherWriterSeats[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OtherWriterSeats[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xba
+		}
+	}
+	if len(m.WriterSeats) > 0 {
+		for iNdEx := len(m.WriterSeats) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WriterSeats[iNdEx])
+			copy(dAtA[i:], m.WriterSeats[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WriterSeats[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0xb2
+		}
 	}
 	if m.NamesakeOutstanding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NamesakeOutstanding))
@@ -1997,6 +2108,42 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.HasMoved {
+		i--
+		if m.HasMoved {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.AfterBlackout {
+		i--
+		if m.AfterBlackout {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.AwaitsWitness {
+		i--
+		if m.AwaitsWitness {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Overlapped {
 		i--
@@ -2367,6 +2514,15 @@ func (m *LeaseRecord) SizeVT() (n int) {
 		l = m.Ousted.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Supplanted {
+		n += 3
+	}
+	if m.SeatsLeft != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SeatsLeft))
+	}
+	if m.AfterBlackout {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2394,6 +2550,9 @@ func (m *Founding) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OnWord {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2687,6 +2846,12 @@ func (m *RegionAnswer) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Supplanted {
+		n += 3
+	}
+	if m.OwnOutstanding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnOutstanding))
+	}
 	if m.Established {
 		n += 3
 	}
@@ -2753,6 +2918,21 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 	}
 	if m.NamesakeOutstanding != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NamesakeOutstanding))
+	}
+	if len(m.WriterSeats) > 0 {
+		for _, s := range m.WriterSeats {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.OtherWriterSeats) > 0 {
+		for _, s := range m.OtherWriterSeats {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.OwnOutstanding != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnOutstanding))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2884,6 +3064,15 @@ func (m *Bulletin) SizeVT() (n int) {
 		n += 3
 	}
 	if m.Overlapped {
+		n += 3
+	}
+	if m.AwaitsWitness {
+		n += 3
+	}
+	if m.AfterBlackout {
+		n += 3
+	}
+	if m.HasMoved {
 		n += 3
 	}
 	if m.EpochBumpOwed {
@@ -3789,6 +3978,65 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Supplanted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Supplanted = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SeatsLeft", wireType)
+			}
+			m.SeatsLeft = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SeatsLeft |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterBlackout", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterBlackout = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3934,6 +4182,26 @@ func (m *Founding) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Vacated = append(m.Vacated, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnWord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnWord = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5432,6 +5700,45 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KnownSeats = append(m.KnownSeats, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Supplanted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Supplanted = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnOutstanding", wireType)
+			}
+			m.OwnOutstanding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnOutstanding |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Established", wireType)
@@ -5866,6 +6173,89 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NamesakeOutstanding |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterSeats", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriterSeats = append(m.WriterSeats, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 71:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherWriterSeats", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OtherWriterSeats = append(m.OtherWriterSeats, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnOutstanding", wireType)
+			}
+			m.OwnOutstanding = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnOutstanding |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6813,6 +7203,66 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Overlapped = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsWitness", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsWitness = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AfterBlackout", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AfterBlackout = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMoved", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMoved = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumpOwed", wireType)

@@ -1,0 +1,44 @@
+package lease
+
+import (
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Two directories that both wait confirm each other, and both may be from before a move:
+//
+//  1. East moves its directory, and West records that. So East keeps its lease in a cut.
+//  2. East's former machines start on copies of their disks from before the move, and so does West. Or both start on empty disks.
+//  3. To those machines, both regions have lost power, or the cluster is new. They write, and so does the first East.
+//
+// Only the witness can tell them otherwise. So a directory that waits deals with another that waits only once the witness has answered,
+// and last saw each region's lease where that region's directory now sits. It is not enough that the first East has fallen silent,
+// since a survivor grants its own lease, and any other may reach the witness again.
+//
+// Between two sites nothing can tell them, nor can a witness that has restarted and does not hear the first East. The status
+// then says on both sides what may have happened: see Standing.AfterBlackout and Standing.HasMoved.
+
+// awaitsWitness reports whether that rule keeps this directory from dealing with one at those seats, which waits.
+func (k *keeper) awaitsWitness(remoteSeats []string) bool {
+	if !k.waiting() || k.twoSites() || k.confirmedDown() {
+		return false
+	}
+	w := k.witness
+	return w == nil || HasQuorumBeyond(w.GetWriterSeats(), k.seats) || HasQuorumBeyond(w.GetOtherWriterSeats(), remoteSeats)
+}
+
+// blackoutHolds reports whether it keeps this directory from being confirmed. A witness that has just started knows nothing of the
+// leases that its last boot gave, so those are waited out, unless the cluster is new and has no tenant to write.
+func (k *keeper) blackoutHolds(now machine.Instant) bool {
+	if !k.remoteWaits || k.twoSites() || k.confirmedDown() {
+		return false
+	}
+	leasesOver := k.leaseRecord.GetIncarnation() == 0 || now.Sub(k.witnessSince) >= Longest.WaitOut()
+	return !leasesOver || k.awaitsWitness(k.leaseRecord.GetRemoteFounding().GetSeats())
+}
+
+// heldByWitness reports whether the directories are in contact, and have for some time waited on the witness alone.
+func (k *keeper) heldByWitness(now machine.Instant) bool {
+	newcomer := k.answererWaits && k.answerer != nil && now.Sub(k.answererAsked) < contactTimeout && k.awaitsWitness(k.answerer.GetSeats())
+	named := k.remoteWaits && now.Sub(k.remoteHeard) < contactTimeout && k.awaitsWitness(k.leaseRecord.GetRemoteFounding().GetSeats())
+	return (newcomer || named) && now.Sub(k.awake) >= contactTimeout
+}

@@ -1,0 +1,38 @@
+package witness
+
+import (
+	"testing"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// West, on old disks, lets a founding on empty disks in because it has every seat that the witness has told of. A survivor
+// that had its move noted after that would grant its own lease beside it.
+func TestNoMoveIsNotedWhileTheOtherRegionActsOnTheFormerSeats(t *testing.T) {
+	c := newCourt()
+	l := c.register(1)
+	tell := func(seats ...string) *leasepb.WitnessAnswer {
+		ask := c.write(l, pb.East, 0)
+		ask.Seats, ask.Founding = seats, &leasepb.Founding{Incarnation: 7, Seats: seats}
+		return l.answer(c.now, pb.East, ask)
+	}
+	tell("a", "b", "c")
+	late, waiting := c.write(l, pb.West, 0), c.write(l, pb.West, 0)
+	waiting.Waiting = true
+	if told := l.answer(c.now, pb.West, waiting).GetOtherSeats(); len(told) != 3 {
+		t.Fatalf("West was told of %v", told)
+	}
+	l.answer(c.now, pb.West, late)
+
+	if a := tell("c", "d", "e"); len(a.GetSeats()) > 0 || a.GetGranted() {
+		t.Fatalf("while West waits, East's move was answered with %v", a)
+	}
+	if a := tell("a", "b", "c"); !a.GetGranted() {
+		t.Fatalf("an East that has not moved was answered with %v", a)
+	}
+	c.ask(l, pb.West, 0)
+	if a := tell("c", "d", "e"); len(a.GetSeats()) != 3 || !a.GetGranted() {
+		t.Fatalf("after West was confirmed, East's move was answered with %v", a)
+	}
+}
