@@ -43,6 +43,9 @@ func follow(s *session, region pb.Region, o *pb.Operation, err error) (*pb.Opera
 			return nil, fmt.Errorf("stopped following operation %s: %w\nIt goes on, and `homeport operations` shows it", id, err)
 		}
 	}
+	if o.State == "unknown" {
+		return nil, fmt.Errorf("the outcome of the %s is unknown: %s", o.Kind, o.Detail)
+	}
 	if o.State != "done" {
 		return nil, fmt.Errorf("the %s failed after %s of %s: %s", o.Kind, number(o.Done), count(o.Total, "tenant"), o.Detail)
 	}

@@ -7,9 +7,10 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // A move is accepted, and its shard then has too long a backlog until the operation gives up. The backlog drains,
@@ -35,10 +36,11 @@ func TestAMoveThatFailedDoesNotRunAgainOnOldDisks(t *testing.T) {
 			c.heal()
 			c.Run(10 * time.Second)
 			old := c.disks(east)
-			c.ended(east, o, "failed")
+			c.awaitCancellation(east)
 			c.Sent, c.Delay = nil, usual
 			c.Run(5 * time.Minute)
 			c.converge()
+			c.ended(east, o, "failed")
 
 			for _, n := range returning {
 				n.kill()
@@ -54,6 +56,12 @@ func TestAMoveThatFailedDoesNotRunAgainOnOldDisks(t *testing.T) {
 	}
 }
 
+// awaitCancellation is for a region whose shards carry out no order.
+func (c *cluster) awaitCancellation(region pb.Region) {
+	c.Helper()
+	c.eventually("the order is cancelled", func() bool { return slices.ContainsFunc(c.nodes[region], (*node).hasMoved) })
+}
+
 func noisyPuts(tenant string, first, count int) (writes []*pb.Request) {
 	for i := range count {
 		writes = append(writes, put(tenant, "a", noise(first+i, 128), ""))
@@ -63,7 +71,6 @@ func noisyPuts(tenant string, first, count int) (writes []*pb.Request) {
 
 // West has the tenant, and East dies before it hears that.
 func TestAMoveThatATakeoverCutShortCountsWhatItMoved(t *testing.T) {
-	knownissue.Expect(t, 77, "failed and counts 0 tenants, but the home is west")
 	c := newCluster(t)
 	c.create("acme", east)
 	c.Blocked = func(from, to machine.Peer) bool {
@@ -78,11 +85,91 @@ func TestAMoveThatATakeoverCutShortCountsWhatItMoved(t *testing.T) {
 	if home := c.tenant(east, "acme").Home; o.State == "failed" && o.Done == 0 && home != east {
 		t.Fatalf("the move has failed and counts 0 tenants, but the home is %s", home.Name())
 	}
+	c.done(east, o, 1)
 }
 
-// As in the first test, but the cancellation is still in the backlog when all of East returns on old disks.
+// A cut catches a move, and one region takes the other over. The operation says nothing until the rejoin.
+func TestAMoveThatATakeoverCaughtInTransitSaysWhatBecameOfIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		survivor, home pb.Region
+		reseeded       bool
+		moved          uint64
+	}{
+		"it is stranded":           {west, east, false, 0},
+		"it is lost":               {west, east, true, 0},
+		"its tenant is taken back": {east, west, false, 1},
+		"its target is re-seeded":  {east, west, true, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterOf(t, 6, manualFailover, func(c *core.Config) { c.Shards = 4 })
+			deposed := test.survivor.Other()
+			tenant, machines := c.tenantApartFromTheDirectory(deposed)
+			c.create(tenant, east)
+			o := c.cutAsTenantsAreGivenUp(east, tenant)
+			c.ended(test.survivor, c.begin(test.survivor, failover(deposed)), "done")
+			c.Run(time.Minute)
+			equal(c, "the state before the rejoin", c.must(east, getOperation(o.Id)).GetOperation().State, "running")
+			if test.reseeded {
+				for _, n := range machines {
+					n.kill()
+				}
+				for _, n := range machines {
+					c.startNode(deposed, n, memfs.NewCrashable())
+				}
+			}
+			c.heal()
+			c.converge()
+			equal(c, "the tenants that it counts", c.ended(east, o, "failed").Done, test.moved)
+			equal(c, "the home", c.tenant(east, tenant).Home, test.home)
+		})
+	}
+}
+
+// East changes a home in a cut, and is taken over. Its directory has not heard from the shard, and West makes the change again.
+func TestAStrandedChangeOfHomeIsCounted(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	c.create("acme", west)
+	c.ended(east, c.begin(east, failover(west)), "done")
+	c.converge()
+	c.cut()
+	o := c.begin(east, move(east, "acme"))
+	c.RunUntil(time.Minute, func() bool { return slices.ContainsFunc(c.nodes[east], (*node).hasMoved) })
+	c.kill(east)
+	c.ended(west, c.begin(west, failover(east)), "done")
+	c.bringBack(east)
+	equal(c, "the home", c.tenant(east, "acme").Home, east)
+	equal(c, "the tenants that it counts", c.ended(east, o, "failed").Done, 1)
+}
+
+// West dies for good while as many moves wait as may run at once.
+func TestMovesThatWaitForADeposedRegionKeepNoOrderOut(t *testing.T) {
+	c, tenants := newShops(t, limits.RunningOperations+1)
+	var operations []*pb.Operation
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	var orders []*pb.Request
+	for _, tenant := range tenants[1:] {
+		orders = append(orders, move(west, tenant))
+	}
+	answers, await := c.sendAll(c.next(east), orders...)
+	await()
+	for _, answer := range answers {
+		operations = append(operations, answer.GetOperation())
+	}
+	c.refuses(pb.Code_CODE_OVERLOADED, east, move(east, tenants[0]))
+	c.kill(west)
+	c.eventually("East takes over", func() bool { return c.status(east).Deposed == west })
+	c.owns(east, uint64(len(tenants)))
+	c.Run(5 * time.Second)
+	c.done(east, c.begin(east, move(east, tenants[0])), 1)
+
+	c.bringBack(west)
+	for i, o := range operations {
+		equal(c, "that it counts its tenant", c.ended(east, o, "failed").Done == 1, c.tenant(east, tenants[i+1]).Home == west)
+	}
+}
+
+// As in the first test, but the cancellation is still in the backlog when all of East returns on old disks. So the operation cannot have failed yet.
 func TestAMoveThatFailedDoesNotRunAgainThoughItsCancellationWasLost(t *testing.T) {
-	knownissue.Expect(t, 77, "the move had failed, and now the home is west")
 	c := newCluster(t, manualFailover, func(config *core.Config) { config.MemoryBytes = 64 << 20 })
 	c.create("acme", east)
 	usual := c.Delay
@@ -96,12 +183,16 @@ func TestAMoveThatFailedDoesNotRunAgainThoughItsCancellationWasLost(t *testing.T
 	c.heal()
 	c.Run(10 * time.Second)
 	old := c.disks(east)
-	c.ended(east, o, "failed")
+	c.awaitCancellation(east)
+	c.Run(5 * time.Second)
+	said := c.must(east, getOperation(o.Id)).GetOperation().State
 	c.kill(east)
 	c.Sent, c.Delay = nil, usual
 	c.restartWith(east, old)
 	c.Run(5 * time.Minute)
-	if home := c.tenant(east, "acme").Home; home != east {
+	home := c.tenant(east, "acme").Home
+	if said == "failed" && home != east {
 		t.Fatalf("the move had failed, and now the home is %s", home.Name())
 	}
+	c.ended(east, o, map[pb.Region]string{east: "failed", west: "done"}[home])
 }

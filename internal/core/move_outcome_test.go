@@ -166,7 +166,7 @@ func TestAFinishedMoveDoesNotRunAgainOnOldDisks(t *testing.T) {
 	c.ended(west, c.begin(west, failback(east)), "done")
 	c.Run(time.Minute)
 	equal(c, "the owner", c.tenant(east, "acme").GetOwner(), east)
-	c.ended(east, away, "failed")
+	c.done(east, away, 1)
 }
 
 // Only the directory's machines return on the copies, and the shard has since carried out more orders than it remembers.
@@ -193,6 +193,7 @@ func TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt(t *testing.T) {
 	c.converge()
 	c.Run(time.Minute)
 	equal(c, "the owner", c.tenant(east, tenant).GetOwner(), east)
+	c.ended(east, away, "unknown")
 }
 
 // A move is ordered twice, so the second finds nothing to do. The tenant is moved back, and the directory returns on disks from during the second.

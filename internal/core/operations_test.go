@@ -184,10 +184,12 @@ func TestATakeoverFailsTheMoveThatItInterrupts(t *testing.T) {
 	o := c.begin(east, move(west, tenants[:10]...))
 	c.sever()
 	c.done(west, c.begin(west, failover(east)), 30)
-	if o = c.ended(east, o, "failed"); !strings.Contains(o.GetDetail(), "taken over") {
-		t.Errorf("it does not say why: %v", o)
-	}
+	c.poll(east, getOperation(o.Id), func(r *pb.Response) bool { return strings.Contains(r.GetOperation().GetDetail(), "taken over") })
 	c.refuses(pb.Code_CODE_CONFLICT, east, move(west, tenants...))
+	c.heal()
+	if o = c.ended(east, o, "failed"); !strings.Contains(o.GetDetail(), "taken over") || o.Done != 0 {
+		t.Errorf("it does not say why, or counts tenants: %v", o)
+	}
 }
 
 func TestADryRunNamesTheTenantsAndTheRisk(t *testing.T) {

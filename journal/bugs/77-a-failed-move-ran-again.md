@@ -1,22 +1,32 @@
 # 77. A move that had failed ran again
 
-Still open, if a takeover cuts the move short, or its region loses its disks just after it has failed.
+**How it showed.** In three ways, each suspected from the code and then told as a story.
 
-**How it showed.** It was suspected from the code, and then told as a story. A move is accepted, and its shard then has too long a backlog for 30 s, so the operation fails. The backlog drains.
-East's directory, or all of East, returns on disks from when the move was running. The tenant then goes to West, though its operator was told that it had not moved.
+- A move is accepted, and its shard then has too long a backlog for 30 s, so the operation fails. East's directory, or all of East, returns on disks from when the move was running. The tenant then goes to West, though its operator was told that it had not moved.
+- West has the tenant, and East dies before it hears that. After the takeover the operation said `failed`, and counted no tenant.
+- A move is done, and East returns on disks from during it. It then said `failed` too.
 
-**Cause.** Only the directory knew that the operation had given up. The shard remembered the orders that it had carried out, and had no reason to refuse this one.
+**Cause.** Only the directory knew that an operation had given up, and it gave up at a takeover without asking its shards. They could not have told it: a shard's memory of its orders took no notice of a rejoin, and did not survive a re-seed.
 
-**Fix.** An operation gives a shard up only once that shard has cancelled the order through its log (`shard/handover.go`, `failover/move.go`). If the shard finds that it has carried the order out, the operation counts that instead.
-The cancellation also adds a `move` entry with no tenants to the outbox. If the shard itself returns on older disks, its peer shard has more of the log, so it is re-seeded in a new term, in which the order is refused.
+**Fix.** The outcome of every order is an entry of the shard's log: it is carried out, or it is cancelled (`shard/orders.go`). The operation hears of either only once the other region has that entry.
+Both regions remember the last 64 orders of both logs. A rejoin turns a stranded order into a cancelled one, and a re-seed brings the survivor's memory with the snapshot.
+After a takeover the operation waits for the rejoin, and then asks each shard that had not answered (`failover/move.go`). So its count is what is in force:
 
-**Tests.** `TestAMoveThatFailedDoesNotRunAgainOnOldDisks`. The checker now [judges the outcome of every operation](../../docs/testing.md) too.
+| What became of a shard's entry | The operation says |
+|---|---|
+| It had crossed, and its target then took over | `done`, if all did |
+| It is stranded, or was lost with its disks, or was never made | `failed`, without those tenants |
+| It is in force, but the other side then took the tenants over | `failed`, with those tenants, whose home has changed. Its `detail` says to fail back |
+| It changed only homes, and is stranded | The same, since the survivor makes such a change again |
 
-**Cost.** Such a move fails one commit later, and stays `running` while its shard cannot commit. A command and a shard's record of an order each have a new field.
+A first fix had the shard cancel the order, and failed the operation at once. That was lost if the whole region returned on old disks before the entry had crossed.
+Refusing every order after a restart on unproved disks would close that too, but would fail a move that a power loss had only interrupted.
 
-**What is open.** Each of these has a test in `internal/core/failed_move_test.go` that is expected to fail.
+**What cannot be known.** A shard's memory is bounded. If it has had 64 later orders, which in practice takes a directory on old disks, the operation ends in a new state, `unknown`, where it used to say `failed`.
+So does a change of homes alone that may have been lost with its disks, since a disk that returns would make it again. And if both regions return on disks from before a cancellation, it is lost like any write of which no copy is left, and a possible loss is listed.
 
-- A takeover or a re-seed fails the operation at once, though its last orders may have been carried out. It then counts fewer tenants than it moved, and its `detail` says to see where they are. The checker allows that.
-  To count them, the operation would have to stay `running` until the rejoin, and a re-seed would have to keep the shard's record of its orders. That was not tried.
-- If a whole region returns on old disks before the cancellation has crossed the link, the failure is lost like any write that had not crossed. The operation is then `running` again, and is carried out.
-  It could stay `running` until the entry has crossed. But a backlog is what makes it fail, so it would never fail while that lasted. That was not tried either.
+**Tests.** `internal/core/failed_move_test.go`, and four planted bugs. [The checker](../../docs/testing.md) no longer excuses a `failed` that a takeover cut short, or that met one region's old disks.
+Three tests had waited for `failed` while the other region could not know of it, and now wait for the backlog or the heal first. One had demanded `failed` of a move that was done.
+
+**Cost.** A move that gives up stays `running` until its backlog has drained, and one that a takeover cut short until the deposed region has rejoined, on empty disks if need be. The latter does not count towards the 64 operations that may run at once.
+A shard that finds nothing to move now adds a `move` entry with no tenants to its log. An entry, a command, a shard's state and an operation's record have new fields.

@@ -2934,7 +2934,7 @@ type Operation struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// "move", "failover" or "failback".
 	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	// "running", "done" or "failed".
+	// "running", "done", "failed" or, if a shard no longer knows what it did, "unknown".
 	State string `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Tenants.
 	Done          uint64 `protobuf:"varint,4,opt,name=done,proto3" json:"done,omitempty"`

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -61,16 +60,26 @@ func (c *checker) gatherOperations() {
 			case now.Id != accepted.GetId() || now.StartedUnixMs != accepted.GetStartedUnixMs() || call.End < o.order.End:
 			case o.outcome == nil && now.State != "running":
 				o.outcome = call
-			case o.outcome != nil && call.Start > o.outcome.End && now.State != o.result().State && !c.disksLostSince(o.order.Start):
+			case o.outcome != nil && call.Start > o.outcome.End && now.State != o.result().State && !c.mayBecome(o, now):
 				c.violate(ruleOutcome, "an operation's outcome changed", o.outcome, call)
 			}
 		}
 	}
 }
 
-// end returns the time after which an operation may move nothing. One whose outcome was lost with its disks may be taken up again.
+// mayBecome reports whether an operation that has ended may be shown in another state. A directory on old disks takes it up again.
+func (c *checker) mayBecome(o *operation, now *pb.Operation) bool {
+	return c.disksLostSince(o.order.Start) && !(c.failedForGood(o) && now.State == "done")
+}
+
+// failedForGood reports whether a move or failback has failed, and some disk still says so. Both regions have a failure before it is shown.
+func (c *checker) failedForGood(o *operation) bool {
+	return handsOver(o.order) && o.result().GetState() == "failed" && !(c.disksLostIn(pb.East, o.order.Start) && c.disksLostIn(pb.West, o.order.Start))
+}
+
+// end returns the time after which an operation may move nothing. One that was done may be done again, if its moves were lost with their disks.
 func (c *checker) end(o *operation) time.Duration {
-	if o.outcome == nil || c.disksLostSince(o.order.Start) {
+	if o.outcome == nil || c.disksLostSince(o.order.Start) && !c.failedForGood(o) {
 		return forever
 	}
 	return o.outcome.End
@@ -182,13 +191,14 @@ func (t *tenant) timeOf(h handover) (after, before time.Duration) {
 	return after, before
 }
 
-// checkFailures demands that an operation which failed moved no more tenants than it admits. One that a takeover or a re-seed
-// cut short cannot learn what became of its last orders, and says so.
+// checkFailures demands that an operation which failed moved no more tenants than it admits, and that only lost disks leave an outcome unknown.
 func (c *checker) checkFailures() {
 	for _, o := range c.operations {
-		result := o.result()
-		if result.GetState() == "failed" && o.moved > result.Done && !strings.Contains(result.Detail, "see where") && !c.disksLostSince(o.order.Start) {
+		if c.failedForGood(o) && o.moved > o.result().Done {
 			c.violate(ruleOutcome, fmt.Sprintf("an operation failed, and moved %d tenants", o.moved), o.order, o.outcome)
+		}
+		if o.result().GetState() == "unknown" && !c.disksLostSince(0) {
+			c.violate(ruleOutcome, "an operation's outcome is unknown, though no disk was lost", o.order, o.outcome)
 		}
 	}
 }

@@ -45,6 +45,12 @@ func TestTrueOutcomesOfOperations(t *testing.T) {
 		"failed, and not moved":     func(s *story) { s.endsMove("failed"); s.writesInWest() },
 		"unanswered, and moved":     func(s *story) { s.ordersMove(nil); s.writesInWest(); s.moves() },
 		"moved by an unseen person": (*story).moves,
+		"failed, and moved once both regions had lost that": func(s *story) {
+			s.endsMove("failed")
+			s.fault(LostDisks, "east")
+			s.fault(LostDisks, "west")
+			s.moves()
+		},
 	} {
 		if err := judge(t, change).Err(); err != nil {
 			t.Errorf("%s: %v", name, err)
@@ -59,6 +65,18 @@ func TestFalseOutcomesOfOperations(t *testing.T) {
 		"failed, and moved later":   func(s *story) { s.endsMove("failed"); s.writesInWest(); s.moves() },
 		"refused, and moved":        func(s *story) { s.ordersMove(refused(pb.Code_CODE_CONFLICT)); s.moves() },
 		"failed, and running again": func(s *story) { s.endsMove("failed"); s.showsOperation("running") },
+		"unknown, on sound disks":   func(s *story) { s.endsMove("unknown"); s.moves() },
+		"failed, and moved from old disks": func(s *story) {
+			s.endsMove("failed")
+			s.fault(LostDisks, "west")
+			s.moves()
+		},
+		"cut short, and moved": func(s *story) {
+			answer := operationIn("failed")
+			answer.GetOperation().Detail = "west was taken over; see where their homes are"
+			s.ordersMove(answer)
+			s.moves()
+		},
 		"done, and the home is elsewhere": func(s *story) {
 			s.endsMove("done")
 			s.inBoth(func(e *ending) { e.tenant.Home = pb.West })

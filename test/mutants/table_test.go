@@ -636,7 +636,22 @@ var mutants = []mutant{
 	{
 		"carry an order out again after a re-seed",
 		[]edit{{"shard/handover.go", "m.Term != 0 && m.Term != c.shardState.Term", "false"}},
+		catcher{"internal/core", "TestAReturningDiskDoesNotCarryOutAMoveThatHasFailed"},
+	},
+	{
+		"forget the orders in a re-seed",
+		[]edit{{"shard/staging.go", "bareOrders(survivor.PeerOrders), ", "nil, "}},
 		catcher{"internal/core", "TestAFinishedMoveDoesNotRunAgainOnOldDisks"},
+	},
+	{
+		"count a move that is stranded",
+		[]edit{{"shard/orders.go", " || stranded && !order.OnlyHomes", ""}},
+		catcher{"internal/core", "TestAMoveThatATakeoverCaughtInTransitSaysWhatBecameOfIt"},
+	},
+	{
+		"report a failure that the other region lacks",
+		[]edit{{"shard/orders.go", "r.Tenants, r.Response = 0, ", "r.Tenants, r.Offset, r.Response = 0, 0, "}},
+		catcher{"internal/core", "TestAMoveThatFailedDoesNotRunAgainThoughItsCancellationWasLost"},
 	},
 	{
 		"let a vouch stand in for the witness",
@@ -740,7 +755,7 @@ var mutants = []mutant{
 	},
 	{
 		"forget an order that was cancelled",
-		[]edit{{"shard/handover.go", "		return w.cancel(c, m)\n", "		return refused(errCancelled())\n"}},
+		[]edit{{"shard/handover.go", "		return w.cancel(c, m)\n", "		return c.outcomeOf(&shardpb.OrderRecord{Term: c.shardState.Term, Cancelled: true})\n"}},
 		catcher{"internal/core", "TestAMoveThatFailedDoesNotRunAgainOnOldDisks"},
 	},
 	{

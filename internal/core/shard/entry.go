@@ -82,6 +82,10 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		}
 		c.restated = true
 		c.shardState.Outbox.EpochBumps, c.shardState.Inbox.EpochBumps = e.EpochBumps, e.EpochBumps // the other region is left no tenant to raise
+	case shardpb.Kind_KIND_MOVE:
+		if origin != c.here {
+			c.noteOrder(origin, e, false)
+		}
 	case shardpb.Kind_KIND_RAISE:
 		log := c.shardState.Log(origin)
 		log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true

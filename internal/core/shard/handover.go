@@ -3,19 +3,14 @@ package shard
 import (
 	"encoding/binary"
 	"slices"
-	"strings"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-const (
-	epochsRemembered = 32
-	ordersRemembered = 64
-)
+const epochsRemembered = 32
 
 // handoverWriter judges the commands that create a tenant, move it or raise its epoch, and appends their handovers to the outbox.
 type handoverWriter struct {
@@ -68,19 +63,17 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if e := Unwritable(c.shardState); e != nil {
 		return refused(e)
 	}
-	if order := findOrder(c.state.Orders, m); order.GetCancelled() {
-		return refused(errCancelled())
-	} else if order != nil {
-		return Result{Tenants: order.Tenants, Offset: order.Offset}
+	if order := findOrder(c.state.Orders, m); order != nil {
+		return c.outcomeOf(order)
 	}
-	if m.Term != 0 && m.Term != c.shardState.Term {
-		// A re-seed forgets orders. This one may have been carried out long ago, and come again from a directory on old disks.
-		return refused(pb.Errorf(pb.Code_CODE_INVALID, "it was re-seeded or taken over after the order was given; see where its tenants are, and order again"))
-	}
-	if m.Term != 0 && forgotOrdersSince(c.state.Orders, m.LastOrder) {
-		return refused(pb.Errorf(pb.Code_CODE_INVALID, "it has carried out too many orders since to remember this one; see where its tenants are, and order again"))
-	}
-	if m.Cancel {
+	outdated := m.Term != 0 && m.Term != c.shardState.Term
+	switch {
+	case m.Term != 0 && forgotOrdersSince(c.state.Orders, m.LastOrder):
+		return refused(pb.Errorf(pb.Code_CODE_NOT_FOUND, "it has had too many orders since to remember this one"))
+	case outdated && (!m.Logged || m.To == c.here && len(c.state.Losses) > 0):
+		// A change of homes alone does not wait for the other region, and a returning disk would make it again.
+		return refused(pb.Errorf(pb.Code_CODE_NOT_FOUND, "it may have lost the order with its disks"))
+	case outdated || m.Cancel:
 		return w.cancel(c, m)
 	}
 	if c.shardState.ForkOpen() && m.To != c.here {
@@ -102,76 +95,20 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	}
 	// An order that finds its tenants gone is remembered too, or a repeat of it would give up those that have come back since.
 	homes := c.homesDecidedBy(m)
-	if m.DryRun || len(handovers)+len(homes) == 0 && (m.Term == 0 || m.To == c.here) {
+	changes := len(handovers)+len(homes) > 0
+	if m.DryRun || !changes && (m.Term == 0 || m.To == c.here) {
 		return done
 	}
-	if len(handovers)+len(homes) > 0 {
-		if offset := w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers, Settings: homes}); m.To != c.here {
+	order := &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, OnlyHomes: m.To == c.here}
+	if changes || m.Logged {
+		e := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers, Settings: homes, Order: toLog(m, order)}
+		if offset := w.outbox.append(c, e); m.To != c.here {
 			done.Offset = offset
 		}
 	}
-	w.rememberOrder(c, &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, Offset: done.Offset, Term: c.shardState.Term}, handovers)
+	order.Offset, order.Term = done.Offset, c.shardState.Term
+	w.rememberOrder(c, order, handovers)
 	return done
-}
-
-// cancel makes an operation's failure final. A directory that returns on old disks has the operation as running, and sends its order again.
-// If the shard's disks are as old, the entry is what shows that: the peer shard has more of the log, and a re-seed begins a new term.
-func (w *handoverWriter) cancel(c *change, m *shardpb.Move) Result {
-	w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE})
-	w.rememberOrder(c, &shardpb.OrderRecord{Order: m.Order, Term: c.shardState.Term, Cancelled: true}, nil)
-	return refused(errCancelled())
-}
-
-func errCancelled() *pb.Error {
-	return pb.Errorf(pb.Code_CODE_INVALID, "the order was cancelled; order again")
-}
-
-// CarriedOut reports whether the shard remembers a move, so that a repeat of it would change nothing.
-func (s *Shard) CarriedOut(m *shardpb.Move) bool { return findOrder(s.state.Orders, m) != nil }
-
-func findOrder(orders []*shardpb.OrderRecord, m *shardpb.Move) *shardpb.OrderRecord {
-	if i := slices.IndexFunc(orders, func(o *shardpb.OrderRecord) bool { return o.Order == m.Order }); i >= 0 && !m.DryRun {
-		return orders[i]
-	}
-	return nil
-}
-
-// forgotOrdersSince reports whether an order that came after the last one may have dropped out of those that are remembered.
-func forgotOrdersSince(orders []*shardpb.OrderRecord, last uint64) bool {
-	return len(orders) >= ordersRemembered && !slices.ContainsFunc(orders, func(o *shardpb.OrderRecord) bool { return o.Order == last })
-}
-
-func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, handovers []*shardpb.Handover) {
-	for _, h := range handovers {
-		if h.Owner == c.here || h.Tenant == uncreated {
-			continue
-		}
-		if record.GivenUp++; len(record.Names) < limits.NamedTenants {
-			record.Names = append(record.Names, strings.Clone(h.Tenant))
-		}
-	}
-	c.state.Orders, c.restated = lastOf(append(c.state.Orders, record), ordersRemembered), true
-}
-
-// InTransit counts the tenants that were handed over past an offset of the outbox, and names a few.
-// A move of an earlier term does not count, since the takeover that ended the term gave every tenant a writer.
-func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
-	for _, order := range s.state.Orders {
-		if order.Offset > delivered && order.Term == s.ShardState().Term {
-			tenants, names = tenants+order.GivenUp, append(names, order.Names...)
-		}
-	}
-	return tenants, names[:min(len(names), limits.NamedTenants)]
-}
-
-// LastMove returns the offset of the last entry of this term that handed tenants over, or zero.
-func (s *Shard) LastMove() (offset uint64) {
-	for _, order := range s.state.Orders {
-		if order.GivenUp > 0 && order.Term == s.ShardState().Term {
-			offset = max(offset, order.Offset)
-		}
-	}
-	return offset
 }
 
 func (w *handoverWriter) plan(c *change, m *shardpb.Move) (handovers []*shardpb.Handover, _ *pb.Error) {

@@ -116,6 +116,7 @@ func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, 
 			return l.addItem(c, strandedItem(in, p, e))
 		}
 	case shardpb.Kind_KIND_MOVE:
+		c.noteOrder(p.Origin, e, true)
 		in.Moves += countTenants(e.Handovers)
 		in.SettingsOf = firstNames(in.SettingsOf, settingsOf(e))
 	case shardpb.Kind_KIND_QUOTA:

@@ -127,7 +127,8 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	a.Entrusted, state.DeliveredBeforeAbandoning = nil, nil
 	rc.confirm(c)
 	state.Takeovers, state.IdempotencyGeneration, state.HeldGenerations = survivor.Takeovers, survivor.IdempotencyGeneration, nil
-	state.GenerationBeganMs, state.Milestones, state.Orders, state.Alarm = state.AgeMs, nil, nil, ""
+	state.GenerationBeganMs, state.Milestones, state.Alarm = state.AgeMs, nil, ""
+	state.Orders, state.PeerOrders = bareOrders(survivor.PeerOrders), bareOrders(survivor.Orders)
 	c.adoptExpiry(survivor)
 	c.emptyLater()
 	rc.ledger.reviewWatches(c)

@@ -172,7 +172,7 @@ func (w *writer) mayMove(j *job, s *shard.Shard) bool {
 	move, standing := j.GetMove(), w.lease.Standing()
 	report := w.mirror.Report(s)
 	switch {
-	case move.To == w.region || move.Cancel || s.CarriedOut(move):
+	case move.To == w.region || s.MovesNothing(move):
 		return w.mayPropose(j, s)
 	case standing.Deposed == move.To:
 		w.jobs.refuse(j, pb.Errorf(pb.Code_CODE_CONFLICT, "%s was taken over and is not yet reinstated; wait until its status is serving", move.To.Name()))

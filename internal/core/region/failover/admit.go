@@ -87,11 +87,21 @@ func (l *leadership) refusal(to pb.Region) *pb.Error {
 		return pb.Errorf(pb.Code_CODE_OWNER_UNREACHABLE, "%s", l.remoteUnled())
 	case !l.lease.Holds(standing.Term):
 		return pb.Errorf(pb.Code_CODE_FENCED, "%s has no lease; its status says why", here)
-	case len(l.jobs)+l.admitting >= limits.RunningOperations:
+	case l.jobsOf(standing.Term)+l.admitting >= limits.RunningOperations:
 		return pb.Errorf(pb.Code_CODE_OVERLOADED, "%d operations are under way; wait for one to end", limits.RunningOperations)
 	default:
 		return nil
 	}
+}
+
+// jobsOf counts the operations that began in a term. Those that a takeover has cut short wait for the deposed region, and must not keep others out meanwhile.
+func (l *leadership) jobsOf(term uint64) (n int) {
+	for _, j := range l.jobs {
+		if j.record.GetTerm() >= term {
+			n++
+		}
+	}
+	return n
 }
 
 // remoteLed reports whether the other region's directory has a leader that answers. Without one that region has no lease.

@@ -10,6 +10,7 @@
 //
 //   - An operation is in the directory before its caller hears of it or a shard acts on it, and every
 //     step can be repeated, so any later leader can finish it.
+//   - A move or failback ends only once every shard has said what it did with the order, and the other region has that too.
 //   - Every shard has passed a dry run before a move or failback is accepted: a refusal changes nothing.
 package failover
 
@@ -31,7 +32,7 @@ type Shards interface {
 	// Survey returns each shard's status, or nil where no leader reported.
 	Survey(done func([]*pb.ShardStatus))
 	// Move has a shard carry out an order, once however often it is sent. done runs when the other
-	// region has it, with the number of tenants that it concerns and, for a dry run, how it found the shard.
+	// region has it, with the number of tenants that it concerns and how it found the shard.
 	Move(shard uint32, order ownership.Order, done func(tenants uint64, mark ownership.Mark, err *pb.Error))
 	// Do serves any request.
 	Do(actor string, r *pb.Request, reply func(*pb.Response))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -54,21 +55,25 @@ func (j *job) order(shard uint32) ownership.Order {
 // advance does what is due for a job, and saves it if it has changed.
 func (l *leadership) advance(j *job) {
 	standing := l.lease.Standing()
+	overtaken := j.record.GetTerm() < standing.Term || standing.Deposed == l.region && j.record.GetTerm() == standing.Term
+	pending := len(j.record.GetPending()) > 0
 	switch {
 	case !j.stored || !j.running() || standing.Term == 0 || standing.Waiting:
-	case standing.Deposed == l.region && j.record.GetTerm() <= standing.Term:
-		j.end(stateFailed, fmt.Sprintf("%s was taken over in term %d, and %s owns every tenant; see where their homes are",
-			l.region.Name(), standing.Term, l.region.Other().Name()))
-	case j.record.GetTerm() < standing.Term:
-		j.end(stateFailed, fmt.Sprintf("%s took over every tenant in term %d; nothing more will be moved; see where their homes are",
-			standing.Survivor.Name(), standing.Term))
 	case j.record.GetOperation().GetKind() == kindFailover: // the shards do it, and watchTakeover follows
-	case len(j.record.GetPending()) > 0 && j.record.GetTo() != l.region && standing.LinkUp && !l.remoteLed():
-		if o := j.record.GetOperation(); o.GetDetail() == "" {
-			o.Detail, j.dirty = "waiting: "+l.remoteUnled(), true
+		if overtaken {
+			j.end(stateFailed, describeTakeover(standing))
 		}
-	case len(j.record.GetPending()) > 0:
-		l.dispatch(j)
+	case pending && overtaken && standing.Deposed.Valid():
+		// Its last orders may have been carried out, and only the rejoin tells which of them are stranded.
+		j.wait(fmt.Sprintf("%s; once it has rejoined, this operation will say what it had moved by then", describeTakeover(standing)))
+	case pending && j.record.GetTo() != l.region && standing.LinkUp && !l.remoteLed():
+		if j.record.GetOperation().GetDetail() == "" {
+			j.wait(l.remoteUnled())
+		}
+	case pending:
+		l.dispatch(j, overtaken)
+	case j.record.GetForgotten() != "":
+		j.end(stateUnknown, j.record.GetForgotten())
 	case j.record.GetRefusal() != "":
 		j.end(stateFailed, j.record.GetRefusal())
 	default:
@@ -79,8 +84,18 @@ func (l *leadership) advance(j *job) {
 	l.save(j)
 }
 
-// dispatch fills the window with shards that have not been tried in the last tick.
-func (l *leadership) dispatch(j *job) {
+func describeTakeover(standing lease.Standing) string {
+	return fmt.Sprintf("%s was taken over in term %d", standing.Survivor.Other().Name(), standing.Term)
+}
+
+func (j *job) wait(why string) {
+	if o, detail := j.record.GetOperation(), "waiting: "+why; o.GetDetail() != detail {
+		o.Detail, j.dirty = detail, true
+	}
+}
+
+// dispatch fills the window with shards that have not been tried in the last tick. After a takeover it only has them say what they did.
+func (l *leadership) dispatch(j *job, overtaken bool) {
 	if j.tries == nil {
 		j.tries = map[uint32]*try{}
 	}
@@ -95,12 +110,12 @@ func (l *leadership) dispatch(j *job) {
 		j.tries[shard], t.busy = t, true
 		j.busy++
 		order := j.order(shard)
-		order.Cancel = t.refusal != nil
-		l.shards.Move(shard, order, func(tenants uint64, _ ownership.Mark, err *pb.Error) {
+		order.Cancel = overtaken || t.refusal != nil
+		l.shards.Move(shard, order, func(tenants uint64, now ownership.Mark, err *pb.Error) {
 			// The answer may have come at once, in the middle of this loop.
 			l.m.Soon(func() {
 				if !l.over() && j.running() {
-					j.answered(l.m.Now(), shard, tenants, err)
+					j.answered(l.m.Now(), shard, tenants, now.Term, err)
 					l.advance(j)
 				}
 			})
@@ -110,7 +125,7 @@ func (l *leadership) dispatch(j *job) {
 
 // answered takes a shard's answer. A timeout or a cut ends nothing: the order may be in the shard's
 // log already, and only asking again can tell. Nor does a refusal that may not last, until the shard has cancelled the order.
-func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, err *pb.Error) {
+func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, term ownership.Term, err *pb.Error) {
 	t, o := j.tries[shard], j.record.GetOperation()
 	t.busy, t.ended = false, now
 	j.busy--
@@ -119,18 +134,30 @@ func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, err *p
 	} else {
 		t.conflicts = 0
 	}
+	since := j.order(shard).Since.Term
+	takenOver := since != 0 && term > since
 	switch {
 	case err == nil:
 		o.Done += tenants
 		o.Total, o.Detail = max(o.GetTotal(), o.GetDone()), ""
+		if takenOver && term.Survivor() != j.record.GetTo() {
+			why := fmt.Sprintf("shard %d did its part, but %s has since taken its tenants over; a failback will bring them home", shard, term.Survivor().Name())
+			j.record.Refusal = cmp.Or(j.record.GetRefusal(), why)
+		}
+	case err.GetCode() == pb.Code_CODE_NOT_FOUND:
+		why := fmt.Sprintf("shard %d cannot tell whether it moved its tenants: %s; see where they are, and order again", shard, err.GetDetail())
+		j.record.Forgotten = cmp.Or(j.record.GetForgotten(), why)
 	case err.GetCode() == pb.Code_CODE_INVALID:
 		why := err.GetDetail()
 		if t.refusal != nil {
 			why = t.refusal.GetDetail() + "; " + why
+		} else if takenOver {
+			why = "it was taken over or re-seeded; " + why
 		}
 		j.record.Refusal = cmp.Or(j.record.GetRefusal(), fmt.Sprintf("shard %d did not move its tenants: %s", shard, why))
 	case err.GetCode() == pb.Code_CODE_TENANT_NOT_FOUND || t.conflicts != 0 && now.Sub(t.conflicts) >= timeout:
 		t.refusal = err.CloneVT()
+		j.wait(fmt.Sprintf("shard %d is giving up, which both regions must record: %s", shard, err.GetDetail()))
 		return
 	default:
 		if o.GetDetail() == "" {

@@ -21,6 +21,7 @@ const (
 	stateRunning = "running"
 	stateDone    = "done"
 	stateFailed  = "failed"
+	stateUnknown = "unknown"
 )
 
 const (

@@ -39,7 +39,8 @@ type Order struct {
 	DryRun bool
 	// Cancel has the shard refuse the order for good, as invalid, unless it has carried it out.
 	Cancel bool
-	// Since, unless zero, is how the dry run found the shard. It carries the order out only while it remembers every order since.
+	// Since, unless zero, is how the dry run found the shard. It carries the order out only in that term, and while it remembers
+	// every order since. If it can no longer tell whether it has carried the order out, it answers not_found.
 	Since Mark
 }
 

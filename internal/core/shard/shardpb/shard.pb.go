@@ -1011,7 +1011,9 @@ type Move struct {
 	// The shard is never to carry the order out, unless it has already.
 	Cancel bool `protobuf:"varint,8,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// It decides the homes of the tenants that it names, even of those that it leaves as they are. See lost_decisions.go.
-	DecidesHomes  bool `protobuf:"varint,9,opt,name=decides_homes,json=decidesHomes,proto3" json:"decides_homes,omitempty"`
+	DecidesHomes bool `protobuf:"varint,9,opt,name=decides_homes,json=decidesHomes,proto3" json:"decides_homes,omitempty"`
+	// Its outcome goes into the outbox, whatever that is. Only commands of earlier releases lack this. See orders.go.
+	Logged        bool `protobuf:"varint,10,opt,name=logged,proto3" json:"logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1107,13 @@ func (x *Move) GetCancel() bool {
 func (x *Move) GetDecidesHomes() bool {
 	if x != nil {
 		return x.DecidesHomes
+	}
+	return false
+}
+
+func (x *Move) GetLogged() bool {
+	if x != nil {
+		return x.Logged
 	}
 	return false
 }
@@ -2384,7 +2393,9 @@ type Entry struct {
 	// The quota or the homes that it changes.
 	Settings []*Setting `protobuf:"bytes,210,rep,name=settings,proto3" json:"settings,omitempty"`
 	// Of a rescue: what the tenants' owner is to decide again.
-	Decisions     []*Item `protobuf:"bytes,211,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Decisions []*Item `protobuf:"bytes,211,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	// Of a move: the order that it carries out or cancels, without its place in the log.
+	Order         *OrderRecord `protobuf:"bytes,277,opt,name=order,proto3" json:"order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2653,6 +2664,13 @@ func (x *Entry) GetSettings() []*Setting {
 func (x *Entry) GetDecisions() []*Item {
 	if x != nil {
 		return x.Decisions
+	}
+	return nil
+}
+
+func (x *Entry) GetOrder() *OrderRecord {
+	if x != nil {
+		return x.Order
 	}
 	return nil
 }
@@ -3696,8 +3714,9 @@ type State struct {
 	// Set while the ledger's older items are being matched with their retries: the name to go on from.
 	MatchFrom []byte            `protobuf:"bytes,62,opt,name=match_from,json=matchFrom,proto3,oneof" json:"match_from,omitempty"`
 	Takeovers []*TakeoverRecord `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
-	// The latest orders that were carried out.
-	Orders []*OrderRecord `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
+	// The latest orders that were carried out or cancelled, here and by the peer shard.
+	Orders     []*OrderRecord `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
+	PeerOrders []*OrderRecord `protobuf:"bytes,277,rep,name=peer_orders,json=peerOrders,proto3" json:"peer_orders,omitempty"`
 	// For the spans of its outbox. It is drawn with the shard's first command, and lasts as long as its disks.
 	TokenKey []byte `protobuf:"bytes,70,opt,name=token_key,json=tokenKey,proto3" json:"token_key,omitempty"`
 	// Why it is halted.
@@ -3863,6 +3882,13 @@ func (x *State) GetTakeovers() []*TakeoverRecord {
 func (x *State) GetOrders() []*OrderRecord {
 	if x != nil {
 		return x.Orders
+	}
+	return nil
+}
+
+func (x *State) GetPeerOrders() []*OrderRecord {
+	if x != nil {
+		return x.PeerOrders
 	}
 	return nil
 }
@@ -4594,8 +4620,10 @@ type OrderRecord struct {
 	Term    uint64   `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	GivenUp uint64   `protobuf:"varint,5,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
 	Names   []string `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`
-	// It was not carried out, and must never be.
-	Cancelled     bool `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// It was not carried out, or a takeover has undone it, and it must never be.
+	Cancelled bool `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	// It changes no owner.
+	OnlyHomes     bool `protobuf:"varint,8,opt,name=only_homes,json=onlyHomes,proto3" json:"only_homes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4675,6 +4703,13 @@ func (x *OrderRecord) GetNames() []string {
 func (x *OrderRecord) GetCancelled() bool {
 	if x != nil {
 		return x.Cancelled
+	}
+	return false
+}
+
+func (x *OrderRecord) GetOnlyHomes() bool {
+	if x != nil {
+		return x.OnlyHomes
 	}
 	return false
 }
@@ -4989,7 +5024,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
-	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\x80\x02\n" +
+	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\x98\x02\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
@@ -5000,7 +5035,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"last_order\x18\a \x01(\x06R\tlastOrder\x12\x16\n" +
 	"\x06cancel\x18\b \x01(\bR\x06cancel\x12#\n" +
-	"\rdecides_homes\x18\t \x01(\bR\fdecidesHomes\"}\n" +
+	"\rdecides_homes\x18\t \x01(\bR\fdecidesHomes\x12\x16\n" +
+	"\x06logged\x18\n" +
+	" \x01(\bR\x06logged\"}\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
@@ -5105,7 +5142,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xfd\t\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xb1\n" +
+	"\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -5147,7 +5185,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"ageSeconds\x12\x19\n" +
 	"\aemptied\x18\xb5\x01 \x03(\fR\aemptied\x124\n" +
 	"\bsettings\x18\xd2\x01 \x03(\v2\x17.homeport.shard.SettingR\bsettings\x123\n" +
-	"\tdecisions\x18\xd3\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisionsB\f\n" +
+	"\tdecisions\x18\xd3\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\x122\n" +
+	"\x05order\x18\x95\x02 \x01(\v2\x1b.homeport.shard.OrderRecordR\x05orderB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"\xad\x01\n" +
@@ -5239,7 +5278,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xfb\x11\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xba\x12\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -5251,7 +5290,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"match_from\x18> \x01(\fH\x01R\tmatchFrom\x88\x01\x01\x12<\n" +
 	"\ttakeovers\x18\x03 \x03(\v2\x1e.homeport.shard.TakeoverRecordR\ttakeovers\x123\n" +
-	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12\x1b\n" +
+	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12=\n" +
+	"\vpeer_orders\x18\x95\x02 \x03(\v2\x1b.homeport.shard.OrderRecordR\n" +
+	"peerOrders\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x14\n" +
 	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x122\n" +
 	"\x06losses\x18< \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x15\n" +
@@ -5343,7 +5384,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12+\n" +
 	"\x04loss\x18\x05 \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12*\n" +
-	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\"\xb8\x01\n" +
+	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\"\xd7\x01\n" +
 	"\vOrderRecord\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x16\n" +
@@ -5351,7 +5392,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x19\n" +
 	"\bgiven_up\x18\x05 \x01(\x04R\agivenUp\x12\x14\n" +
 	"\x05names\x18\x06 \x03(\tR\x05names\x12\x1c\n" +
-	"\tcancelled\x18\a \x01(\bR\tcancelled\"\xdb\x01\n" +
+	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x1d\n" +
+	"\n" +
+	"only_homes\x18\b \x01(\bR\tonlyHomes\"\xdb\x01\n" +
 	"\tMilestone\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1d\n" +
 	"\n" +
@@ -5514,52 +5557,54 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	38, // 48: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
 	24, // 49: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
 	31, // 50: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	0,  // 51: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	25, // 52: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	25, // 53: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	51, // 54: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	25, // 55: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	51, // 56: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	51, // 57: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	51, // 58: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	51, // 59: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	51, // 60: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	57, // 61: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	30, // 62: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	23, // 63: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	51, // 64: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	57, // 65: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	30, // 66: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	54, // 67: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	26, // 68: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	51, // 69: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	33, // 70: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	34, // 71: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	54, // 72: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	43, // 73: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	44, // 74: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	46, // 75: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	45, // 76: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	42, // 77: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	41, // 78: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	38, // 79: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	38, // 80: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	38, // 81: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	39, // 82: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	39, // 83: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	56, // 84: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	37, // 85: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 86: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	40, // 87: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	38, // 88: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	56, // 89: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	58, // 90: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	46, // 91: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	92, // [92:92] is the sub-list for method output_type
-	92, // [92:92] is the sub-list for method input_type
-	92, // [92:92] is the sub-list for extension type_name
-	92, // [92:92] is the sub-list for extension extendee
-	0,  // [0:92] is the sub-list for field type_name
+	44, // 51: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	0,  // 52: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	25, // 53: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	25, // 54: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	51, // 55: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	25, // 56: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	51, // 57: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	51, // 58: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	51, // 59: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	51, // 60: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	51, // 61: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	57, // 62: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	30, // 63: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	23, // 64: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	51, // 65: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	57, // 66: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	30, // 67: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	54, // 68: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	26, // 69: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	51, // 70: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	33, // 71: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	34, // 72: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	54, // 73: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	43, // 74: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	44, // 75: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	44, // 76: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	46, // 77: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	45, // 78: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	42, // 79: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	41, // 80: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	38, // 81: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	38, // 82: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	38, // 83: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	39, // 84: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	39, // 85: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	56, // 86: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	37, // 87: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16, // 88: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	40, // 89: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	38, // 90: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	56, // 91: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	58, // 92: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	46, // 93: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	94, // [94:94] is the sub-list for method output_type
+	94, // [94:94] is the sub-list for method input_type
+	94, // [94:94] is the sub-list for extension type_name
+	94, // [94:94] is the sub-list for extension extendee
+	0,  // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }

@@ -26,7 +26,7 @@ const (
 type Record struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Operation *homeportv1.Operation  `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
-	// The term that the operation began in, or that a failover began. It cannot go on in another.
+	// The term that the operation began in, or that a failover began. It moves nothing in another.
 	Term uint64            `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	To   homeportv1.Region `protobuf:"varint,3,opt,name=to,proto3,enum=homeport.v1.Region" json:"to,omitempty"`
 	// Of a move or failback: the id of its order, and the shards that have yet to carry it out.
@@ -37,7 +37,9 @@ type Record struct {
 	// Of a move or failback: by shard, the term in which its dry run passed. A shard carries the order out in no other.
 	ShardTerms []uint64 `protobuf:"varint,7,rep,packed,name=shard_terms,json=shardTerms,proto3" json:"shard_terms,omitempty"`
 	// By shard, the last order that it had carried out by then.
-	LastOrders    []uint64 `protobuf:"fixed64,8,rep,packed,name=last_orders,json=lastOrders,proto3" json:"last_orders,omitempty"`
+	LastOrders []uint64 `protobuf:"fixed64,8,rep,packed,name=last_orders,json=lastOrders,proto3" json:"last_orders,omitempty"`
+	// The first answer of a shard that no longer knows whether it carried the order out.
+	Forgotten     string `protobuf:"bytes,9,opt,name=forgotten,proto3" json:"forgotten,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +130,13 @@ func (x *Record) GetLastOrders() []uint64 {
 	return nil
 }
 
+func (x *Record) GetForgotten() string {
+	if x != nil {
+		return x.Forgotten
+	}
+	return ""
+}
+
 // Tenants is some of a move's tenants. They have documents of their own, so that progress does not
 // rewrite them.
 type Tenants struct {
@@ -178,7 +187,7 @@ var File_internal_core_region_failover_failoverpb_failover_proto protoreflect.Fi
 
 const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" +
 	"\n" +
-	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\x83\x02\n" +
+	"7internal/core/region/failover/failoverpb/failover.proto\x12\x11homeport.failover\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"\xa1\x02\n" +
 	"\x06Record\x124\n" +
 	"\toperation\x18\x01 \x01(\v2\x16.homeport.v1.OperationR\toperation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12#\n" +
@@ -189,7 +198,8 @@ const file_internal_core_region_failover_failoverpb_failover_proto_rawDesc = "" 
 	"\vshard_terms\x18\a \x03(\x04R\n" +
 	"shardTerms\x12\x1f\n" +
 	"\vlast_orders\x18\b \x03(\x06R\n" +
-	"lastOrders\"\x1f\n" +
+	"lastOrders\x12\x1c\n" +
+	"\tforgotten\x18\t \x01(\tR\tforgotten\"\x1f\n" +
 	"\aTenants\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05namesB@Z>tidewell.dev/homeport/internal/core/region/failover/failoverpbb\x06proto3"
 

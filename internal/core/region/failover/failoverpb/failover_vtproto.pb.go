@@ -30,6 +30,7 @@ func (m *Record) CloneVT() *Record {
 	r.To = m.To
 	r.Order = m.Order
 	r.Refusal = m.Refusal
+	r.Forgotten = m.Forgotten
 	if rhs := m.Operation; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Operation }); ok {
 			r.Operation = vtpb.CloneVT()
@@ -113,6 +114,13 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Forgotten) > 0 {
+		i -= len(m.Forgotten)
+		copy(dAtA[i:], m.Forgotten)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Forgotten)))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if len(m.LastOrders) > 0 {
 		for iNdEx := len(m.LastOrders) - 1; iNdEx >= 0; iNdEx-- {
@@ -297,6 +305,10 @@ func (m *Record) SizeVT() (n int) {
 	}
 	if len(m.LastOrders) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LastOrders)*8)) + len(m.LastOrders)*8
+	}
+	l = len(m.Forgotten)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -684,6 +696,38 @@ func (m *Record) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastOrders", wireType)
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Forgotten", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Forgotten = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

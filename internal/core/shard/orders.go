@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// An operation must say truly what it moved, whatever befalls its region. So the outcome of each order is an entry of the outbox:
+// the shard carries the order out, or cancels it. The operation is told only once the other region has that entry, and both regions remember it.
+//
+//   - A takeover that strands the entry turns the order into a cancelled one, in both regions.
+//   - A shard that returns on disks from before the entry is re-seeded, since its peer shard has more of the log. It takes its
+//     orders from the snapshot, so a directory that is as old gets the same answer again.
+//   - An order that is not among them after a takeover or a re-seed has moved nothing, and is cancelled.
+
+const ordersRemembered = 64
+
+// outcomeOf answers an order that the shard remembers.
+func (c *change) outcomeOf(order *shardpb.OrderRecord) Result {
+	r := Result{Tenants: order.Tenants, Offset: order.Offset}
+	if order.Term != c.shardState.Term {
+		r.Offset = c.shardState.Outbox.End // which fork is in force is settled once the other region has an entry of this term
+	}
+	if order.Cancelled {
+		r.Tenants, r.Response = 0, pb.Errorf(pb.Code_CODE_INVALID, "the order was cancelled; order again").Response()
+	}
+	return r
+}
+
+// cancel makes sure that an order is never carried out.
+func (w *handoverWriter) cancel(c *change, m *shardpb.Move) Result {
+	order := &shardpb.OrderRecord{Order: m.Order, Cancelled: true}
+	order.Offset = w.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Order: toLog(m, order)})
+	order.Term = c.shardState.Term
+	w.rememberOrder(c, order, nil)
+	return c.outcomeOf(order)
+}
+
+// toLog returns what an order's entry is to say of it.
+func toLog(m *shardpb.Move, order *shardpb.OrderRecord) *shardpb.OrderRecord {
+	if !m.Logged {
+		return nil
+	}
+	return bareOrder(order)
+}
+
+// bareOrder copies an order's outcome, without what matters only in its own region and term.
+func bareOrder(o *shardpb.OrderRecord) *shardpb.OrderRecord {
+	return &shardpb.OrderRecord{Order: o.Order, Tenants: o.Tenants, Cancelled: o.Cancelled, OnlyHomes: o.OnlyHomes}
+}
+
+func bareOrders(orders []*shardpb.OrderRecord) (bare []*shardpb.OrderRecord) {
+	for _, o := range orders {
+		bare = append(bare, bareOrder(o))
+	}
+	return bare
+}
+
+// noteOrder remembers the order of an entry that has arrived, or is stranded. A change of homes alone stands even then,
+// since the survivor makes it again (decisions.go).
+func (c *change) noteOrder(origin pb.Region, e *shardpb.Entry, stranded bool) {
+	if e.Order == nil {
+		return
+	}
+	orders, order := &c.state.PeerOrders, bareOrder(e.Order)
+	if origin == c.here {
+		orders = &c.state.Orders
+	}
+	order.Cancelled, c.restated = order.Cancelled || stranded && !order.OnlyHomes, true
+	if i := indexOfOrder(*orders, order.Order); i >= 0 {
+		(*orders)[i] = order
+	} else {
+		*orders = lastOf(append(*orders, order), ordersRemembered)
+	}
+}
+
+func (w *handoverWriter) rememberOrder(c *change, record *shardpb.OrderRecord, handovers []*shardpb.Handover) {
+	for _, h := range handovers {
+		if h.Owner == c.here || h.Tenant == uncreated {
+			continue
+		}
+		if record.GivenUp++; len(record.Names) < limits.NamedTenants {
+			record.Names = append(record.Names, strings.Clone(h.Tenant))
+		}
+	}
+	c.state.Orders, c.restated = lastOf(append(c.state.Orders, record), ordersRemembered), true
+}
+
+// MovesNothing reports whether an order is sure to change no tenant: it is remembered, or is to be cancelled.
+func (s *Shard) MovesNothing(m *shardpb.Move) bool {
+	return m.Cancel || m.Term != 0 && m.Term < s.ShardState().Term || findOrder(s.state.Orders, m) != nil
+}
+
+func findOrder(orders []*shardpb.OrderRecord, m *shardpb.Move) *shardpb.OrderRecord {
+	if i := indexOfOrder(orders, m.Order); i >= 0 && !m.DryRun {
+		return orders[i]
+	}
+	return nil
+}
+
+func indexOfOrder(orders []*shardpb.OrderRecord, id uint64) int {
+	return slices.IndexFunc(orders, func(o *shardpb.OrderRecord) bool { return o.Order == id })
+}
+
+// forgotOrdersSince reports whether an order that came after the last one may have dropped out of those that are remembered.
+func forgotOrdersSince(orders []*shardpb.OrderRecord, last uint64) bool {
+	return len(orders) >= ordersRemembered && indexOfOrder(orders, last) < 0
+}
+
+// InTransit counts the tenants that were handed over past an offset of the outbox, and names a few.
+// A move of an earlier term does not count, since the takeover that ended the term gave every tenant a writer.
+func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
+	for _, order := range s.state.Orders {
+		if order.Offset > delivered && order.Term == s.ShardState().Term {
+			tenants, names = tenants+order.GivenUp, append(names, order.Names...)
+		}
+	}
+	return tenants, names[:min(len(names), limits.NamedTenants)]
+}
+
+// LastMove returns the offset of the last entry of this term that handed tenants over, or zero.
+func (s *Shard) LastMove() (offset uint64) {
+	for _, order := range s.state.Orders {
+		if order.GivenUp > 0 && order.Term == s.ShardState().Term {
+			offset = max(offset, order.Offset)
+		}
+	}
+	return offset
+}
