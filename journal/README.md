@@ -274,6 +274,7 @@ what that cost and which test shows it.
 - [117. A lease outlasted a move that the other region had not heard of](bugs/117-a-lease-outlasted-an-unseen-move.md)
 - [118. The witness noted a move after it had told the other region the former seats](bugs/118-the-witness-noted-a-move-too-late.md)
 - [119. An earlier Restart passed for the listing of a fork](bugs/119-an-earlier-restart-passed-for-the-listing-of-a-fork.md)
+- [110. A move that a cut had caught was not finished if its shard changed leader](bugs/110-a-move-in-a-cut-needed-its-leaders.md)
 
 ## Old words and new
 

@@ -80,3 +80,73 @@ func TestNoParcelSkipsALogThatWasAbandoned(t *testing.T) {
 	c.must(c.tenant(east, "acme").Owner, get("acme", "a", ""))
 	c.must(west, get("bolt", "19", ""))
 }
+
+// The cut begins as the move is applied, and the shard then loses its leader in one region or both, or every node restarts in turn.
+func TestAMoveThatACutCaughtOutlivesItsShardsLeaders(t *testing.T) {
+	kill := func(c *cluster, region pb.Region) {
+		leader, _ := c.leaderOf(region, "acme")
+		leader.kill()
+	}
+	for name, fault := range map[string]func(*cluster){
+		"in East": func(c *cluster) { kill(c, east) },
+		"in West": func(c *cluster) { kill(c, west) },
+		"in both": func(c *cluster) { kill(c, east); kill(c, west) },
+		"every node restarts": func(c *cluster) {
+			for i := range 3 {
+				for _, region := range []pb.Region{east, west} {
+					n := c.nodes[region][i]
+					n.crash()
+					c.startNode(region, n, n.disk)
+				}
+				c.Run(3 * time.Second)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, manualFailover, func(config *core.Config) { config.Shards = 1 })
+			c.create("acme", east)
+			c.restartWith(east, c.disks(east)) // West's inbox now takes only batches that carry a key
+			c.converge()
+			c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+			c.must(east, put("acme", "a", "1", ""))
+			o := c.begin(east, move(west, "acme"))
+			c.eventually("East gives acme up", func() bool { return c.tenant(east, "acme").GetOwner() == west })
+			c.sever()
+			fault(c)
+
+			c.Run(30 * time.Second)
+			c.must(west, put("acme", "b", "1", ""))
+			c.must(west, get("acme", "a", ""))
+			c.expect(pb.Code_CODE_OWNER_UNREACHABLE, east, put("acme", "b", "2", ""))
+			equal(c, "the tenants in transit", c.status(east).TenantsInTransit, 0)
+			c.heal()
+			c.done(east, o, 1)
+		})
+	}
+}
+
+// The witness holds a parcel back until East has returned on disks from before the move, and has been confirmed.
+func TestAParcelOfAnEarlierRunIsRefused(t *testing.T) {
+	c := newCluster(t, manualFailover, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	old := c.disks(east)
+	c.cutAsTenantsAreGivenUp(east, "acme")
+	var parcel []byte
+	cut, isParcel := c.Blocked, false
+	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if isParcel = topic == machine.TopicParcel && to.Site == machine.West; isParcel && len(body) > len(parcel) {
+			parcel = slices.Clone(body)
+		}
+	}
+	c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || isParcel }
+	c.eventually("a parcel is sent", func() bool { return parcel != nil })
+
+	c.restartWith(east, old)
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.poll(east, put("acme", "a", "1", ""), func(r *pb.Response) bool { return r.GetCommit() != nil })
+	for _, n := range c.nodes[west] {
+		c.witness.Send(n.peer, machine.TopicParcel, slices.Clone(parcel))
+	}
+	c.Run(time.Second)
+	equal(c, "the owner in West", c.tenant(west, "acme").Owner, east)
+}

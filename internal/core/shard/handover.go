@@ -106,7 +106,7 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 			done.Offset = offset
 		}
 	}
-	order.Offset, order.Term = done.Offset, c.shardState.Term
+	order.Offset, order.Term, order.InboxKey = done.Offset, c.shardState.Term, m.InboxKey
 	w.rememberOrder(c, order, handovers)
 	return done
 }

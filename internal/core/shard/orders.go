@@ -122,12 +122,12 @@ func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
 	return tenants, names[:min(len(names), limits.NamedTenants)]
 }
 
-// LastMove returns the offset of the last entry of this term that handed tenants over, or zero.
-func (s *Shard) LastMove() (offset uint64) {
-	for _, order := range s.state.Orders {
+// LastMove returns the last order of this term that handed tenants over, or nil.
+func (s *Shard) LastMove() *shardpb.OrderRecord {
+	for _, order := range slices.Backward(s.state.Orders) {
 		if order.GivenUp > 0 && order.Term == s.ShardState().Term {
-			offset = max(offset, order.Offset)
+			return order
 		}
 	}
-	return offset
+	return nil
 }

@@ -239,6 +239,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 	case *pb.Request_ClearLosses:
 		return &shardpb.Command{Body: &shardpb.Command_ClearLosses{ClearLosses: &shardpb.ClearLosses{Ids: body.ClearLosses.GetIds(), Actor: j.Actor}}}
 	default:
+		j.GetMove().InboxKey = w.mirror.InboxKey(j.Group)
 		return &shardpb.Command{Body: &shardpb.Command_Move{Move: j.GetMove()}}
 	}
 }

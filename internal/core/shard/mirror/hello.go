@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
@@ -32,7 +31,7 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.shard.ShardState().PeerIncarnation, IsReply: isReply, Expected: s.expected(),
 		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
-		CannotSeed: s.shard.CannotSeed(), Founding: s.mirror.lease.Founding(), ParcelKey: s.mirror.parcelKey,
+		CannotSeed: s.shard.CannotSeed(), Founding: s.mirror.lease.Founding(),
 		Losses: shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
 	}
 }
@@ -59,7 +58,6 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	s.hearLosses(h, sent)
 	s.mergeLosses() // before any entry that follows a loss is taken, so that a log's readers are told of it
 	s.hearInboxKey(peerShard.InboxKey)
-	s.peerKey = slices.Clone(h.ParcelKey)
 	s.recordRestart(peerShard)
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
 	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding)

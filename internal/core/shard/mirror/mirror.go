@@ -73,7 +73,6 @@ type Mirror struct {
 	draining       bool      // it waits for a turn of spare capacity
 	// failedUntil has the shards that have lately stalled while this node led them.
 	failedUntil map[pairing]machine.Instant
-	parcelKey   []byte
 	bodies      bodies
 	forecast    forecast
 	remote      *call.Line[mirrorpb.RemoteWrite, mirrorpb.RemoteAnswer, *mirrorpb.RemoteWrite, *mirrorpb.RemoteAnswer]
@@ -93,7 +92,6 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 	mr.bodies = bodies{m: m, byID: map[uint64]storedBody{}, memory: quota.NewMemory(storedBodyBytes)}
 	mr.uploads = call.NewLine(m, machine.TopicRemoteBody, mr.bodies.store)
 	mr.seeds = call.NewLine(m, machine.TopicSeed, mr.serveSeed)
-	mr.parcelKey = randomBytes(m, parcelKeyBytes)
 	machine.Receive(m, machine.TopicParcel, mr.receiveParcel)
 	m.Handle(machine.TopicMirror, mr.receive)
 	m.Handle(machine.TopicMirrorBeat, mr.receive)

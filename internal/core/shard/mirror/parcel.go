@@ -3,13 +3,16 @@ package mirror
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/sha256"
 	"encoding/binary"
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -22,17 +25,24 @@ import (
 // No rule of ownership changes. A parcel's batch is one that the link might have delivered late, and the inbox judges it as it does
 // any other. A receipt only moves the sender on to the next batch, and frees nothing. Parcels are sealed with a key that the receiver
 // gave out over the link, so the witness can only lose, delay or repeat them.
+//
+// Either shard may change its leader in the cut, so all that the sender needs is in its shard's state. The seal's key derives from the
+// receiver's token key, which came with its log. The inbox key was recorded with the move. No receipt tells a newer one, since
+// that is drawn to shut out an earlier run of the sender (shard/takeover.go).
 
 // parcelsAfter is how long the peer shard must have been silent. A shorter cut is left to heal.
 const parcelsAfter = 10 * time.Second
 
-// The sizes of a key for AES-GCM, and of its nonces.
-const parcelKeyBytes, nonceBytes = 16, 12
+// The sizes of a key for AES-GCM, of its nonces, and of the shard's number. A sealed parcel begins with the last two.
+const parcelKeyBytes, nonceBytes, shardBytes = 16, 12, 4
 
 // parcels is a stream's part in that.
 type parcels struct {
-	// peerKey seals what is for the peer shard's node.
-	peerKey []byte
+	// addressee is the address of the peer shard's leader, if that has answered since the last parcel. Otherwise it is sought.
+	addressee string
+	// searches counts the times that it was, and sought says that the last parcel was such a search.
+	searches int
+	sought   bool
 	// receipted is how far a receipt has shown the peer shard's inbox to reach.
 	receipted uint64
 	posted    machine.Instant
@@ -43,36 +53,75 @@ type parcels struct {
 // arrived returns how far the peer shard is known to have the outbox, by either way.
 func (s *stream) arrived() uint64 { return max(s.delivered, s.receipted) }
 
+// InboxKey returns what a shard's batches must carry, if this node leads it and has heard its peer shard.
+func (mr *Mirror) InboxKey(id uint32) uint64 {
+	if s := mr.stream(id); s != nil {
+		return s.peerShardInboxKey
+	}
+	return 0
+}
+
 // postMove sends the next batch on the way to a move that has not arrived, if the link is cut.
 func (s *stream) postMove() {
 	mr, now := s.mirror, s.m.Now()
 	if s.heardWithin(parcelsAfter) {
-		s.receipted = 0
+		s.receipted, s.addressee = 0, s.peer.address.Address
 		return
 	}
-	first, last := s.arrived()+1, s.shard.LastMove()
-	if s.peer == nil || first > last || now.Sub(s.posted) < askAfter || mr.lease.WitnessAddress() == "" {
+	move := s.shard.LastMove()
+	first, last := s.arrived()+1, move.GetOffset()
+	if first > last || now.Sub(s.began) < parcelsAfter || now.Sub(s.posted) < askAfter || mr.lease.WitnessAddress() == "" {
 		return
 	}
-	s.posted = now
+	to, inboxKey := s.addressee, move.InboxKey
+	if s.posted, s.addressee, s.sought = now, "", to == ""; s.sought {
+		s.seekAddressee()
+		return
+	}
+	if s.peer != nil {
+		inboxKey = s.peerShardInboxKey
+	}
 	var batch *shardpb.Batch
 	mr.readers.read(func() { batch = s.shard.ReadBatch(first, fetchBytes) }, func() {
 		if batch == nil || s.ended || batch.StrandedBy != 0 {
 			return
 		}
-		batch.Entries, batch.InboxKey = batch.Entries[:min(uint64(len(batch.Entries)), last+1-first)], s.peerShardInboxKey
-		contents := &mirrorpb.ParcelContents{Shard: s.shard.ID, Batch: batch, Founding: mr.lease.Founding(), ParcelKey: mr.parcelKey}
-		mr.post(s.peer.address.Address, s.peerKey, contents)
+		batch.Entries, batch.InboxKey = batch.Entries[:min(uint64(len(batch.Entries)), last+1-first)], inboxKey
+		s.postBatch(to, batch)
 		s.posted = now.Add(2 * limits.TimeForSize(batch.SizeVT())) // there are two hops, and repeats must not fill the way that the leases take
 	})
 }
 
+// seekAddressee asks the peer shard's replicas for a receipt, and one more node each time, since replicas may have been moved in the cut.
+func (s *stream) seekAddressee() {
+	remote := s.mirror.geography.Remote()
+	if remote == nil {
+		return
+	}
+	s.searches++
+	for _, member := range append([]int{s.searches % len(remote.Members)}, replicasOf(remote, replica.GroupID(s.shard.ID))...) {
+		s.postBatch(remote.Members[member].Peer.Address, &shardpb.Batch{})
+	}
+}
+
+func (s *stream) postBatch(to string, batch *shardpb.Batch) {
+	contents := &mirrorpb.ParcelContents{Batch: batch, Founding: s.mirror.lease.Founding(), ParcelKey: parcelKey(s.shard.State().TokenKey)}
+	s.post(to, parcelKey(s.shard.ShardState().Inbox.Head().TokenKey), contents)
+}
+
 func (mr *Mirror) receiveParcel(_ machine.Sender, p *leasepb.Parcel) {
-	contents := openParcel(mr.parcelKey, p.GetSealed())
-	switch s := mr.stream(contents.GetShard()); {
-	case contents == nil || s == nil:
+	sealed := p.GetSealed()
+	if len(sealed) < shardBytes {
+		return
+	}
+	s := mr.stream(binary.LittleEndian.Uint32(sealed))
+	if s == nil {
+		return
+	}
+	switch contents := openParcel(parcelKey(s.shard.State().TokenKey), sealed[shardBytes:]); {
+	case contents == nil:
 	case contents.Batch == nil:
-		s.hearReceipt(contents)
+		s.hearReceipt(p.GetAddress(), contents)
 	case !mr.lease.Disowns(contents.Founding) && s.shard.Space().Room.Inbox >= 0:
 		s.takeParcel(p.GetAddress(), contents)
 	}
@@ -82,8 +131,8 @@ func (mr *Mirror) receiveParcel(_ machine.Sender, p *leasepb.Parcel) {
 func (s *stream) takeParcel(from string, contents *mirrorpb.ParcelContents) {
 	receipt := func() {
 		if a := s.shard.ShardState(); !s.ended && a.Readable() {
-			r := &mirrorpb.ParcelContents{Shard: s.shard.ID, Term: a.Term, InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation}
-			s.mirror.post(from, contents.ParcelKey, r)
+			r := &mirrorpb.ParcelContents{Term: a.Term, InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation}
+			s.post(from, contents.ParcelKey, r)
 		}
 	}
 	switch a, b := s.shard.ShardState(), contents.Batch; {
@@ -99,26 +148,37 @@ func (s *stream) takeParcel(from string, contents *mirrorpb.ParcelContents) {
 	}
 }
 
-func (s *stream) hearReceipt(r *mirrorpb.ParcelContents) {
-	if a := s.shard.ShardState(); r.Term == a.Term && r.InboxEnd > s.arrived() && a.Outbox.Has(r.InboxIncarnation, r.InboxEnd) {
-		s.receipted, s.posted = r.InboxEnd, 0
+// hearReceipt has the next batch sent at once, unless the receipt is only a repeat.
+func (s *stream) hearReceipt(from string, r *mirrorpb.ParcelContents) {
+	if a := s.shard.ShardState(); r.Term == a.Term && (s.sought || r.InboxEnd > s.arrived()) && a.Outbox.Has(r.InboxIncarnation, r.InboxEnd) {
+		s.receipted, s.addressee, s.sought, s.posted = max(s.receipted, r.InboxEnd), from, false, 0
 	}
 }
 
-func (mr *Mirror) post(address string, key []byte, contents *mirrorpb.ParcelContents) {
-	if box, witness := newBox(key), mr.lease.WitnessAddress(); box != nil && witness != "" {
-		nonce := randomBytes(mr.m, nonceBytes)
-		p := &leasepb.Parcel{Address: address, Sealed: box.Seal(nonce, nonce, codec.Encode(contents), nil)}
-		mr.m.Send(machine.Peer{Site: machine.Witness, Address: witness}, machine.TopicParcel, codec.Encode(p))
+func (s *stream) post(address string, key []byte, contents *mirrorpb.ParcelContents) {
+	if box, witness := newBox(key), s.mirror.lease.WitnessAddress(); box != nil && witness != "" {
+		head := append(binary.LittleEndian.AppendUint32(nil, s.shard.ID), randomBytes(s.m, nonceBytes)...)
+		p := &leasepb.Parcel{Address: address, Sealed: box.Seal(head, head[shardBytes:], codec.Encode(contents), nil)}
+		s.m.Send(machine.Peer{Site: machine.Witness, Address: witness}, machine.TopicParcel, codec.Encode(p))
 	}
+}
+
+// parcelKey returns what seals the parcels for the shard that has this token key, or nil if that is none.
+func parcelKey(tokenKey []byte) []byte {
+	if ownership.KeyOf(tokenKey) == (ownership.TokenKey{}) {
+		return nil
+	}
+	sum := sha256.Sum256(append([]byte("parcel"), tokenKey...))
+	return sum[:parcelKeyBytes]
 }
 
 // openParcel returns nil unless the parcel was sealed with the key, and is unchanged.
 func openParcel(key, sealed []byte) *mirrorpb.ParcelContents {
-	if len(sealed) < nonceBytes {
+	box := newBox(key)
+	if box == nil || len(sealed) < nonceBytes {
 		return nil
 	}
-	plain, err := newBox(key).Open(nil, sealed[:nonceBytes], sealed[nonceBytes:], nil)
+	plain, err := box.Open(nil, sealed[:nonceBytes], sealed[nonceBytes:], nil)
 	if contents := new(mirrorpb.ParcelContents); err == nil && contents.UnmarshalVT(plain) == nil {
 		return contents
 	}

@@ -1013,7 +1013,9 @@ type Move struct {
 	// It decides the homes of the tenants that it names, even of those that it leaves as they are. See lost_decisions.go.
 	DecidesHomes bool `protobuf:"varint,9,opt,name=decides_homes,json=decidesHomes,proto3" json:"decides_homes,omitempty"`
 	// Its outcome goes into the outbox, whatever that is. Only commands of earlier releases lack this. See orders.go.
-	Logged        bool `protobuf:"varint,10,opt,name=logged,proto3" json:"logged,omitempty"`
+	Logged bool `protobuf:"varint,10,opt,name=logged,proto3" json:"logged,omitempty"`
+	// The peer shard's, as the proposer last heard it.
+	InboxKey      uint64 `protobuf:"fixed64,11,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1116,6 +1118,13 @@ func (x *Move) GetLogged() bool {
 		return x.Logged
 	}
 	return false
+}
+
+func (x *Move) GetInboxKey() uint64 {
+	if x != nil {
+		return x.InboxKey
+	}
+	return 0
 }
 
 type Resolve struct {
@@ -4623,7 +4632,9 @@ type OrderRecord struct {
 	// It was not carried out, or a takeover has undone it, and it must never be.
 	Cancelled bool `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
 	// It changes no owner.
-	OnlyHomes     bool `protobuf:"varint,8,opt,name=only_homes,json=onlyHomes,proto3" json:"only_homes,omitempty"`
+	OnlyHomes bool `protobuf:"varint,8,opt,name=only_homes,json=onlyHomes,proto3" json:"only_homes,omitempty"`
+	// As in its Move. It lets a leader that has never heard the peer shard finish the move. See mirror/parcel.go.
+	InboxKey      uint64 `protobuf:"fixed64,9,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4712,6 +4723,13 @@ func (x *OrderRecord) GetOnlyHomes() bool {
 		return x.OnlyHomes
 	}
 	return false
+}
+
+func (x *OrderRecord) GetInboxKey() uint64 {
+	if x != nil {
+		return x.InboxKey
+	}
+	return 0
 }
 
 type Milestone struct {
@@ -5024,7 +5042,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
-	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\x98\x02\n" +
+	"\x0eawait_delivery\x18\x02 \x01(\bR\rawaitDelivery\"\xb5\x02\n" +
 	"\x04Move\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12#\n" +
 	"\x02to\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\x12\x18\n" +
@@ -5037,7 +5055,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06cancel\x18\b \x01(\bR\x06cancel\x12#\n" +
 	"\rdecides_homes\x18\t \x01(\bR\fdecidesHomes\x12\x16\n" +
 	"\x06logged\x18\n" +
-	" \x01(\bR\x06logged\"}\n" +
+	" \x01(\bR\x06logged\x12\x1b\n" +
+	"\tinbox_key\x18\v \x01(\x06R\binboxKey\"}\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
@@ -5384,7 +5403,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\atenants\x18\x03 \x01(\x04R\atenants\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12+\n" +
 	"\x04loss\x18\x05 \x01(\v2\x17.homeport.v1.LossWindowR\x04loss\x12*\n" +
-	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\"\xd7\x01\n" +
+	"\x10forgotten_epochs\x18\x82\x01 \x01(\x04R\x0fforgottenEpochs\"\xf4\x01\n" +
 	"\vOrderRecord\x12\x14\n" +
 	"\x05order\x18\x01 \x01(\x04R\x05order\x12\x18\n" +
 	"\atenants\x18\x02 \x01(\x04R\atenants\x12\x16\n" +
@@ -5394,7 +5413,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05names\x18\x06 \x03(\tR\x05names\x12\x1c\n" +
 	"\tcancelled\x18\a \x01(\bR\tcancelled\x12\x1d\n" +
 	"\n" +
-	"only_homes\x18\b \x01(\bR\tonlyHomes\"\xdb\x01\n" +
+	"only_homes\x18\b \x01(\bR\tonlyHomes\x12\x1b\n" +
+	"\tinbox_key\x18\t \x01(\x06R\binboxKey\"\xdb\x01\n" +
 	"\tMilestone\x12\x15\n" +
 	"\x06age_ms\x18\x01 \x01(\x04R\x05ageMs\x12\x1d\n" +
 	"\n" +

@@ -445,6 +445,7 @@ func (m *Move) CloneVT() *Move {
 	r.Cancel = m.Cancel
 	r.DecidesHomes = m.DecidesHomes
 	r.Logged = m.Logged
+	r.InboxKey = m.InboxKey
 	if rhs := m.Tenants; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1658,6 +1659,7 @@ func (m *OrderRecord) CloneVT() *OrderRecord {
 	r.GivenUp = m.GivenUp
 	r.Cancelled = m.Cancelled
 	r.OnlyHomes = m.OnlyHomes
+	r.InboxKey = m.InboxKey
 	if rhs := m.Names; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2883,6 +2885,12 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InboxKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InboxKey))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.Logged {
 		i--
@@ -6263,6 +6271,12 @@ func (m *OrderRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.InboxKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InboxKey))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.OnlyHomes {
 		i--
 		if m.OnlyHomes {
@@ -7115,6 +7129,9 @@ func (m *Move) SizeVT() (n int) {
 	}
 	if m.Logged {
 		n += 2
+	}
+	if m.InboxKey != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8463,6 +8480,9 @@ func (m *OrderRecord) SizeVT() (n int) {
 	}
 	if m.OnlyHomes {
 		n += 2
+	}
+	if m.InboxKey != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10719,6 +10739,16 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Logged = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18901,6 +18931,16 @@ func (m *OrderRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyHomes = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21574,6 +21614,16 @@ func (m *Move) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Logged = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29770,6 +29820,16 @@ func (m *OrderRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyHomes = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InboxKey", wireType)
+			}
+			m.InboxKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InboxKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

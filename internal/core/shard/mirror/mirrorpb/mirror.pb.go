@@ -218,9 +218,7 @@ type Hello struct {
 	// The sender has damage that would stop a snapshot.
 	CannotSeed bool `protobuf:"varint,60,opt,name=cannot_seed,json=cannotSeed,proto3" json:"cannot_seed,omitempty"`
 	// The incarnation of the directory that the sender follows, or zero if it has yet to hear from one.
-	Founding uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
-	// Seals the parcels that are for the sender's node.
-	ParcelKey     []byte `protobuf:"bytes,72,opt,name=parcel_key,json=parcelKey,proto3" json:"parcel_key,omitempty"`
+	Founding      uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,20 +330,13 @@ func (x *Hello) GetFounding() uint64 {
 	return 0
 }
 
-func (x *Hello) GetParcelKey() []byte {
-	if x != nil {
-		return x.ParcelKey
-	}
-	return nil
-}
-
-// ParcelContents is a batch that leads up to a move, or else the receipt for one.
+// ParcelContents is a batch that leads up to a move, or else the receipt for one. An empty batch only asks for a receipt.
 type ParcelContents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Batch *shardpb.Batch         `protobuf:"bytes,2,opt,name=batch,proto3" json:"batch,omitempty"`
 	// With a batch, as in Hello.
-	Founding  uint64 `protobuf:"fixed64,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding uint64 `protobuf:"fixed64,3,opt,name=founding,proto3" json:"founding,omitempty"`
+	// With a batch: what to seal the receipt with.
 	ParcelKey []byte `protobuf:"bytes,4,opt,name=parcel_key,json=parcelKey,proto3" json:"parcel_key,omitempty"`
 	// In a receipt, as in Beat.
 	Term             uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
@@ -383,13 +374,6 @@ func (x *ParcelContents) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ParcelContents.ProtoReflect.Descriptor instead.
 func (*ParcelContents) Descriptor() ([]byte, []int) {
 	return file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ParcelContents) GetShard() uint32 {
-	if x != nil {
-		return x.Shard
-	}
-	return 0
 }
 
 func (x *ParcelContents) GetBatch() *shardpb.Batch {
@@ -1264,7 +1248,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xcc\x03\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xb3\x03\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x12?\n" +
@@ -1278,18 +1262,15 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x1f\n" +
 	"\vcannot_seed\x18< \x01(\bR\n" +
 	"cannotSeed\x12\x1a\n" +
-	"\bfounding\x18F \x01(\x06R\bfounding\x12\x1d\n" +
-	"\n" +
-	"parcel_key\x18H \x01(\fR\tparcelKeyJ\x04\bG\x10H\"\xec\x01\n" +
-	"\x0eParcelContents\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
+	"\bfounding\x18F \x01(\x06R\bfoundingJ\x04\bG\x10HJ\x04\bH\x10I\"\xdc\x01\n" +
+	"\x0eParcelContents\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.homeport.shard.BatchR\x05batch\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x1d\n" +
 	"\n" +
 	"parcel_key\x18\x04 \x01(\fR\tparcelKey\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tinbox_end\x18\x06 \x01(\x04R\binboxEnd\x12+\n" +
-	"\x11inbox_incarnation\x18\a \x01(\x06R\x10inboxIncarnation\"\xd0\x03\n" +
+	"\x11inbox_incarnation\x18\a \x01(\x06R\x10inboxIncarnationJ\x04\b\x01\x10\x02\"\xd0\x03\n" +
 	"\x04Beat\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
