@@ -157,6 +157,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [The checker's allowances, looked at again](findings/loose-ends-sweep.md): one that is gone, four that stay and why, and when the simulator's operator may vouch
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
 - [What stays undefended, and why](findings/loose-ends-door.md)
+- [Loose ends about moves and rival takeovers](findings/loose-ends-moves.md): which of the undone answers no design avoids
 
 ## Bugs
 
@@ -275,6 +276,7 @@ what that cost and which test shows it.
 - [118. The witness noted a move after it had told the other region the former seats](bugs/118-the-witness-noted-a-move-too-late.md)
 - [119. An earlier Restart passed for the listing of a fork](bugs/119-an-earlier-restart-passed-for-the-listing-of-a-fork.md)
 - [110. A move that a cut had caught was not finished if its shard changed leader](bugs/110-a-move-in-a-cut-needed-its-leaders.md)
+- [111. A shard that had missed a takeover showed stranded writes as confirmed](bugs/111-a-shard-that-had-missed-a-takeover-passed-for-confirmed.md)
 
 ## Old words and new
 

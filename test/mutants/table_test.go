@@ -639,6 +639,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAReturningDiskDoesNotCarryOutAMoveThatHasFailed"},
 	},
 	{
+		"confirm a read by the region's lease alone",
+		[]edit{{"frontdoor/router/entry.go", " || !r.fence.covers(terms, r.fence.lease.Standing())", ""}},
+		catcher{"internal/core", "TestAShardThatHasYetToRejoinMarksItsReadsThoughItsRegionHasALease"},
+	},
+	{
 		"forget the orders in a re-seed",
 		[]edit{{"shard/staging.go", "bareOrders(survivor.PeerOrders), ", "nil, "}},
 		catcher{"internal/core", "TestAFinishedMoveDoesNotRunAgainOnOldDisks"},

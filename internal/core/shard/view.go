@@ -48,6 +48,19 @@ func (v *view) trueOwner(recorded pb.Region) pb.Region {
 	return recorded
 }
 
+// Terms is how far a shard has followed the takeovers. A lease covers the shard only if it has missed none.
+type Terms struct {
+	Term ownership.Term
+	// Forgotten and TakeoverID are as in its ShardState.
+	Forgotten, TakeoverID uint64
+}
+
+// Terms is safe from any goroutine. A read that begins later shows records that are no older.
+func (s *Shard) Terms() Terms {
+	v := s.behind.Load()
+	return Terms{Term: ownership.Term(v.GetTerm()), Forgotten: v.GetForgottenTerm(), TakeoverID: v.GetTakeoverId()}
+}
+
 // publish makes the loop's state both views.
 func (s *Shard) publish() { s.behind.Store(s.publishAhead(true, false)) }
 
@@ -66,6 +79,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 	} else {
 		v.ShardState = &ownership.ShardState{
 			Region: a.Region, Term: a.Term, ForkOffset: a.ForkOffset, Phase: a.Phase, Waiting: a.Waiting, MayHaveShown: a.MayHaveShown,
+			ForgottenTerm: a.ForgottenTerm, TakeoverId: a.TakeoverId,
 			Outbox: endingAt(was.Outbox, a.Outbox.End), Inbox: endingAt(was.Inbox, a.Inbox.End),
 		}
 	}

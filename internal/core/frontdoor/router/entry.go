@@ -40,10 +40,17 @@ func (r *Router) Submit(actor string, requests []*pb.Request, reply func(*pb.Res
 // time them, and stop.
 func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
 	var rest []*pb.Request
-	now, unconfirmed, reader := r.m.Now(), r.fence.unconfirmed(), readers.Get().(*shard.Reader)
+	var (
+		judged      shard.Terms // nearly always those of every shard
+		unconfirmed = true
+	)
+	now, reader := r.m.Now(), readers.Get().(*shard.Reader)
 	defer readers.Put(reader)
 	for request := range reads {
 		if s := r.local.shards[r.local.shardOf(request.Tenant())].Load(); s != nil && s.Current(now) {
+			if terms := s.Terms(); terms != judged {
+				judged, unconfirmed = terms, r.fence.unconfirmed() || !r.fence.covers(terms, r.fence.lease.Standing())
+			}
 			if response, answer := reader.Read(s, request); answer == shard.Final {
 				response.Id, response.Unconfirmed = request.Id, unconfirmed
 				reply(response)

@@ -65,6 +65,10 @@ func (g *gatherer) gather(actor string, request *pb.Request, reply func(*pb.Resp
 	}
 }
 
+func anyUnconfirmed(responses []*pb.Response) bool {
+	return slices.ContainsFunc(responses, (*pb.Response).GetUnconfirmed)
+}
+
 func (g *gatherer) digest(actor string, request *pb.Request, reply func(*pb.Response)) {
 	if id := request.GetDigest().Shard; id != nil {
 		g.jobs.askShard(actor, *id, request, reply)
@@ -75,7 +79,7 @@ func (g *gatherer) digest(actor string, request *pb.Request, reply func(*pb.Resp
 		for _, response := range responses {
 			digests = append(digests, response.GetDigest())
 		}
-		reply(&pb.Response{Unconfirmed: g.fence.unconfirmed(), Body: &pb.Response_Digest{Digest: shard.CombineDigests(digests)}})
+		reply(&pb.Response{Unconfirmed: anyUnconfirmed(responses), Body: &pb.Response_Digest{Digest: shard.CombineDigests(digests)}})
 	})
 }
 
@@ -117,7 +121,7 @@ func (g *gatherer) listTakeovers(actor string, request *pb.Request, reply func(*
 		slices.SortStableFunc(all, func(a, b *pb.Takeover) int {
 			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.UnixMs, b.UnixMs))
 		})
-		reply(&pb.Response{Unconfirmed: g.fence.unconfirmed(), Body: &pb.Response_ListTakeovers{ListTakeovers: &pb.ListTakeoversResponse{Items: all}}})
+		reply(&pb.Response{Unconfirmed: anyUnconfirmed(responses), Body: &pb.Response_ListTakeovers{ListTakeovers: &pb.ListTakeoversResponse{Items: all}}})
 	})
 }
 
@@ -131,8 +135,9 @@ type paging[T interface{ SizeVT() int }] struct {
 	unwrap   func(*pb.Response) (items []T, next string)
 	wrap     func(items []T, next string) *pb.Response
 
-	items []T
-	size  int
+	items       []T
+	size        int
+	unconfirmed bool
 }
 
 func (p *paging[T]) start(cursor string, limit uint32) {
@@ -151,7 +156,7 @@ func (p *paging[T]) fill(id uint32, cursor string, room int) {
 			return
 		}
 		items, next := p.unwrap(response)
-		p.items = append(p.items, items...)
+		p.items, p.unconfirmed = append(p.items, items...), p.unconfirmed || response.Unconfirmed
 		for _, item := range items {
 			p.size += item.SizeVT()
 		}
@@ -166,7 +171,7 @@ func (p *paging[T]) fill(id uint32, cursor string, room int) {
 			next = fmt.Sprintf("%d.", id+1)
 		}
 		page := p.wrap(p.items, next)
-		page.Unconfirmed = p.gatherer.fence.unconfirmed()
+		page.Unconfirmed = p.unconfirmed
 		p.reply(page)
 	})
 }

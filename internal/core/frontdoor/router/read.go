@@ -169,8 +169,14 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 		request  = j.GetRequest()
 		response *pb.Response
 		answer   shard.Answer
+		terms    shard.Terms
 	)
-	read := reading{job: j, done: func() { r.consider(j, s, response, answer) }, read: func() int {
+	done := func() {
+		response.Unconfirmed = !r.fence.covers(terms, r.fence.lease.Standing())
+		r.consider(j, s, response, answer)
+	}
+	read := reading{job: j, done: done, read: func() int {
+		terms = s.Terms()
 		response, answer = s.Read(request)
 		return response.SizeVT()
 	}}

@@ -162,7 +162,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 			"if %[2]s is down, see `homeport failover --confirm-down`, and otherwise `homeport vouch`", here, other)
 	raise(standing.Deposed == r.region.Other() && !standing.Elected && !standing.LinkUp,
 		"%s took over on an operator's word, without the witness's vote; if %s has in fact kept running, "+
-			"both regions may write the same tenants until they meet", here, other)
+			"both regions may write the same tenants until they meet. If %[2]s has taken over too, even on a true word, only one of the two takeovers will stand: "+
+			"the loser's writes then go to the ledger, and its answers to repeats and conditions are undone", here, other)
 	raise(standing.Skip.WasAbsent && !standing.LinkUp,
 		"%s had been down before it took over; if its disks are older than the last epoch bump, or it missed an earlier takeover by either region "+
 			"and some order had a wrong date, %[1]s may write under lower epochs than were used before, until it meets %[2]s", here, other)
