@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,10 +21,10 @@ func (c *cluster) showsOnlyUnconfirmed(region pb.Region, tenant string) (shown b
 	return shown
 }
 
-// West takes over, and one of its shards then loses two machines. East is reinstated without that shard's rejoin, and so has a lease.
-func TestAShardThatHasYetToRejoinMarksItsReadsThoughItsRegionHasALease(t *testing.T) {
-	c := newClusterOf(t, 6)
-	tenant := tenantApartFrom(c, west, nodesHolding(c, west, replica.DirectoryGroup))
+// reinstateWithoutAShard has West take over, and one of its shards then lose two machines. East is reinstated without that shard's rejoin, and so has a lease.
+func reinstateWithoutAShard(t *testing.T) (c *cluster, tenant string, mend func()) {
+	c = newClusterOf(t, 6)
+	tenant = tenantApartFrom(c, west, nodesHolding(c, west, replica.DirectoryGroup))
 	c.create(tenant, east)
 	c.strand(tenant, put(tenant, "stranded", "1", ""))
 	c.must(west, put(tenant, "a", "1", ""))
@@ -37,15 +38,36 @@ func TestAShardThatHasYetToRejoinMarksItsReadsThoughItsRegionHasALease(t *testin
 	c.Run(5 * time.Second)
 	c.must(east, vouch("region"))
 	c.Run(5 * time.Second)
-	equal(c, "that it is shown", c.showsOnlyUnconfirmed(east, tenant), true)
-	list := c.do(east, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{}}})
-	equal(c, "that the list of tenants is unconfirmed", list.Unconfirmed, true)
-
-	for _, n := range down {
-		c.startNode(west, n, n.disk)
+	return c, tenant, func() {
+		for _, n := range down {
+			c.startNode(west, n, n.disk)
+		}
+		c.converge()
 	}
-	c.converge()
+}
+
+func TestAShardThatHasYetToRejoinMarksItsReadsThoughItsRegionHasALease(t *testing.T) {
+	c, tenant, mend := reinstateWithoutAShard(t)
+	equal(c, "that it is shown", c.showsOnlyUnconfirmed(east, tenant), true)
+	list := c.must(east, &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{}}})
+	equal(c, "that the list of tenants is unconfirmed", list.Unconfirmed, true)
+	mend()
 	equal(c, "that a read is still unconfirmed", c.must(east, get(tenant, "a", "")).Unconfirmed, false)
+}
+
+func TestALedgerIsNotCompleteWhileAShardHasYetToRejoin(t *testing.T) {
+	c, tenant, mend := reinstateWithoutAShard(t)
+	complete := func() string {
+		page := func(tenant string) bool {
+			return c.must(east, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant}}}).GetListStranded().Complete
+		}
+		return fmt.Sprint(page(""), page(tenant), c.status(east).StrandedComplete, c.takeovers(east)[0].Complete)
+	}
+	equal(c, "the items", len(c.ledger(east)), 0)
+	equal(c, "that the ledger, the tenant's, the status and the takeover are complete", complete(), "false false false false")
+	mend()
+	equal(c, "the items", len(c.ledger(east)), 1)
+	equal(c, "that they are in the end", complete(), "true true true true")
 }
 
 // rivalsOnTrueWords has East write, and stop. West takes over, is given to act, and stops. East wakes, and is told to take over in its turn.

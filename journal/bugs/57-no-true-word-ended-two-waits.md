@@ -12,6 +12,8 @@ Of two shards that have both formed from nothing and given up, East's takes over
 **A hole in the first fix** gave two writers. A shard that the directory's leader could not reach counted as leaderless, though it had a leader with the takeover in its log, uncommitted. East's shard heard it
 in the old term, and went on. A leader with a takeover out now dates none of its heartbeats, and the peer shard forgets a takeover only on one that is dated after the wait.
 
+**Another hole** was that the fenced copy's reads and its ledger passed for current. That is [bug 111](111-a-shard-that-had-missed-a-takeover-passed-for-confirmed.md).
+
 **A takeover that left out terms** must be checked by each shard, which could otherwise write under epochs that the other region has passed. At first it therefore still waited for every shard.
 Now the reinstatement records that some shard was passed over. Each of the survivor's shards that has not carried out that very takeover then stays fenced, whatever its term, until it has met its peer shard (`PassedOver` in `lease/skip.go`).
 

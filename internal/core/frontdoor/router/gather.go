@@ -114,7 +114,7 @@ func (g *gatherer) listTakeovers(actor string, request *pb.Request, reply func(*
 		standing := g.lease.Standing()
 		for _, t := range all {
 			// A shard that has yet to hear of a takeover lists nothing, and so cannot say that it is incomplete.
-			if standing.Deposed.Valid() && t.Term >= standing.Term && listedBy[t] < len(g.local.shards) {
+			if (standing.Deposed.Valid() || anyUnconfirmed(responses)) && t.Term >= standing.Term && listedBy[t] < len(g.local.shards) {
 				t.Complete = false
 			}
 		}
@@ -220,7 +220,7 @@ func (g *gatherer) readLedger(actor string, request *pb.Request, mayBeComplete b
 	if q.Tenant != "" {
 		g.jobs.askShard(actor, g.local.shardOf(q.Tenant), ask(q.Cursor, q.Limit), func(response *pb.Response) {
 			if page := response.GetListStranded(); page != nil {
-				page.Complete = page.Complete && complete
+				page.Complete = page.Complete && complete && !response.Unconfirmed
 			}
 			reply(response)
 		})
@@ -229,7 +229,7 @@ func (g *gatherer) readLedger(actor string, request *pb.Request, mayBeComplete b
 	(&paging[*pb.StrandedWrite]{
 		gatherer: g, actor: actor, reply: reply, ask: ask,
 		unwrap: func(response *pb.Response) ([]*pb.StrandedWrite, string) {
-			complete = complete && response.GetListStranded().GetComplete()
+			complete = complete && response.GetListStranded().GetComplete() && !response.Unconfirmed
 			return response.GetListStranded().GetItems(), response.GetListStranded().GetNext()
 		},
 		wrap: func(items []*pb.StrandedWrite, next string) *pb.Response {

@@ -160,7 +160,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	r.gatherer = gatherer{lease: r.Lease, local: &r.local, fence: &r.fence, jobs: &r.jobs, surveys: &r.surveys}
 	r.surveys = surveys{
 		m: m, region: r.region, directory: r.Directory, lease: r.Lease, mirror: r.Mirror, traffic: r.Traffic, mismatches: r.Mismatches,
-		local: &r.local, peers: &r.peers,
+		fence: &r.fence, local: &r.local, peers: &r.peers,
 	}
 	r.reporter = statusReporter{
 		region: r.region, directory: r.Directory, lease: r.Lease, traffic: r.Traffic,

@@ -35,6 +35,7 @@ type surveys struct {
 	mismatches func() []string
 
 	local *localReplicas
+	fence *fence
 	peers *peers
 
 	running bool
@@ -112,12 +113,15 @@ func (v *surveys) reportRescuing() *routerpb.Answer {
 func (v *surveys) report() *routerpb.Answer {
 	a := v.reportRescuing()
 	a.Alarms = v.mirror.Alarms()
-	if term := v.lease.Standing().Term; v.lease.Holds(term) {
-		a.LeaseTerm = term
+	standing := v.lease.Standing()
+	if v.lease.Holds(standing.Term) {
+		a.LeaseTerm = standing.Term
 	}
 	for s := range v.local.all {
 		if s.Status().Ready {
-			a.Shards = append(a.Shards, v.mirror.Report(s))
+			report := v.mirror.Report(s)
+			report.StrandedComplete = report.StrandedComplete && v.fence.leaseCovers(s, standing) // or else it may have missed a takeover
+			a.Shards = append(a.Shards, report)
 		}
 	}
 	for _, c := range v.host.Replicas() {
