@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // East is paused and taken over, and wakes out of reach. If its clocks stood still it has its lease, and must say so afterwards.
@@ -33,4 +35,34 @@ func TestARegionWhoseClocksStoppedTellsThatItWroteTooLate(t *testing.T) {
 			equal(c, "that its write is in the ledger", len(c.ledger(west)) == 1, stopped)
 		})
 	}
+}
+
+// As above, but West's directory has another leader by the time that the regions meet, and East's has one soon after.
+func TestTheAlarmOfStoppedClocksOutlivesTheDirectoriesLeaders(t *testing.T) {
+	const pause = 15 * time.Second
+	c := newCluster(t)
+	restartLeader := func(region pb.Region) {
+		n := c.leader(region, replica.DirectoryGroup)
+		n.crash()
+		c.Run(3 * time.Second)
+		c.startNode(region, n, n.disk)
+		c.Run(10 * time.Second)
+	}
+	c.create("acme", east)
+	c.freeze(east)
+	c.Blocked = func(from, to machine.Peer) bool { return (from.Site == machine.East) != (to.Site == machine.East) }
+	c.Run(pause)
+	c.must(west, put("acme", "x", "1", ""))
+	for _, n := range c.nodes[east] {
+		n.machine.LoseTime(pause)
+	}
+	c.thaw(east)
+	c.must(east, put("acme", "x", "2", ""))
+	c.Run(10 * time.Second)
+	restartLeader(west)
+	c.heal()
+	c.converge()
+	equal(c, "that East warns", c.hasAlarm(east, "clocks had stopped"), true)
+	restartLeader(east)
+	equal(c, "that East still warns", c.hasAlarm(east, "clocks had stopped"), true)
 }

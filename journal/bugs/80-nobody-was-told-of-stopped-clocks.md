@@ -6,8 +6,9 @@
 
 **Fix.** It is listed, and told. The survivor's answers say for how long its takeover has been in effect. If the deposed region held a lease since then by its own clock, it logs a warning and raises an alarm for an hour (`lease/overlap.go`). A false `--confirm-down` raises it too.
 
-The alarm is kept in the memory of the directory's leader. It is missed if that node restarts first, or if the survivor's directory has changed leader since the region woke. The ledger has the writes in any case.
+At first the alarm was missed if the survivor's directory had changed leader since the region woke, and ended when the deposed region's did. Every node now notes when its region's takeover came into effect, and the alarm is passed on with the lease.
+It is still only in memory. It is missed if the node that leads either directory when the regions meet has restarted since the region woke, and ends if the whole region restarts. The ledger has the writes in any case.
 
-**Test.** `TestARegionWhoseClocksStoppedTellsThatItWroteTooLate`, in `internal/core`.
+**Tests.** `internal/core/stopped_clocks_test.go`.
 
-**Cost.** Two messages each have one more field.
+**Cost.** Three messages each have one more field.

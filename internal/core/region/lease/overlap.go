@@ -19,6 +19,9 @@ func (k *keeper) inEffectFor(now machine.Instant) time.Duration {
 	if !k.current() || !k.isSurvivor() {
 		return 0
 	}
+	if at := k.share.inEffectAt; at != 0 && at < k.outstanding {
+		return now.Sub(at) // an earlier leader had waited them out
+	}
 	return max(now.Sub(k.outstanding), 0)
 }
 

@@ -120,6 +120,9 @@ func (s *Service) publish() {
 	if now < s.view.share.expires {
 		s.view.share.heldAt = now
 	}
+	if s.view.share.inEffectAt == 0 && s.view.share.bulletin.GetOldLeaseExpired() {
+		s.view.share.inEffectAt = now
+	}
 	v := s.view
 	if was := s.published.Swap(&v); was != nil && was.share.expires != 0 && was.share.expires <= now && now < v.share.expires {
 		s.lapses++

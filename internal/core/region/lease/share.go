@@ -19,6 +19,8 @@ type share struct {
 	expires         machine.Instant
 	// heldAt is when the node last had a lease, and overlapUntil is how long it tells that that was too late. See overlap.go.
 	heldAt, overlapUntil machine.Instant
+	// inEffectAt is when the node first heard that its region's latest takeover was in effect, or zero.
+	inEffectAt machine.Instant
 	// shardsTerm is the highest that any shard is known to have. It never falls either.
 	shardsTerm uint64
 	// continuousUptime is until when the region is known not to have been down. See uptime.go.
@@ -53,6 +55,9 @@ func (s *share) learn(r *leasepb.FailoverTerm) {
 	if r.Deposed() == s.region {
 		s.expires = 0
 	}
+	if another {
+		s.inEffectAt = 0
+	}
 	if another && s.bulletin.GetOldLeaseExpired() {
 		s.bulletin = s.bulletin.CloneVT()
 		s.bulletin.OldLeaseExpired = false // it was said of another failover term
@@ -74,6 +79,7 @@ func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share
 	offer := &leasepb.Share{
 		Asked: ask.GetStamp(), FailoverTerm: s.failoverTerm,
 		Remaining: int64(max(s.expires.Sub(now), 0)), ContinuousUptime: int64(max(s.continuousUptime.Sub(now), 0)),
+		OverlapShownFor: int64(max(s.overlapUntil.Sub(now), 0)),
 	}
 	if s.proposal.count != 0 {
 		offer.ProposedEpochBumps, offer.ProposalAge = s.proposal.count, int64(now.Sub(s.proposal.at))
@@ -94,6 +100,9 @@ func (s *share) accept(offer *leasepb.Share) {
 	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), Longest.lasts())))
 	s.extendUptime(asked, discount(min(time.Duration(offer.GetContinuousUptime()), uptimeLasts)))
 	s.learnProposal(epochBumpProposal{offer.GetProposedEpochBumps(), asked.Add(-stretch(max(time.Duration(offer.GetProposalAge()), 0)))})
+	if left := time.Duration(offer.GetOverlapShownFor()); left > 0 {
+		s.overlapUntil = max(s.overlapUntil, asked.Add(discount(min(left, overlapShown))))
+	}
 	if offer.VouchAge != nil {
 		s.vouchedAt = max(s.vouchedAt, asked.Add(-stretch(max(time.Duration(offer.GetVouchAge()), 0))))
 	}

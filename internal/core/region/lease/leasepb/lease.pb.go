@@ -1522,8 +1522,10 @@ type Share struct {
 	// The last count of epoch bumps that the region is known to have proposed, or zero, and the nanoseconds since then, or more.
 	ProposedEpochBumps uint64 `protobuf:"varint,140,opt,name=proposed_epoch_bumps,json=proposedEpochBumps,proto3" json:"proposed_epoch_bumps,omitempty"`
 	ProposalAge        int64  `protobuf:"varint,141,opt,name=proposal_age,json=proposalAge,proto3" json:"proposal_age,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Nanoseconds for which the status is still to tell that the region held a lease too late.
+	OverlapShownFor int64 `protobuf:"varint,280,opt,name=overlap_shown_for,json=overlapShownFor,proto3" json:"overlap_shown_for,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
@@ -1608,6 +1610,13 @@ func (x *Share) GetProposedEpochBumps() uint64 {
 func (x *Share) GetProposalAge() int64 {
 	if x != nil {
 		return x.ProposalAge
+	}
+	return 0
+}
+
+func (x *Share) GetOverlapShownFor() int64 {
+	if x != nil {
+		return x.OverlapShownFor
 	}
 	return 0
 }
@@ -2028,7 +2037,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"shardsTerm\x12-\n" +
 	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xff\x02\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xac\x03\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
@@ -2037,7 +2046,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x11continuous_uptime\x18\x05 \x01(\x03R\x10continuousUptime\x12 \n" +
 	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01\x121\n" +
 	"\x14proposed_epoch_bumps\x18\x8c\x01 \x01(\x04R\x12proposedEpochBumps\x12\"\n" +
-	"\fproposal_age\x18\x8d\x01 \x01(\x03R\vproposalAgeB\f\n" +
+	"\fproposal_age\x18\x8d\x01 \x01(\x03R\vproposalAge\x12+\n" +
+	"\x11overlap_shown_for\x18\x98\x02 \x01(\x03R\x0foverlapShownForB\f\n" +
 	"\n" +
 	"_vouch_age\"\x8a\x06\n" +
 	"\bBulletin\x12*\n" +

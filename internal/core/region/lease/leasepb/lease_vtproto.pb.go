@@ -442,6 +442,7 @@ func (m *Share) CloneVT() *Share {
 	r.ContinuousUptime = m.ContinuousUptime
 	r.ProposedEpochBumps = m.ProposedEpochBumps
 	r.ProposalAge = m.ProposalAge
+	r.OverlapShownFor = m.OverlapShownFor
 	if rhs := m.VouchAge; rhs != nil {
 		tmpVal := *rhs
 		r.VouchAge = &tmpVal
@@ -2005,6 +2006,13 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverlapShownFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverlapShownFor))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ProposalAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProposalAge))
 		i--
@@ -3001,6 +3009,9 @@ func (m *Share) SizeVT() (n int) {
 	}
 	if m.ProposalAge != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProposalAge))
+	}
+	if m.OverlapShownFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverlapShownFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6728,6 +6739,25 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProposalAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverlapShownFor", wireType)
+			}
+			m.OverlapShownFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverlapShownFor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
