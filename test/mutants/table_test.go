@@ -685,7 +685,7 @@ var mutants = []mutant{
 	},
 	{
 		"write before the shard has carried out a takeover that left out terms",
-		[]edit{{"frontdoor/router/fence.go", " && !standing.Skip.Fences(a.TakeoverId)", ""}},
+		[]edit{{"frontdoor/router/fence.go", " && !standing.Skip.Fences(t.TakeoverID)", ""}},
 		catcher{"internal/core", "TestAShardDoesNotMistakeAForgottenTakeoverForANewOneOfTheSameTerm"},
 	},
 	{
