@@ -153,6 +153,7 @@ func TestARotationGivesNoSecretForAnotherTenantOfTheName(t *testing.T) {
 	c.must(west, creation("shop", east))
 	c.bringBack(east)
 	for _, region := range []pb.Region{east, west} {
+		c.poll(region, putCredential("other", "other"), func(r *pb.Response) bool { return r.GetError() == nil }) // its directory has counted its nodes
 		c.expect(pb.Code_CODE_CONFLICT, region, rotation("her third"))
 		c.expect(pb.Code_CODE_CONFLICT, region, rotation("her second"))
 	}

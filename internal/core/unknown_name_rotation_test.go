@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -20,6 +21,9 @@ func TestARotationOfANameThatTheRegionLacksIsProvisional(t *testing.T) {
 // Each region makes the name in a cut. Only one secret survives, and only its maker may be told that it is final.
 func TestOfTwoPutsInACutOnlyTheOneThatPrevailsBecomesFinal(t *testing.T) {
 	c := withCredentials(t, 3)
+	for _, n := range slices.Concat(c.nodes[east], c.nodes[west]) { // Calendars decide which is later, and each machine starts with a wrong one.
+		n.machine.WallError += c.nodes[east][0].machine.Wall().Sub(n.machine.Wall())
+	}
 	equal(c, "that a new name over the link is provisional", c.must(east, putCredential("other", "new")).GetDone().GetProvisional(), false)
 	c.sever()
 	c.must(west, putCredential("shop", "first"))
