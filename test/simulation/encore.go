@@ -163,18 +163,35 @@ func (f *fault) vouchForDoubted(doubted []replica.GroupID) bool {
 	return !takenOver
 }
 
-// waitingGroups returns those of the region's groups that wait to be confirmed. A new replica begins in that state,
-// which says nothing of its group until it has applied something.
-func (f *fault) waitingGroups() (waiting []replica.GroupID) {
+// waitingGroups returns those of the region's groups that wait to be confirmed.
+func (f *fault) waitingGroups() []replica.GroupID {
+	var states []replicaState
 	for _, s := range f.replicas(f.region) {
-		if s.AppliedIndex() != 0 && s.ShardState().GetWaiting() {
-			waiting = append(waiting, replica.GroupID(s.ID))
-		}
+		states = append(states, replicaState{replica.GroupID(s.ID), s.AppliedIndex(), s.ShardState().GetWaiting()})
 	}
+	waiting := waitingShards(states)
 	if f.anyNode(f.region, func(p *process) bool { return p.core.Vitals().Standing.Waiting }) {
 		waiting = append(waiting, replica.DirectoryGroup)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(waiting)))
+}
+
+type replicaState struct {
+	group   replica.GroupID
+	applied uint64
+	waiting bool
+}
+
+// waitingShards returns the group of each replica that waits. A new replica begins in that state, so it is passed over while it
+// has applied nothing and another has. If none has, the whole group is stuck.
+func waitingShards(states []replicaState) (waiting []replica.GroupID) {
+	for _, s := range states {
+		isNew := s.applied == 0 && slices.ContainsFunc(states, func(other replicaState) bool { return other.group == s.group && other.applied > 0 })
+		if s.waiting && !isNew {
+			waiting = append(waiting, s.group)
+		}
+	}
+	return waiting
 }
 
 // hiccupsAlone demands that a survivor goes on with no operator, after a hiccup before its takeover or after it.

@@ -59,6 +59,42 @@ func TestALossOfDisksTakesBackOnlyTheDamageThatItWouldMakeFinal(t *testing.T) {
 	}
 }
 
+func TestANodeIsRestartedOnlyIfItsLogHasTheLastSoundCopy(t *testing.T) {
+	const record, path = "~~abcdefghijkl", storeDir + "/1.seg"
+	for name, c := range map[string]struct {
+		inOwnLog, inOtherLog, inOtherStore string
+		down, restarted, takenBack         bool
+	}{
+		"its log has the last":     {inOwnLog: record, restarted: true},
+		"only logs have it":        {inOwnLog: record, inOtherLog: record, restarted: true},
+		"it is down already":       {inOwnLog: record, down: true},
+		"another store has it":     {inOwnLog: record, inOtherStore: record},
+		"only another log has it":  {inOtherLog: record},
+		"nothing has a sound copy": {takenBack: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := &fault{run: drawRun(firstDamagingSeed, slog.DiscardHandler), rand: rand.New(rand.NewPCG(1, 1)), region: pb.East}
+			damaged, other := f.nodes[pb.East][0], f.nodes[pb.West][0]
+			f.regionLost, other.machine = pb.East, f.world.Start(other.name, other.peer, 0)
+			if !c.down {
+				damaged.machine = f.world.Start(damaged.name, damaged.peer, 0)
+			}
+			writeFile(t, damaged, path, record)
+			writeFile(t, damaged, logDir+"/1.log", c.inOwnLog)
+			writeFile(t, other, path, c.inOtherStore)
+			writeFile(t, other, logDir+"/1.log", c.inOtherLog)
+
+			f.flipRecords(f.mayHarm())
+			if (damaged.kills > 0) != c.restarted || other.kills > 0 || f.active != damaged.kills {
+				t.Errorf("the damaged node was killed %d times and the other %d, and %d starts are due", damaged.kills, other.kills, f.active)
+			}
+			if (string(damaged.contents(path)) == record) != c.takenBack {
+				t.Errorf("the record is now %q", damaged.contents(path))
+			}
+		})
+	}
+}
+
 func writeFile(t *testing.T, p *process, path, text string) {
 	t.Helper()
 	folderErr := p.disk.files.MkdirAll(filepath.Dir(path), 0o755)
