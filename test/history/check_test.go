@@ -66,7 +66,23 @@ func TestAllowed(t *testing.T) {
 			s.itemHasKey("", true)
 			s.fault(LostDisks, "east")
 		},
-		"a record that is all that is left of a request": func(s *story) { s.filesRecord("5") },
+		"an incomplete item that lacks a delete": func(s *story) { s.lacksAfterLoss(put("c", "")) },
+		"an incomplete item that lacks a put which was replaced": func(s *story) {
+			s.lacksAfterLoss(put("c", "5"))
+			s.strandsNext(put("c", "6"))
+		},
+		"an incomplete item of a write that was not answered": func(s *story) {
+			s.lacksAfterLoss(put("c", ""))
+			s.a3.Response = unknown()
+		},
+		"the forced replay of what an incomplete item has": func(s *story) {
+			s.lacksAfterLoss(put("c", ""))
+			s.resolve(&pb.ResolveRequest{Force: true}, replayed)
+			s.survives(put("a", "3"))
+			s.ledgerSays(replayed)
+		},
+		"the record of a first attempt, which an unanswered creation may have taken": func(s *story) { s.filesFirstWriteInWest(unknown()) },
+		"a record that is all that is left of a request":                             func(s *story) { s.filesRecord("5") },
 		"the record of a first attempt, whose retry after a takeover survived": func(s *story) {
 			s.filesAttemptAt(s.cut.Start + time.Second)
 		},
@@ -202,6 +218,34 @@ var violations = []struct {
 		s.forgetsBefore()
 	}},
 	{ruleLedger, "an incomplete item lacks its key, though no disks were lost", func(s *story) { s.itemHasKey("", true) }},
+	{ruleLedger, "an incomplete item lacks its key, though only the other region lost its disks", func(s *story) {
+		s.itemHasKey("", true)
+		s.fault(LostDisks, "west")
+	}},
+	{ruleLedger, "an incomplete item lacks a delete, though only the other region lost its disks", func(s *story) {
+		s.lacks(put("c", ""))
+		s.itemHasKey("k3", true)
+		s.fault(LostDisks, "west")
+	}},
+	{ruleLedger, "an incomplete item lacks a put that nothing replaced", func(s *story) {
+		s.lacksAfterLoss(put("c", "5"))
+		s.strandsNext(put("d", "6"))
+	}},
+	{ruleUnique, "an item lacks a delete, and is not called incomplete", func(s *story) {
+		s.lacksAfterLoss(put("c", ""))
+		s.itemHasKey("k3", false)
+	}},
+	{ruleUnique, "an incomplete item has a put that its write had not", func(s *story) {
+		s.lacksAfterLoss(put("c", ""))
+		s.a3.Request.GetCommit().Ops[0] = put("a", "9")
+	}},
+	{ruleAsked, "an incomplete item is replayed without force", func(s *story) {
+		s.lacksAfterLoss(put("c", ""))
+		s.resolve(&pb.ResolveRequest{}, replayed)
+		s.survives(put("a", "3"))
+		s.ledgerSays(replayed)
+	}},
+	{ruleLedger, "the record of a write that survived is filed, in a first epoch that is not 1", func(s *story) { s.filesFirstWriteInWest() }},
 	{ruleLedger, "a whole item lacks its key", func(s *story) {
 		s.itemHasKey("", false)
 		s.fault(LostDisks, "east")

@@ -44,6 +44,7 @@ func (in *intent) open() bool {
 func (t *tenant) matchIntents() {
 	byContent, byCall := t.gatherIntents()
 	t.matchRequests(byContent)
+	t.matchMadeUp(byContent)
 	var unmatched []*write
 	for _, w := range t.writes { // the ledger's come first, so that replays are known in time
 		candidates := byContent[contentOf(w.ops)]
@@ -119,13 +120,29 @@ func (t *tenant) matchRequests(byContent map[string][]*intent) {
 		if item.State == pb.StrandedState_STRANDED_STATE_DISCARDED && !t.mayShareDiscard(item) {
 			t.violate(ruleResolution, "an item whose outcome is unknown was discarded though nobody asked for that", item)
 		}
-		forced := slices.DeleteFunc(t.replaysOf(&write{item: item}), func(c *Call) bool { return !c.Request.GetResolve().Force })
-		if len(forced) > 0 {
+		if forced := t.forcedReplaysOf(item); len(forced) > 0 {
 			byContent[content] = append(byContent[content], &intent{key: item.IdempotencyKey, replays: forced})
 		} else if item.State == pb.StrandedState_STRANDED_STATE_REPLAYED {
 			t.violate(ruleResolution, "an item whose outcome is unknown was replayed without force", item)
 		}
 	}
+}
+
+// matchMadeUp accounts for the replay of an incomplete item. It must be forced, and makes only the operations that the item has.
+func (t *tenant) matchMadeUp(byContent map[string][]*intent) {
+	for _, w := range t.writes {
+		if !w.madeUp() {
+			continue
+		}
+		if forced := t.forcedReplaysOf(w.item); len(forced) > 0 {
+			content := contentOf(opsOf(w.item))
+			byContent[content] = append(byContent[content], &intent{key: w.item.IdempotencyKey, replays: forced})
+		}
+	}
+}
+
+func (t *tenant) forcedReplaysOf(item *pb.StrandedWrite) []*Call {
+	return slices.DeleteFunc(t.replaysOf(&write{item: item, ops: opsOf(item)}), func(c *Call) bool { return !c.Request.GetResolve().Force })
 }
 
 // onlySurvived reports whether some calls made one write, which survived, and can have made no other.
@@ -139,7 +156,7 @@ func (t *tenant) onlySurvived(calls []*Call) bool {
 	// An attempt under an earlier epoch may have been cut off, and its key with it. The retry was then a new write.
 	epoch := made(calls[i]).epoch
 	inThatEpoch := func(call *Call) bool {
-		return epoch == 1 || slices.ContainsFunc(t.writes, func(w *write) bool {
+		return epoch == t.firstEpoch() || slices.ContainsFunc(t.writes, func(w *write) bool {
 			return w.epoch == epoch && w.firstAck() != nil && w.firstAck().End < call.Start
 		})
 	}
@@ -149,6 +166,22 @@ func (t *tenant) onlySurvived(calls []*Call) bool {
 		}
 		return !call.NotApplied() && (key == "" || call.Request.GetCommit().IdempotencyKey != key || !inThatEpoch(call))
 	})
+}
+
+// firstEpoch returns the lowest epoch that the tenant can have had. A creation that may have been carried out, and was not
+// answered, may have given it any.
+func (t *tenant) firstEpoch() uint64 {
+	var epochs []uint64
+	for _, call := range t.calls {
+		made := call.Response.GetCreateTenant()
+		if call.Request.GetCreateTenant() != nil && !call.NotApplied() && (made == nil || made.Created) {
+			epochs = append(epochs, max(made.GetTenant().GetEpoch(), 1))
+		}
+	}
+	if len(epochs) == 0 {
+		return 1
+	}
+	return slices.Min(epochs)
 }
 
 // isFiledAsFarAsLeft reports whether the ledger has each put of a commit, unless another commit may have replaced it.
@@ -177,8 +210,9 @@ func (t *tenant) callsWith(ops []*pb.Op) []*Call {
 	})
 }
 
+// replaysOf returns the replays that may have made a write again, and whole.
 func (t *tenant) replaysOf(w *write) []*Call {
-	if w.item == nil {
+	if w.item == nil || w.madeUp() {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(t.resolves[w.item.Id]), func(c *Call) bool {

@@ -24,10 +24,39 @@ func (t *tenant) checkLedger() {
 		t.checkResolution(w)
 		t.checkDiscard(w)
 		t.checkConflict(w)
+		t.checkLacking(w)
 		// An item that was made up from its records may lack its key, but cannot have another.
-		keyLost := w.item.Incomplete && w.item.IdempotencyKey == "" && t.disksLostSince(w.sent)
+		keyLost := w.item.Incomplete && w.item.IdempotencyKey == "" && t.disksLostIn(writerOf(w.epoch), w.sent)
 		if len(w.acks) > 0 && w.acks[0].Request.GetCommit().IdempotencyKey != w.item.IdempotencyKey && !keyLost {
 			t.violate(ruleLedger, "an item has the wrong idempotency key", w.acks[0], w.item)
+		}
+	}
+}
+
+// checkLacking judges an item that has only some of its write's operations. It was made up from the write's records, so it
+// lacks the deletes, and any put that a later write of the same region has replaced.
+func (t *tenant) checkLacking(w *write) {
+	if !w.madeUp() {
+		return
+	}
+	if !t.disksLostIn(writerOf(w.epoch), w.sent) {
+		t.violate(ruleLedger, "an item was made up from its records, though its region lost no disks", w, w.item)
+	}
+	for i, op := range w.ops {
+		onRecord := func(other *pb.Op) bool { return other.Key == op.Key }
+		if len(op.Value) == 0 || slices.ContainsFunc(opsOf(w.item), onRecord) || slices.ContainsFunc(w.ops[i+1:], onRecord) {
+			continue
+		}
+		// A later write is in the ledger, unless it is lost too, and then only its call is known.
+		replaces := func(later *write) bool {
+			return later.fate != survived && writerOf(later.epoch) == writerOf(w.epoch) && later.seq > w.seq && slices.ContainsFunc(later.ops, onRecord)
+		}
+		mayReplace := func(call *Call) bool {
+			ops := call.Request.GetCommit().GetOps()
+			return !call.OK() && !call.NotApplied() && slices.ContainsFunc(ops, onRecord) && contentOf(ops) != contentOf(w.ops)
+		}
+		if !slices.ContainsFunc(t.writes, replaces) && !slices.ContainsFunc(t.calls, mayReplace) {
+			t.violate(ruleLedger, "an incomplete item lacks the put of "+op.Key+", which nothing had replaced", w, w.item)
 		}
 	}
 }

@@ -59,6 +59,11 @@ func (w *write) String() string {
 		map[fate]string{survived: "survived", stranded: "is in the ledger", lost: "is in no log and no ledger"}[w.fate])
 }
 
+// madeUp reports whether the write's item does not have its operations as they were sent.
+func (w *write) madeUp() bool {
+	return w.item.GetIncomplete() && contentOf(opsOf(w.item)) != contentOf(w.ops)
+}
+
 // firstAck returns the acknowledgement that arrived first, or nil.
 func (w *write) firstAck() *Call {
 	var first *Call

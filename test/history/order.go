@@ -63,13 +63,35 @@ func opsOf(item *pb.StrandedWrite) (ops []*pb.Op) {
 	return ops
 }
 
+// wholeOps returns the operations of an item's write. An incomplete item may have only some, and in another order. They are then
+// those of the commit that was given its token, or else of an unanswered one that had all of the item's.
+func (t *tenant) wholeOps(item *pb.StrandedWrite) []*pb.Op {
+	ops := opsOf(item)
+	if !item.Incomplete {
+		return ops
+	}
+	calls := t.callsWith(ops)
+	for _, made := range []func(*Call) bool{
+		func(call *Call) bool { return call.OK() && call.Response.GetCommit().GetToken() == item.Token },
+		func(call *Call) bool {
+			return !call.NotApplied() && contentOf(call.Request.GetCommit().Ops) == contentOf(ops)
+		},
+		func(call *Call) bool { return !call.OK() && !call.NotApplied() },
+	} {
+		if i := slices.IndexFunc(calls, made); i >= 0 {
+			return calls[i].Request.GetCommit().Ops
+		}
+	}
+	return ops
+}
+
 func (t *tenant) placeLedger() {
 	for _, item := range t.ledger {
 		if twin := t.tokens[item.Token]; twin != nil {
 			t.violate(ruleLedger, "a write is in the ledger twice", twin, item)
 			continue
 		}
-		w := t.newWrite(item.Epoch, item.Seq, opsOf(item), stranded)
+		w := t.newWrite(item.Epoch, item.Seq, t.wholeOps(item), stranded)
 		w.item, t.tokens[item.Token] = item, w
 		t.Stranded++
 	}
@@ -82,7 +104,9 @@ func (t *tenant) placeLogged() {
 	}
 	for _, entry := range t.logged {
 		if entry.Stranded {
-			has := func(w *write) bool { return contentOf(w.ops) == contentOf(entry.Ops) }
+			has := func(w *write) bool {
+				return contentOf(w.ops) == contentOf(entry.Ops) || w.madeUp() && contentOf(opsOf(w.item)) == contentOf(entry.Ops)
+			}
 			if !slices.ContainsFunc(filed[slot{t.name, entry.Epoch, entry.Seq}], has) {
 				t.violate(ruleLedger, "a write is flagged as stranded in its log, and is not in the ledger", entry)
 			}

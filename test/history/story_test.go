@@ -351,6 +351,57 @@ func (s *story) itemHasKey(key string, incomplete bool) {
 	s.inBoth(func(e *ending) { e.ledger[0].IdempotencyKey, e.ledger[0].Incomplete = key, incomplete })
 }
 
+// lacks adds an operation to the commit of a=3, whose item is incomplete and goes without it.
+func (s *story) lacks(op *pb.Op) {
+	commit := s.a3.Request.GetCommit()
+	commit.Ops = append(commit.Ops, op)
+	s.itemHasKey("", true)
+}
+
+// lacksAfterLoss is like lacks, and East has lost its disks.
+func (s *story) lacksAfterLoss(op *pb.Op) {
+	s.lacks(op)
+	s.fault(LostDisks, "east")
+}
+
+// strandsNext has East write once more after a=3.
+func (s *story) strandsNext(op *pb.Op) {
+	next := s.commit(pb.East, "k7", op, acknowledged(1, 4))
+	next.Start, next.End = s.a3.End+1, s.a3.End+2
+	s.inBoth(func(e *ending) {
+		e.logs[pb.East] = append(e.logs[pb.East], entry(4, 1, 4, op))
+		e.logs[pb.East][3].Stranded, e.tokens["token-1.4"] = true, refused(pb.Code_CODE_STRANDED)
+		e.ledger = append(e.ledger, &pb.StrandedWrite{
+			Id: "next", Tenant: "shop", Epoch: 1, Seq: 4, Token: "token-1.4", IdempotencyKey: "k7", Term: 2, BeforeUnknown: true,
+			State: pb.StrandedState_STRANDED_STATE_OPEN, Conflict: pb.StrandedConflict_STRANDED_CONFLICT_UNKNOWN,
+			Ops: []*pb.StrandedOp{{Key: op.Key, Value: op.Value}},
+		})
+		e.takeover.StrandedWrites++
+	})
+}
+
+// filesFirstWriteInWest replaces the story. The tenant is created in West, under epoch 2. Its only write is sent twice and
+// survives, and its record is filed all the same. Those are the answers to any further creations.
+func (s *story) filesFirstWriteInWest(creations ...*pb.Response) {
+	s.History = History{}
+	created := &pb.CreateTenantResponse{Created: true, Tenant: &pb.Tenant{Name: "shop", Home: pb.West, Owner: pb.West, Epoch: 2}}
+	for _, answer := range append(creations, &pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: created}}) {
+		s.call(pb.West, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: "shop", Home: pb.West}}}, answer)
+	}
+	s.commit(pb.West, "k1", put("a", "1"), unknown())
+	s.commit(pb.West, "k1", put("a", "1"), acknowledged(2, 1))
+	s.fault(LostDisks, "west")
+	s.inBoth(func(e *ending) {
+		e.tenant.Home, e.tenant.Seq, e.takeover.StrandedWrites = pb.West, 1, 0
+		e.records = map[string]*pb.Record{"a": record("a", "1", "etag-2.1")}
+		e.logs = map[pb.Region][]*pb.LogEntry{pb.West: {entry(1, 2, 1, put("a", "1"))}}
+		e.ledger = []*pb.StrandedWrite{{
+			Id: "record", Tenant: "shop", Epoch: 2, State: pb.StrandedState_STRANDED_STATE_OPEN, OutcomeUnknown: true, Incomplete: true,
+			Ops: []*pb.StrandedOp{{Key: "a", Value: []byte("1")}},
+		}}
+	})
+}
+
 func (s *story) ledgerSays(state pb.StrandedState) {
 	s.inBoth(func(e *ending) { e.ledger[0].State, e.ledger[0].Conflict = state, 0 })
 }
