@@ -300,6 +300,51 @@ func TestARepeatIsStaleUnlessTheLaterEpochWasBuiltOnIt(t *testing.T) {
 	}
 }
 
+// A reader is given a write at offset 5 of a log, and asks for what follows.
+func TestAReaderIsToldLostIfAndOnlyIfItsEntryIsGone(t *testing.T) {
+	const (
+		truly, told = "P3 a log's reader is told `lost` for a true reason", "P3 a log's reader whose entry is gone is told so"
+
+		first, other = `{"offset":5,"kind":"write","epoch":1}`, `{"offset":5,"kind":"write","epoch":3}`
+		next, gone   = `{"offset":6,"kind":"write","epoch":3}`, `{"offset":6,"kind":"write","epoch":1}`
+		lost         = `{"code":"lost"}`
+	)
+	page := func(items string) string { return `{"mark":"m","items":[` + items + `]}` }
+	loss := func(log string, after int) string {
+		return fmt.Sprintf(`{"window":{"log":%q,"after_offset":%d}}`, log, after)
+	}
+	for name, c := range map[string]struct {
+		inTheEnd, losses string
+		asks             call
+		broken           string
+	}{
+		"a mark that is gone":                  {other, loss("east.0", 4), call{Kind: "log", Mark: "m", Body: lost}, ""},
+		"a mark that is gone, unlisted":        {other, "", call{Kind: "log", Mark: "m", Body: lost}, truly},
+		"a mark that stands":                   {first, loss("east.0", 4), call{Kind: "log", Mark: "m", Body: lost}, truly},
+		"a mark that stands, at rest":          {first, loss("east.0", 4), call{Kind: "mark", Final: true, Mark: "m", Body: lost}, truly},
+		"an offset in a loss window":           {first, loss("east.0", 4), call{Kind: "log", Body: lost}, ""},
+		"an offset before the window":          {first, loss("east.0", 5), call{Kind: "log", Body: lost}, truly},
+		"an offset in another log's window":    {first, loss("east.1", 4), call{Kind: "log", Body: lost}, truly},
+		"a page from before the loss":          {other, loss("east.0", 4), call{Kind: "log", Mark: "m", Body: page(gone)}, ""},
+		"a page that hides the loss by mark":   {other, loss("east.0", 4), call{Kind: "log", Mark: "m", Body: page(next)}, told},
+		"a page that hides the loss by offset": {other, loss("east.0", 4), call{Kind: "log", Body: page(next)}, told},
+		"an empty page at rest":                {other, loss("east.0", 4), call{Kind: "mark", Final: true, Mark: "m", Body: page("")}, told},
+	} {
+		asks := c.asks
+		asks.Subject, asks.Offset, asks.Body = "east.0", 5, strings.Replace(asks.Body, `"m"`, `"next"`, 1)
+		j := check([]*call{
+			{Kind: "log", Region: "east", Subject: "east.0", Status: 200, Body: page(first)}, &asks,
+			{Kind: "log", Region: "east", Subject: "east.0", Status: 200, Body: page(c.inTheEnd + "," + next), Final: true},
+			{Kind: "losses", Region: "east", Status: 200, Body: page(c.losses), Final: true},
+		}, nil)
+		for _, rule := range []string{truly, told} {
+			if tally := j.rules[rule]; (tally != nil && tally.broken > 0) != (rule == c.broken) {
+				t.Errorf("%s: %q has %+v", name, rule, tally)
+			}
+		}
+	}
+}
+
 func TestOnlyIntactNoiseIsRemoved(t *testing.T) {
 	const b = bulk(100)
 	var sent string

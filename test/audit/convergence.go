@@ -84,12 +84,13 @@ func (j *judge) checkRejoins() {
 	}
 }
 
+type position struct {
+	log    string
+	offset int
+}
+
 // checkFollowers demands that what a reader of a log was given is still there, at most flagged as stranded.
 func (j *judge) checkFollowers() {
-	type position struct {
-		log    string
-		offset int
-	}
 	kept, next, last := map[position]answer{}, map[position]int{}, map[string]int{}
 	for _, e := range j.final("east", "log") {
 		kept[position{e.Name, e.Offset}] = e
@@ -108,6 +109,51 @@ func (j *judge) checkFollowers() {
 			now := kept[position{k.Subject, e.Offset}]
 			e.Name, e.Stranded = k.Subject, e.Stranded || now.Stranded
 			j.demand("P3 a log's entries never change", reflect.DeepEqual(e, now), k, e, now)
+		}
+	}
+	j.checkLostEntries(kept)
+}
+
+// checkLostEntries demands that a log's reader is told `lost` if, and only if, its last entry is gone, or it went by an
+// offset that a listed loss has made ambiguous. Only writes are judged, since other entries may look alike.
+func (j *judge) checkLostEntries(kept map[position]answer) {
+	stands := func(log string, e answer) bool {
+		now := kept[position{log, e.Offset}]
+		e.Name, e.Stranded = log, now.Stranded
+		return e.Kind == "write" && reflect.DeepEqual(e, now)
+	}
+	marked, given := map[string]answer{}, map[position][]answer{}
+	for _, k := range j.calls {
+		if k.Kind != "log" || k.Final {
+			continue
+		}
+		if a := k.answer(); len(a.Items) > 0 {
+			last := a.Items[len(a.Items)-1]
+			at := position{k.Subject, last.Offset}
+			marked[a.Mark], given[at] = last, append(given[at], last)
+		}
+	}
+	const truly, told = "P3 a log's reader is told `lost` for a true reason", "P3 a log's reader whose entry is gone is told so"
+	for _, k := range j.calls {
+		if k.Kind != "mark" && (k.Kind != "log" || k.Final) {
+			continue
+		}
+		a, had := k.answer(), given[position{k.Subject, k.Offset}] // by its offset alone, it may have had any of these
+		if k.Mark != "" {
+			had = []answer{marked[k.Mark]}
+		}
+		standing := func(e answer) bool { return stands(k.Subject, e) }
+		ambiguous := func(loss answer) bool { return loss.Window.Log == k.Subject && loss.Window.AfterOffset < k.Offset }
+		gone := len(had) > 0 && !slices.ContainsFunc(had, func(e answer) bool { return e.Kind != "write" || standing(e) })
+		switch {
+		case a.Code == "lost" && k.Mark == "":
+			j.demand(truly, slices.ContainsFunc(j.final("east", "losses"), ambiguous), k)
+		case a.Code == "lost":
+			j.demand(truly, !standing(had[0]) && slices.ContainsFunc(j.final("east", "losses"), ambiguous), k, had[0])
+		case gone && k.Final:
+			j.demand(told, a.Code == "stranded", k, had[0])
+		case gone: // It may have been answered before the loss, but then with entries that are gone too.
+			j.demand(told, !slices.ContainsFunc(a.Items, standing), k, had[0])
 		}
 	}
 }

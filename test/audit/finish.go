@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/url"
 	"sync"
 	"time"
 )
@@ -39,7 +40,7 @@ func finish(c *client, calls []*call) error {
 		_, err := insist(func() *call { return c.read(call{Region: region, Tenant: tenant, Final: true}) })
 		return err
 	})
-	lists := [][2]string{{"tenants", "/v1/tenants"}, {"ledger", "/v1/stranded"}, {"takeovers", "/v1/takeovers"}, {"audit", "/v1/audit"}, {"operations", "/v1/operations"}}
+	lists := [][2]string{{"tenants", "/v1/tenants"}, {"ledger", "/v1/stranded"}, {"takeovers", "/v1/takeovers"}, {"audit", "/v1/audit"}, {"operations", "/v1/operations"}, {"losses", "/v1/losses"}}
 	for _, kind := range lists {
 		err = errors.Join(err, each(kind[1:], func(region, path string) error {
 			_, err := c.pages(call{Region: region, Kind: kind[0], Final: true}, path)
@@ -51,7 +52,7 @@ func finish(c *client, calls []*call) error {
 		_, err := insist(func() *call { return c.send(call{Region: region, Kind: kind[0], Final: true}, "GET", kind[1], "") })
 		return err
 	}))
-	return errors.Join(err, readLogs(c, calls))
+	return errors.Join(err, readLogs(c, calls), presentMarks(c, calls))
 }
 
 // readLogs reads every log, and then presents the token of each acknowledged write that is not in force there.
@@ -83,6 +84,26 @@ func readLogs(c *client, calls []*call) error {
 		c.read(call{Region: region, Tenant: k.Tenant, Subject: keys[0], After: k.Token, Final: true})
 		return nil
 	}))
+}
+
+// presentMarks asks for what follows every mark that a log's reader was given.
+func presentMarks(c *client, calls []*call) error {
+	var marks []call
+	seen := map[string]bool{}
+	for _, k := range calls {
+		if k.Kind != "log" || k.Final {
+			continue
+		}
+		if a := k.answer(); len(a.Items) > 0 && !seen[a.Mark] {
+			seen[a.Mark] = true
+			marks = append(marks, call{Kind: "mark", Subject: k.Subject, Mark: a.Mark, Offset: a.Items[len(a.Items)-1].Offset, Final: true})
+		}
+	}
+	return each(marks, func(region string, k call) error {
+		k.Region = region
+		c.send(k, "GET", "/v1/logs/"+k.Subject+"?limit=1&mark="+url.QueryEscape(k.Mark), "")
+		return nil
+	})
 }
 
 // rest waits until both regions have served, with nothing left to send, for two seconds on end.

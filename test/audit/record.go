@@ -101,6 +101,10 @@ type answer struct {
 		Lag     float64 `json:"lag_seconds"`
 		Backlog int     `json:"backlog_events"`
 	}
+	Window struct {
+		Log         string
+		AfterOffset int `json:"after_offset"`
+	}
 	IdempotencyKey  string `json:"idempotency_key"`
 	StrandedOpen    int    `json:"stranded_open"`
 	CreationsOpen   int    `json:"creations_open"`
