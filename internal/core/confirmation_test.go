@@ -44,6 +44,12 @@ func TestAReplacedLeaderDoesNotConfirmARestartedPeerShard(t *testing.T) {
 	replaced.machine.Resume()
 
 	c.Run(time.Minute)
+	// Its writes also wait for an epoch bump, which would hide a confirmation until somebody vouched.
+	for s := range machines[0].core.Replicas {
+		if s.ID == pb.ShardOf(tenant, c.config.Shards) && !s.ShardState().Waiting {
+			t.Error("the replaced leader has confirmed East's shard")
+		}
+	}
 	inWest := c.do(west, put(tenant, "a", "2", "")).GetCommit().GetEpoch()
 	if inEast := c.do(east, put(tenant, "a", "3", "")).GetCommit().GetEpoch(); inEast != 0 && inEast < moved {
 		t.Fatalf("a minute later West acknowledged a write under epoch %d, and then East one under epoch %d", inWest, inEast)

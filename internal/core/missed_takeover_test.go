@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -68,6 +69,21 @@ func TestASurvivorsDeadShardDoesNotFenceTheSoundCopyAfterTermsWereLeftOut(t *tes
 
 // East's shards have no leaders, and are in a forgotten term that is as high as the takeover's. West is reinstated without their check.
 func TestAShardThatNeverCheckedATakeoverWritesNothingUntilItMeetsItsPeerShard(t *testing.T) {
+	t.Run("cut off at once", func(t *testing.T) { passOverShards(t, func(*cluster) {}) })
+	// The shards also owe an epoch bump, which alone would fence them. A first greeting lets them make it, and must not end the other wait.
+	t.Run("cut off after a greeting", func(t *testing.T) {
+		passOverShards(t, func(c *cluster) {
+			c.heal()
+			c.eventually("East's shards have raised their epochs", func() bool {
+				node := c.nodes[east][0].core
+				owes := func(s *shard.Shard) bool { return s.ShardState().Outbox.EpochBumps < node.Vitals().Standing.EpochBumps }
+				return !slices.ContainsFunc(slices.Collect(node.Replicas), owes)
+			})
+		})
+	})
+}
+
+func passOverShards(t *testing.T, beforeTheCut func(*cluster)) {
 	c, _ := newWithUnreportedTerm(t)
 	c.freeze(west)
 	c.witness.Kill()
@@ -80,6 +96,7 @@ func TestAShardThatNeverCheckedATakeoverWritesNothingUntilItMeetsItsPeerShard(t 
 	c.thaw(west)
 	c.eventually("West is reinstated", func() bool { return !c.nodes[east][0].core.Vitals().Standing.Deposed.Valid() })
 
+	beforeTheCut(c)
 	c.sever()
 	c.Run(20 * time.Second)
 	equal(c, "that East holds a lease", c.nodes[east][0].core.Vitals().HoldsLease, true)

@@ -496,7 +496,7 @@ var mutants = []mutant{
 	{
 		"trust a stale replica because it stayed up",
 		[]edit{{"raft/replica/propose.go", "owed.whole || owed.lossy", "owed.whole"}},
-		catcher{"internal/core", "TestAShardThatGoesOnFromAStaleReplicaDoesNotWriteATenantThatItGaveAway"},
+		catcher{"internal/core", "TestADirectoryThatGoesOnFromAStaleReplicaHonoursNoRevokedSecret"},
 	},
 	{
 		"let a replica that stayed up use an earlier vouch",
@@ -581,7 +581,7 @@ var mutants = []mutant{
 	{
 		"raise no epoch while the other region has its lease",
 		[]edit{{"region/lease/epoch_bump.go", "k.remoteUnsure || k.remoteEstablished", "k.remoteUnsure"}},
-		catcher{"internal/core", "TestNoTwoWritesAreAcknowledgedWithOneEpochAndSeq"},
+		catcher{"internal/core", "TestNoEpochFallsForGoodAfterATakeoverOnAFalseWordIsLost"},
 	},
 	{
 		"take any disks for proved",
@@ -865,7 +865,7 @@ var mutants = []mutant{
 	{
 		"expire keys while a region is deposed",
 		[]edit{{"shard/retention.go", "c.holdGenerations(); ", ""}},
-		catcher{"internal/core/shard", "TestIdempotencyKeysAreKeptWhileARegionIsDeposed"},
+		catcher{"internal/core/shard", "TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger"},
 	},
 	{
 		"serve a token that has not arrived",
