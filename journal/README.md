@@ -277,6 +277,7 @@ what that cost and which test shows it.
 - [119. An earlier Restart passed for the listing of a fork](bugs/119-an-earlier-restart-passed-for-the-listing-of-a-fork.md)
 - [110. A move that a cut had caught was not finished if its shard changed leader](bugs/110-a-move-in-a-cut-needed-its-leaders.md)
 - [111. A shard that had missed a takeover showed stranded writes as confirmed](bugs/111-a-shard-that-had-missed-a-takeover-passed-for-confirmed.md)
+- [109. A slow start was held against a new connection](bugs/109-a-slow-start-was-held-against-a-new-connection.md)
 
 ## Old words and new
 

@@ -273,8 +273,12 @@ func (t *connections) evictStalled(needed, urgent int) {
 				continue
 			}
 			excess += c.bytes
-			// One that has not said a word came in while the pool was nearly empty. In the lobby it would have been left alone too.
-			if c.stalls++; c.stalls >= timeout && c.heard.Load() {
+			// One that has not said a word came in while the pool was nearly empty. In the lobby it would have been left alone too,
+			// and its silence would not have been held against it once it spoke.
+			if !c.heard.Load() {
+				continue
+			}
+			if c.stalls++; c.stalls >= timeout {
 				worst = append(worst, c.connection)
 			}
 		}

@@ -218,3 +218,31 @@ func TestFramesWithNoRequestEndAStrangersProbation(t *testing.T) {
 		}
 	}
 }
+
+// The caller comes in while the pool is nearly empty, and is slow to begin. A flood has come by the time that it is half way through its handshake.
+func TestTheSilenceBeforeAStrangersFirstWordIsNoStall(t *testing.T) {
+	table, _ := opener()
+	listener := table.listen(must(net.Listen("tcp", "127.0.0.1:0")))
+	defer listener.Close()
+	caller := must(net.Dial("tcp", listener.Addr().String()))
+	defer caller.Close()
+	c := must(listener.Accept()).(*connection)
+	defer c.Close()
+	table.strangers.limit = connectionBytes // so it is past the half of the pool that may stall in peace
+	go io.Copy(io.Discard, c)
+	check := func(times int) {
+		await(c.stalling)
+		for range times {
+			table.evictStalled(1, 1)
+		}
+	}
+	check(longStall)
+	must(io.WriteString(caller, "hello"))
+	await(c.heard.Load)
+	if check(shortStall - 1); c.isClosed() {
+		t.Fatal("it was closed before it had stalled for as long as any stranger may")
+	}
+	if check(1); !c.isClosed() {
+		t.Error("it may stall for ever")
+	}
+}
