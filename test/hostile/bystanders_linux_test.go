@@ -1,14 +1,18 @@
 package hostile
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,10 +30,13 @@ const (
 	leastRounds = 20
 )
 
+// slowness is four times what a stranger may stall in a flood, and half of the silence that a full lobby allows.
+const slowness = time.Second
+
 // bystandersProcess makes the requests that must not fail during an attack.
 //
 // Go's scheduler is fair between goroutines. In the test's own process a bystander would wait behind thousands of attackers, on a
-// busy machine for over ten seconds, and its request would time out before it had been sent.
+// busy machine for over ten seconds, and its request would time out before it had been sent. So one of them is slow on purpose instead.
 type bystandersProcess struct {
 	orders   io.Writer
 	verdicts *json.Decoder
@@ -156,6 +163,19 @@ func (b bystanders) watch() (v verdict) {
 			}
 		})
 	}
+	// A slow caller's rounds overlap, so that an attack meets some at every step.
+	watching.Go(func() {
+		for round := 0; goOn.Load(); round++ {
+			watching.Go(func() {
+				if err := b.slowNeighbourConnects(round); err != nil {
+					mu.Lock()
+					defer mu.Unlock()
+					v.Failures = append(v.Failures, fmt.Sprintf("the slow neighbour's connection failed in round %d: %v", round, err))
+				}
+			})
+			time.Sleep(slowness / 10)
+		}
+	})
 	_, _ = fmt.Scanln(new(string))
 	goOn.Store(false)
 	watching.Wait()
@@ -183,6 +203,28 @@ func (b bystanders) neighbourReads(int) error { return once(b.client, list(b.Nei
 func (b bystanders) neighbourConnects(round int) error {
 	return b.cluster.Do(b.Targets[round%nodes].Name, "GET", "/v1/tenants/"+b.Neighbour+"/records", "",
 		"Authorization", "Bearer "+b.OwnToken, "Connection", "close").OK()
+}
+
+// slowNeighbourConnects is like neighbourConnects, for a caller that is starved of processors. It is late to send, and late to read.
+func (b bystanders) slowNeighbourConnects(round int) error {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(b.Targets[round%nodes].HTTP, "http://"))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	time.Sleep(slowness)
+	if _, err := io.WriteString(conn, head("GET", "/v1/tenants/"+b.Neighbour+"/records", b.OwnToken)+"\r\n"); err != nil {
+		return err
+	}
+	time.Sleep(slowness / 4)
+	_ = conn.SetDeadline(time.Now().Add(40 * time.Second)) // The read fails if this does.
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	return harness.Answer{Status: response.StatusCode, Body: string(body), Err: err}.OK()
 }
 
 // neighbourCalls reads at each node in turn, over a new gRPC connection. gRPC gives up on one that is not accepted in 20 s.
