@@ -78,7 +78,8 @@ func (f *fault) goOnFromStaleReplica() {
 	if len(group) == 0 {
 		group = []replica.ReplicaReport{{ID: replica.DirectoryGroup}}
 	}
-	holders := f.holders(pick(f.rand, group...).ID)
+	id := pick(f.rand, group...).ID
+	holders := f.holders(id)
 	f.rand.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
 	stale, emptied := holders[0], holders[1:]
 	f.note(f.kind, stale.name)
@@ -88,9 +89,11 @@ func (f *fault) goOnFromStaleReplica() {
 	f.world.Run(between(f.rand, 0, 2*time.Second))
 
 	f.network.calm()
-	if f.chance(0.8) {
+	cut := f.chance(0.8)
+	if cut {
 		f.impairUntilCalm(impairment{on: link, loss: 1})
 	}
+	replaced := slices.ContainsFunc(f.holders(id), func(p *process) bool { return !slices.Contains(holders, p) })
 	f.lasts = between(f.rand, 0, 2*time.Second)
 	f.noteDisksLost(true)
 	f.down(emptied...)
@@ -98,6 +101,13 @@ func (f *fault) goOnFromStaleReplica() {
 		p.swapDisk(true)
 	}
 	f.world.Run(20 * time.Second)
+	// The checker would not see this. Lost disks excuse stale reads, and writes also wait for an epoch bump.
+	serves := func(s *shard.Shard) bool {
+		return replica.GroupID(s.ID) == id && s.Status().Leading && s.ShardState().Readable()
+	}
+	if cut && !replaced && f.anyReplica(f.region, serves) {
+		f.failf("shard %d went on from a stale replica, though nothing can have confirmed it", id)
+	}
 }
 
 // noteDisksLost declares that the region is losing a majority of some group's disks.

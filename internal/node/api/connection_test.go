@@ -185,6 +185,9 @@ func sendBadContentTypes(t *testing.T, open func(net.Conn) *http2.Framer) {
 	if took := liveBytes() - before; took > calls*typeBytes/10 {
 		t.Errorf("the node holds %d MiB for one caller", took>>20)
 	}
+	if s.connections.evicted.Load() > 0 {
+		t.Error("the node read on until the refusals had filled a pool")
+	}
 }
 
 func TestAMessageHalfSentIsChargedWhateverTheSizeOfItsFrames(t *testing.T) {
