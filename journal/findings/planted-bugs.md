@@ -21,7 +21,7 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P1 | carry on after a failed fsync | replica: `TestAFailedSyncStopsTheNode` |  |
 | P1 | cut the Raft log back without a checkpoint | replica: `TestAQuietGroupIsSavedBeforeItsLogIsCutBack` |  |
 | P1 | take over from old disks on the witness's word | core: `TestASurvivorOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion` | later |
-| P1 | re-seed the only copy from empty disks | core: `TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy` | later |
+| P1 | re-seed the only copy from empty disks | ownership: `TestASurvivorGivesWayToTheOnlyCopyOfTrimmedEntries` | later |
 | P1 | acknowledge `both` early | the simulator, in its first 20 seeds |  |
 | P1 | trim ahead of the other region | core: `TestLogsAreTrimmedOnlyBehindTheOtherRegion` |  |
 | P1 | trim an entry that an undo refers to | shard: `TestAnUndoOutlivesTheDeliveryOfWhatItRefersTo` |  |
@@ -74,14 +74,14 @@ without the bug and with it; a build error or a test that fails anyway does not 
 | P3 | apply a batch twice | shard: `TestTheInboxTakesOnlyTheNextBatch` | new |
 | P3 | take a batch of another term | shard: `TestATakeoverClosesTheInboxToWhatWasOnItsWay` | new |
 | P3 | forget idempotency keys across the link | core: `TestACutRefusesRemoteWritesAndReportsLag` |  |
-| P3 | expire keys while a region is deposed | shard: `TestIdempotencyKeysAreKeptWhileARegionIsDeposed` | new |
+| P3 | expire keys while a region is deposed | shard: `TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger` | new |
 | P3 | serve a token that has not arrived | core: `TestAWriteIsReadInTheOtherRegionWithItsToken` |  |
 | P3 | reuse an incarnation | core: `TestOldDisksNeverGiveOneTokenToTwoWrites` | new |
 | P1 | take any disk with the right name for current | core: `TestOldDisksNeverLoseAWriteInSilence` | new |
 | P1 | arm the watermark before catching up | replica: `TestOneProvedReplicaIsNotEnough` | new |
 | P1 | salvage the writes of two takeovers as one branch | shard: `TestASalvageKeepsTwoBranchesApart` |  |
 | P1 | split a branch where a takeover interrupts its salvage | shard: `TestATakeoverAmidASalvageLeavesABranchWhole` | new |
-| P1 | re-seed the only copy of the writes that empty disks once made | core: `TestEmptyDisksDoNotReplaceTheOnlyCopyOfTheirOwnWrites` |  |
+| P1 | re-seed the only copy of the writes that empty disks once made | ownership: `TestASurvivorGivesWayToTheOnlyCopyOfTrimmedEntries` |  |
 | P1 | keep the floor of a voter that was vouched to be gone | replica: `TestVouchingGoesOnWithoutAVoterThatReportedAndDied` |  |
 | P1 | trust credentials through a short freeze | core: `TestAFreezeShorterThanTrustHidesNoRevocation` |  |
 | P4 | give a tenant up without a round trip | core: `TestAnAcceptedMoveGivesUpNoTenantOnceTheLinkIsCut` | new |

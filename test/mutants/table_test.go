@@ -253,7 +253,7 @@ var mutants = []mutant{
 	{
 		"re-seed the only copy of the writes that empty disks once made",
 		[]edit{{"shard/ownership/reconcile.go", " || a.Inbox.Common(b.Outbox) < a.Inbox.Trimmed", ""}},
-		catcher{"internal/core", "TestEmptyDisksDoNotReplaceTheOnlyCopyOfTheirOwnWrites"},
+		catcher{"internal/core/shard/ownership", "TestASurvivorGivesWayToTheOnlyCopyOfTrimmedEntries"},
 	},
 	{
 		"keep the floor of a voter that was vouched to be gone",
@@ -268,7 +268,7 @@ var mutants = []mutant{
 	{
 		"re-seed the only copy from empty disks",
 		[]edit{{"shard/ownership/reconcile.go", "(b.trimmedPast(a) || putBack)", "putBack"}},
-		catcher{"internal/core", "TestEmptyDisksThatAreVouchedForDoNotReplaceTheOnlyCopy"},
+		catcher{"internal/core/shard/ownership", "TestASurvivorGivesWayToTheOnlyCopyOfTrimmedEntries"},
 	},
 	{
 		"acknowledge both early",

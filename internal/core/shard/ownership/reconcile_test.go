@@ -48,3 +48,22 @@ func TestAHaltedShardDoesNotGiveWayToOneThatLacksWhatItHasTrimmed(t *testing.T) 
 		}
 	}
 }
+
+// East has taken over without some entries that West had, and nobody has vouched for its disks. West may have trimmed them.
+func TestASurvivorGivesWayToTheOnlyCopyOfTrimmedEntries(t *testing.T) {
+	for name, c := range map[string]struct {
+		outboxTrimmed, inboxTrimmed uint64
+		east, west                  Verdict
+	}{
+		"only what East has":     {1, 1, CarryOn, Reseed},
+		"a write of its own":     {2, 1, Surrender, CarryOn},
+		"a write that East made": {1, 2, Surrender, CarryOn},
+	} {
+		east, west := sound(pb.East, entries{1}, entries{2}), sound(pb.West, entries{2, 2}, entries{1, 1})
+		east.Term, east.ForkOffset = uint64(TermOf(2, pb.East)), 1
+		west.Outbox.Trimmed, west.Inbox.Trimmed = c.outboxTrimmed, c.inboxTrimmed
+		if e, w := east.Reconcile(west, true), west.Reconcile(east, true); e != c.east || w != c.west {
+			t.Errorf("West has trimmed %s: the verdicts are %v and %v, and should be %v and %v", name, e, w, c.east, c.west)
+		}
+	}
+}
