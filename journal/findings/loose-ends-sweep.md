@@ -43,3 +43,16 @@ With damaged disks the check therefore also looks every 20 ms. It counts only wh
 When two machines lost power in a cut, or with the other region dead, the simulator's operator vouched twice a second for as long as anything waited. That would have hidden a wait that must end by itself, or a word that did not work.
 
 A wait is now allowed only for a group that had a replica on both machines. For any other group this was one machine's failure. The status must ask for the word, the operator gives it once, after three seconds, and that must be enough.
+
+A replica that has applied nothing is passed over only if another of its group has. Otherwise a group that was stuck at its very start would not have counted as waiting.
+
+## Rules that were wider than their reasons
+
+Each now has a story in the checker's own tests that the wider rule passed.
+
+- An `incomplete` item may lack its key only if the region that wrote it lost its disks. The other region's loss excused it too.
+- Attempts with one key count as one write from the tenant's first epoch on. That was so only if the first epoch was 1.
+- The audit did not judge whether a log's reader was rightly told `lost`. It now presents every mark again at rest, and demands that answer if, and only if, the mark's write is gone. An offset alone may be refused only past the start of a listed loss.
+
+One rule was too narrow. An `incomplete` item that lacked some of its write's operations, or had them in another order, was taken for another write, though [the API](../../docs/api.md) allows it.
+It is now matched with its whole write. It may lack only deletes and puts that were replaced, only after its region lost its disks, and only a forced replay may make it.
