@@ -56,3 +56,6 @@ Each now has a story in the checker's own tests that the wider rule passed.
 
 One rule was too narrow. An `incomplete` item that lacked some of its write's operations, or had them in another order, was taken for another write, though [the API](../../docs/api.md) allows it.
 It is now matched with its whole write. It may lack only deletes and puts that were replaced, only after its region lost its disks, and only a forced replay may make it.
+
+The audit knew nothing of items with `outcome_unknown`, and took them for stranded writes with a `seq` of 0. So it failed now and then, when the machine that `vouch disks` had gone on without came back with an unanswered write in its log.
+It now demands that such an item is a write as it was sent, that not every attempt at it was refused, and that a listed loss names its tenant. Its load leaves those items open, so their replays are judged only by the other checker.

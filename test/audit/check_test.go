@@ -345,6 +345,32 @@ func TestAReaderIsToldLostIfAndOnlyIfItsEntryIsGone(t *testing.T) {
 	}
 }
 
+// A write was in the log of a machine that came back late.
+func TestAnItemOfUnknownOutcomeNeedsAWriteAndAListedLoss(t *testing.T) {
+	const rule = "P1 an item of unknown outcome is a write that a listed loss may have taken"
+	for name, c := range map[string]struct {
+		answer, value, state, tenant string
+		broken                       int
+	}{
+		"an unanswered write":      {"", "1", "open", "shop", 0},
+		"a write that was refused": {`{"outcome":"not_applied"}`, "1", "open", "shop", 1},
+		"another document":         {"", "2", "open", "shop", 1},
+		"a decision nobody made":   {"", "1", "discarded", "shop", 1},
+		"a retry that nobody made": {"", "1", "superseded", "shop", 1},
+		"a loss of another tenant": {"", "1", "open", "shop-2", 1},
+	} {
+		item := fmt.Sprintf(`{"tenant":"shop","outcome_unknown":true,"idempotency_key":"w","state":%q,"ops":[{"key":"a","value":%s}]}`, c.state, c.value)
+		j := check([]*call{
+			{Kind: "write", Region: "east", Tenant: "shop", Write: &write{ID: "w", Ops: []op{{"a", "1"}}}, Body: c.answer},
+			{Kind: "ledger", Region: "east", Status: 200, Final: true, Body: `{"items":[` + item + `]}`},
+			{Kind: "losses", Region: "east", Status: 200, Final: true, Body: `{"items":[{"tenants":["` + c.tenant + `"]}]}`},
+		}, nil)
+		if j.rules[rule].broken != c.broken || j.rules["P1 takeovers count what they stranded"].broken > 0 || len(j.tenants["shop"].branches) > 0 {
+			t.Errorf("%s: the rule has %+v, and the tenant has %d stranded writes", name, j.rules[rule], len(j.tenants["shop"].branches))
+		}
+	}
+}
+
 func TestOnlyIntactNoiseIsRemoved(t *testing.T) {
 	const b = bulk(100)
 	var sent string

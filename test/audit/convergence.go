@@ -25,7 +25,7 @@ func (j *judge) checkConvergence() {
 	for _, takeover := range j.final("east", "takeovers") {
 		writes, creations = writes+takeover.StrandedWrites, creations+takeover.UndoneCreations
 	}
-	ledger := j.final("east", "ledger")
+	ledger := slices.DeleteFunc(slices.Clone(j.final("east", "ledger")), func(item answer) bool { return item.OutcomeUnknown })
 	filed := len(slices.DeleteFunc(slices.Clone(ledger), func(item answer) bool { return item.Kind == "creation" }))
 	j.demand("P1 takeovers count what they stranded", writes == filed && creations == len(ledger)-filed, writes, creations)
 	j.checkFollowers()

@@ -62,6 +62,7 @@ type tenant struct {
 	applied  map[string][]*version // by write
 	tokens   map[string]*version   // nil for an acknowledged write that is nowhere
 	ledger   []answer
+	requests []answer // the items whose outcome is unknown, which have no place in the tree
 }
 
 func (t *tenant) at(p place) *version {
@@ -97,7 +98,11 @@ func (j *judge) gather() {
 		}
 	}
 	for _, item := range j.final("east", "ledger") {
-		if t := j.tenants[item.Tenant]; t != nil && item.Kind != "creation" {
+		switch t := j.tenants[item.Tenant]; {
+		case t == nil || item.Kind == "creation":
+		case item.OutcomeUnknown:
+			t.requests = append(t.requests, item)
+		default:
 			t.ledger = append(t.ledger, item)
 		}
 	}

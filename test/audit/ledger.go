@@ -1,6 +1,10 @@
 package main
 
-import "slices"
+import (
+	"slices"
+	"strconv"
+	"strings"
+)
 
 // checkLedger demands one true item for each stranded write, resolved only as clients asked.
 func (j *judge) checkLedger(t *tenant) {
@@ -22,6 +26,35 @@ func (j *judge) checkLedger(t *tenant) {
 	for _, v := range t.branches {
 		j.demand("P1 a stranded write is in the ledger once", filed[v] == 1, v.place)
 	}
+	for _, item := range t.requests {
+		j.checkRequest(t, item)
+	}
+}
+
+// checkRequest judges an item whose outcome is unknown. It was in the log of a machine that its region went on without, so it
+// is a write as it was sent, which may have been applied, and a possible loss names its tenant. The load decides on no such item.
+func (j *judge) checkRequest(t *tenant, item answer) {
+	var ops []op
+	for _, o := range item.Ops {
+		ops = append(ops, op{o.Key, string(o.Value)})
+	}
+	id := item.IdempotencyKey
+	sent := slices.ContainsFunc(t.attempts[id], func(k *call) bool { return !k.refused() && slices.Equal(k.Write.Ops, ops) })
+	replayed := slices.ContainsFunc(t.ledger, func(other answer) bool { return other.IdempotencyKey == id && len(t.decisions(other, "replay")) > 0 })
+	listed := slices.ContainsFunc(j.final("east", "losses"), func(loss answer) bool {
+		return strings.Contains(string(loss.Tenants), strconv.Quote(item.Tenant))
+	})
+	fair := map[string]bool{
+		"open":       true,
+		"superseded": len(t.applied[id]) > 0,
+		"discarded":  t.discardAsked(id),
+	}[item.State]
+	j.demand("P1 an item of unknown outcome is a write that a listed loss may have taken", (sent || replayed) && listed && fair, item)
+}
+
+// discardAsked says that a discard of some stranded item of a write may have been carried out.
+func (t *tenant) discardAsked(id string) bool {
+	return slices.ContainsFunc(t.ledger, func(item answer) bool { return item.IdempotencyKey == id && len(t.decisions(item, "discard")) > 0 })
 }
 
 func (j *judge) checkResolution(t *tenant, item answer, v *version) {
@@ -32,11 +65,10 @@ func (j *judge) checkResolution(t *tenant, item answer, v *version) {
 		}
 	}
 	replays, discards := t.decisions(item, "replay"), t.decisions(item, "discard")
-	discardedAlike := func(other answer) bool { return other.IdempotencyKey == v.id && len(t.decisions(other, "discard")) > 0 }
 	fair := map[string]bool{
 		"open":       again == nil,
 		"replayed":   again != nil && len(replays) > 0,
-		"discarded":  slices.ContainsFunc(t.ledger, discardedAlike),
+		"discarded":  t.discardAsked(v.id),
 		"superseded": again != nil && len(t.attempts[v.id]) > 1 || len(t.applied[v.id]) > 2,
 	}[item.State]
 	j.demand("P1 a ledger item's state is true", fair, item.ID, item.State, v.place)

@@ -223,7 +223,7 @@ func (b *buyers) follow(region, log string) {
 // reconcile decides on one of the tenant's stranded writes, in both regions at once.
 func (b *buyers) reconcile(region string, t *belief) {
 	open := b.send(call{Region: region, Kind: "ledger"}, "GET", "/v1/stranded?kind=any&limit=5&state=open&tenant="+t.name, "").answer().Items
-	if len(open) == 0 {
+	if open = slices.DeleteFunc(open, func(item answer) bool { return item.OutcomeUnknown }); len(open) == 0 {
 		return
 	}
 	id := pick(open).ID

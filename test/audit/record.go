@@ -105,6 +105,8 @@ type answer struct {
 		Log         string
 		AfterOffset int `json:"after_offset"`
 	}
+	Tenants         doc
+	OutcomeUnknown  bool   `json:"outcome_unknown"`
 	IdempotencyKey  string `json:"idempotency_key"`
 	StrandedOpen    int    `json:"stranded_open"`
 	CreationsOpen   int    `json:"creations_open"`
