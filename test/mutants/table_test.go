@@ -695,7 +695,7 @@ var mutants = []mutant{
 	},
 	{
 		"create a tenant as if no takeover had left out terms",
-		[]edit{{"shard/takeover.go", "count += 1 + termsBetween(last, ownership.Term(t.Term))", "count += 1 + termsBetween(last, last)"}},
+		[]edit{{"shard/takeover.go", "termsBetween(last, ownership.Term(t.Term))\n\t\tforgotten += t.ForgottenEpochs", "termsBetween(last, last)"}},
 		catcher{"internal/core", "TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName"},
 	},
 	{
@@ -711,7 +711,7 @@ var mutants = []mutant{
 	{
 		"use an epoch bump that the other region has not agreed",
 		[]edit{{"region/lease/epoch_bump.go", " && k.remoteReservation.GetAgreed() >= k.proposedEpochBumps", ""}},
-		catcher{"internal/core", "TestNoEpochFallsThoughAnEpochBumpIsForgottenWithItsTakeover"},
+		catcher{"internal/core", "TestNoEpochFallsThoughAVouchCutsAnAgreementShort"},
 	},
 	{
 		"take over below an epoch bump that the other region may be using",
