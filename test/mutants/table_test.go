@@ -962,7 +962,7 @@ var mutants = []mutant{
 	{
 		"take no notice of unanswered probes",
 		[]edit{{"shard/mirror/reach.go", "count++", "count += 0"}},
-		catcher{"internal/core", "TestADirectorysLeaderWithABadLinkDoesNotCostItsRegionTheLease"},
+		catcher{"internal/core", "TestALeaderWithABadLinkHandsOverOnce"},
 	},
 	{
 		"return leadership as readily every time",
