@@ -48,8 +48,13 @@ var mutants = []mutant{
 		catcher{"internal/node/api", "TestAHandshakeIsMadeInAStrangersTurn"},
 	},
 	{
+		"hold its first silence against a stranger",
+		[]edit{{"../node/api/lobby.go", "if !c.heard.Load() {", "if !c.heard.Load() {\nc.stalls++"}},
+		catcher{"internal/node/api", "TestTheSilenceBeforeAStrangersFirstWordIsNoStall"},
+	},
+	{
 		"count the node's own delay against a stranger",
-		[]edit{{"../node/api/lobby.go", "if !c.stalling() {", "if false {"}, {"../node/api/lobby.go", " && c.heard.Load()", ""}},
+		[]edit{{"../node/api/lobby.go", "if !c.stalling() {", "if false {"}, {"../node/api/lobby.go", "if !c.heard.Load() {", "if false {"}},
 		catcher{"internal/node/api", "TestNoStrangerIsClosedForTimeThatTheNodeTook"},
 	},
 	{
