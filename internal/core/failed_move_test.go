@@ -125,6 +125,25 @@ func TestAMoveThatATakeoverCaughtInTransitSaysWhatBecameOfIt(t *testing.T) {
 	}
 }
 
+// The move is lost with its shard's disks, and the re-seed gives West the tenant. An operator then brings it home, which the earlier order must not undo.
+func TestAMoveThatWasLostIsNotCarriedOutAfterTheReseed(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover, func(c *core.Config) { c.Shards = 4 })
+	tenant, machines := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	o := c.cutAsTenantsAreGivenUp(east, tenant)
+	for _, n := range machines {
+		n.kill()
+	}
+	for _, n := range machines {
+		c.startNode(east, n, memfs.NewCrashable())
+	}
+	c.heal()
+	c.converge()
+	c.done(west, c.begin(west, failback(east)), 1)
+	equal(c, "the tenants that it counts", c.ended(east, o, "failed").Done, 0)
+	equal(c, "the owner", c.tenant(east, tenant).Owner, east)
+}
+
 // East changes a home in a cut, and is taken over. Its directory has not heard from the shard, and West makes the change again.
 func TestAStrandedChangeOfHomeIsCounted(t *testing.T) {
 	c := newCluster(t, manualFailover)

@@ -641,7 +641,7 @@ var mutants = []mutant{
 	{
 		"carry an order out again after a re-seed",
 		[]edit{{"shard/handover.go", "m.Term != 0 && m.Term != c.shardState.Term", "false"}},
-		catcher{"internal/core", "TestAReturningDiskDoesNotCarryOutAMoveThatHasFailed"},
+		catcher{"internal/core", "TestAMoveThatWasLostIsNotCarriedOutAfterTheReseed"},
 	},
 	{
 		"confirm a read by the region's lease alone",
