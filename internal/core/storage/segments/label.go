@@ -16,7 +16,7 @@ import (
 // Only the index says where a value lies and whose it is. Some values may be the only copy of a write, and must outlive the index.
 // Each of those that engine.Config.Labelled names follows a label, in its segment or inline in its page:
 //
-//	tag (4)  seal (8)  length of the value (4)  length of the key (1)  the key, without its space's bytes
+//	tag (4)  seal (8)  length of the value (4)  length of the key (a varint)  the key, without its space's bytes
 //
 // The seal is a hash of all that follows it, with the value. Both it and the tag come from a secret that never leaves this disk.
 // Otherwise a tenant could put a label in a document, and have a write filed in another tenant's name.
@@ -24,16 +24,19 @@ import (
 // A label does not say whether its value is still in force. It is live for as long as the value is.
 
 const (
-	tagBytes        = 4
-	sealedFrom      = tagBytes + 8
-	labelFixedBytes = sealedFrom + 4 + 1
-	spaceBytes      = 2
-	// mostLabelledKeyBytes lets a label's length fit in a byte.
-	mostLabelledKeyBytes = 128
+	tagBytes    = 4
+	sealedFrom  = tagBytes + 8
+	keyLengthAt = sealedFrom + 4
+	spaceBytes  = 2
 )
 
-func (s *Space) labels(key []byte) bool {
-	return s.store.labelled != nil && len(key) <= mostLabelledKeyBytes && s.store.labelled(key)
+func (s *Space) labels(key []byte) bool { return s.store.labelled != nil && s.store.labelled(key) }
+
+// labelledKey returns where the key begins in a label, and where the label ends. It takes any bytes, and then may return any end.
+func labelledKey(label []byte) (start, end int) {
+	length, size := binary.Uvarint(label[keyLengthAt:])
+	start = keyLengthAt + max(size, 1)
+	return start, start + int(min(length, uint64(len(label))))
 }
 
 func (s *Space) salt() uint64 { return xxh3.HashSeed(s.id.Span().Start, s.store.secret) }
@@ -42,7 +45,7 @@ func (s *Space) tag() []byte  { return binary.LittleEndian.AppendUint32(nil, uin
 // storeLabelled keeps a label and its value together.
 func (d *draft) storeLabelled(key, value []byte) payload {
 	b := binary.LittleEndian.AppendUint64(append(d.labelBuffer[:0], d.space.tag()...), 0)
-	b = append(binary.LittleEndian.AppendUint32(b, uint32(len(value))), byte(len(key)-spaceBytes))
+	b = binary.AppendUvarint(binary.LittleEndian.AppendUint32(b, uint32(len(value))), uint64(len(key)-spaceBytes))
 	b = append(b, key[spaceBytes:]...)
 	labelBytes := len(b)
 	b = append(b, value...)
@@ -52,7 +55,7 @@ func (d *draft) storeLabelled(key, value []byte) payload {
 	}
 	at, sum := d.write(d.values, b), engine.ChecksumOf(value)
 	at.offset, at.size, at.crc = at.offset+uint32(labelBytes), sum.Size, sum.CRC
-	return append(at.appendTo(d.payload[:0]), byte(labelBytes))
+	return appendNumbers(at.appendTo(d.payload[:0]), uint64(labelBytes))
 }
 
 // SearchLabels yields every whole value that has a label in any of the space's files, and does not read the index. A key may come
@@ -78,13 +81,13 @@ func (s *Space) SearchLabels(yield func(key, value []byte)) error {
 
 // openLabel returns nothing unless the data begins with a label and its value, both whole.
 func (s *Space) openLabel(data []byte) (key, value []byte) {
-	if len(data) < labelFixedBytes {
+	if len(data) <= keyLengthAt {
 		return nil, nil
 	}
-	start := labelFixedBytes + int(data[labelFixedBytes-1])
+	keyStart, start := labelledKey(data)
 	end := start + int(binary.LittleEndian.Uint32(data[sealedFrom:]))
 	if end > len(data) || xxh3.HashSeed(data[sealedFrom:end], s.salt()) != binary.LittleEndian.Uint64(data[tagBytes:]) {
 		return nil, nil
 	}
-	return slices.Concat(s.id.Span().Start[:spaceBytes], data[labelFixedBytes:start]), data[start:end:end]
+	return slices.Concat(s.id.Span().Start[:spaceBytes], data[keyStart:start]), data[start:end:end]
 }

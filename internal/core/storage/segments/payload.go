@@ -25,7 +25,8 @@ func (p payload) value() []byte {
 		return p[1:]
 	}
 	label := p[len(labelledInline):]
-	return label[labelFixedBytes+int(label[labelFixedBytes-1]):]
+	_, end := labelledKey(label)
+	return label[end:]
 }
 
 func (p payload) location() location {
@@ -38,7 +39,7 @@ func (p payload) labelBytes() uint32 {
 	if n.location(); len(n) == 0 {
 		return 0
 	}
-	return uint32(n[0])
+	return uint32(n.next())
 }
 
 // location is where a value or a block lies, and what its checksum is. Segments are numbered from one.
