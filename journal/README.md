@@ -278,6 +278,7 @@ what that cost and which test shows it.
 - [110. A move that a cut had caught was not finished if its shard changed leader](bugs/110-a-move-in-a-cut-needed-its-leaders.md)
 - [111. A shard that had missed a takeover showed stranded writes as confirmed](bugs/111-a-shard-that-had-missed-a-takeover-passed-for-confirmed.md)
 - [109. A slow start was held against a new connection](bugs/109-a-slow-start-was-held-against-a-new-connection.md)
+- [114. A write that was listed twice was made twice](bugs/114-a-write-that-was-listed-twice-was-made-twice.md)
 
 ## Old words and new
 

@@ -9,7 +9,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func (c *cluster) wantHome(tenant string, want pb.Region) {
@@ -156,9 +155,8 @@ func TestALostCreationIsReplayedWithItsLatestHome(t *testing.T) {
 	c.wantHome("shop", west)
 }
 
-// The first disk to return stopped between the creation and the quota, so the creation is filed without it.
+// The first disk to return stopped between the creation and the quota.
 func TestTheQuotaOfALostCreationIsSetThoughAnOlderDiskReturnedFirst(t *testing.T) {
-	knownissue.Expect(t, 13, "the quota in east")
 	c := stocked(t)
 	var older *memfs.FS
 	disks := c.loseInACut(func() {

@@ -177,7 +177,7 @@ func (c *cluster) keptFromBob(bob func(*pb.Request) *pb.Request) (item *pb.Stran
 	return item
 }
 
-// A disk returns with Alice's write after Bob has been given the name. Her creation is not filed with it.
+// A disk returns with Alice's write after Bob has been given the name. The disk has no entry of her creation to file with it.
 func TestARescuedWriteIsKeptFromAnotherTenantOfItsName(t *testing.T) {
 	t.Run("a takeover had filed its creation", func(t *testing.T) {
 		c := stocked(t)
@@ -211,6 +211,9 @@ func TestARescuedWriteIsKeptFromAnotherTenantOfItsName(t *testing.T) {
 		c.create("shop", east)
 		bob := c.tokenOf(west, "bob", "shop")
 		c.handOver(0, disks[0])
+		item := c.keptFromBob(bob)
+		c.expect(pb.Code_CODE_PRECONDITION_FAILED, west, force(item.Id))
+		c.must(west, resolve(c.itemsOfShop()[0].Id, true))
 		equal(c, "the conflict", c.keptFromBob(bob).Conflict, pb.StrandedConflict_STRANDED_CONFLICT_TENANT)
 	})
 }

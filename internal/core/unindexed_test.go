@@ -10,7 +10,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/storage/durable"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 const keptFilesAlarm = " has kept the files of a replica with a damaged index"
@@ -114,7 +113,6 @@ func TestTheOutboxOfAReturningDiskWithNoIndexReachesTheLedger(t *testing.T) {
 
 // Both regions had the write, and trimmed its entry. They return on older disks, and then one newer disk does, with no index.
 func TestATrimmedWriteThatBothRegionsHaveLostIsFiledFromADiskWithNoIndex(t *testing.T) {
-	knownissue.Expect(t, 13, "neither in force .* nor in the ledger")
 	c := stocked(t)
 	oldEast, oldWest := c.disks(east), c.disks(west)
 	c.must(east, put("acme", "x", scrambled("x"), ""))
@@ -152,9 +150,7 @@ func TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry(t *testing.T) {
 	}
 }
 
-// A label cannot say that its entry is in force, and nothing lets an operator decide on a setting.
 func TestAnUnsentQuotaThatNoIndexLocatesIsSetAgain(t *testing.T) {
-	knownissue.Expect(t, 60, "the quota in east")
 	c := stocked(t)
 	c.cut()
 	c.must(east, setQuota("acme", new(uint64(1<<30))))

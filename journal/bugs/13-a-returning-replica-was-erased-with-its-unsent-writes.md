@@ -1,7 +1,5 @@
 # 13. A returning replica was erased with its unsent writes
 
-Still open in two forms: see the end. In one a write's entry is gone and the index is destroyed too, and the other concerns the settings of a tenant whose creation was lost.
-
 **How it showed.** East took writes in a cut, started once with its volumes not mounted, and was re-seeded. Its real disks were then put back, and each was erased.
 One run lost 17,847 acknowledged writes that were on an undamaged disk. Founders that returned first on empty disks did the same, and so did a mistaken `vouch disks`.
 
@@ -29,7 +27,7 @@ and stays until the leader's lineage has grown (`replica/rival.go`). That costs 
 
 **Quotas, homes and discards** are made again by the tenant's owner, as after a takeover ([bug 23](23-a-takeover-undid-decisions.md)). To do so blindly could overwrite a later quota, and the logs that would show that may be trimmed.
 So each tenant's quota and home now name the entry that set them, and a replica's decision replaces only one that its own logs had (`shard/lost_decisions.go`). To compare values would not do: after an operator has removed a restored quota, the next disk would set it again.
-A move is made again only as a change of home, so no tenant changes hands on an old disk's word. A creation that is filed carries its tenant's quota and home.
+A move is made again only as a change of home, so no tenant changes hands on an old disk's word.
 
 **Holes in that,** each with a test in `internal/core/older_decisions_test.go`:
 
@@ -37,24 +35,34 @@ A move is made again only as a change of home, so no tenant changes hands on an 
 - A discard that an election had overruled was made, so a stranded write could no longer be replayed. The replica knew a write's Raft entry by a hash of its request, which a discard or a move does not have. It now notes which Raft entry makes each entry of the outbox.
 - A lost move undid a later one that had left the home as it was. Every move now names itself in its tenants' settings, so one that finds them in place writes an entry too. A failback decides no home, and does not.
 - Once a quota had been made again, no later one that was lost could replace it, since no log had its name. A decision now also names the entry that made it again, and has its term. Of two that were lost, that of the later term stands.
+- A stranded quota of a tenant that was undone was set for somebody else's tenant of that name, since the replica went by the row that it had by then. A decision now says which tenant it was for, and what it chose (`lost_creations_test.go`).
 
 A quota, a discard or a move within its owner whose answer was `unknown` can still be made late, if a restart that lists a loss followed it at once. Nobody can tell that it was not acknowledged ([bug 21](21-the-ledger-was-given-writes-in-force.md)), and `unknown` allows it.
 
 **A delete that has left every log** shows only as a missing record. A replica whose logs lack entries that it owes sets aside a list of its records. The leader files a delete for each record of its own that is not in the list,
 if the replica's logs had the write that put it (`shard/lost_deletes.go`). That takes eight bytes for each record, and the leader reads the shard once, and once more for each thousand deletes.
 
+That had three holes. A replica that had lost its state made no list. It now makes one for each tenant whose records are as many as its row says, and the row and the ledger's keys tell which writes it had in force.
+A delete that had been discarded was filed again by the next disk, and so was one whose item had been [emptied](88-deleted-documents-stayed-in-the-ledger.md). The ledger now keeps a hash of the record's name for each delete that it files.
+The tests are `TestADiskThatHasLostItsStateFilesItsTrimmedDeletes`, `TestAClosedWriteIsNotFiledAgainByADiskThatHasTrimmedIt` and `TestADeleteWhoseItemWasEmptiedIsNotFiledAgain`.
+
 **A lost index.** The store now finds its index again if both manifests are lost ([bug 60](60-damage-to-one-thing-stopped-a-shard.md)). The search for writes used to stop at the first destroyed page. It now goes on beyond it, so a write is found if either its entry or its record is.
 
-The tests of these three are in `internal/core/lost_decisions_test.go` and `returning_test.go`. An entry of a quota or a move is some 50 bytes longer for each tenant, and the store has a new table.
+The tests of these three are in `internal/core/lost_decisions_test.go` and `returning_test.go`. An entry of a quota or a move is some 80 bytes longer for each tenant, and the store has a new table.
 A decision from before that table has no name, and is not made again.
 
 **Entries that no index locates.** A write was not filed if the pages that located its entry and its record were both destroyed. To search the bare segments for bytes that parse as an entry would have let a tenant put such bytes in a document,
 and have a write filed in another's name. Runs of the logs now have [sealed labels](60-damage-to-one-thing-stopped-a-shard.md), by which the replica finds them (`shard/unindexed.go`). Their items have `may_be_in_force`, since a file may still have a run of an abandoned branch.
 The test is `TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger`.
 
-**What is left.** Records and items of the ledger have no labels. So a write is not filed if the index that locates those is destroyed in both copies, and its entry is gone too: destroyed, or trimmed because the other region had it, before both regions lost it.
-Nor is a quota or a move made again if the page with its tenant is destroyed. The files are kept, with an alarm, and a loss window covers the write, but no command reads them.
-The marked test is `TestATrimmedWriteThatBothRegionsHaveLostIsFiledFromADiskWithNoIndex`. Labels on records would mend that, for some 45 bytes each, and a further read of each that is now kept in its page. We have not built that.
+At first only the logs had labels, so a write was still lost if its entry had been trimmed or destroyed too. Records, items of the ledger, tenants' rows and settings now have them as well. The replica sets aside each version that it finds
+of a key which the index hides, if its offset is owed, and leaves out an item of which any version is closed for good. The tests are those of `internal/core/hidden_values_test.go`, and `TestATrimmedWriteThatBothRegionsHaveLostIsFiledFromADiskWithNoIndex`.
+A label takes 19 bytes and its key, on the disk and, for a value of up to 64 bytes, in the cache of the index too. A replica with a damaged index reads all its files up to four times. Values from before have no labels until they are written or moved.
 
-A lost creation is filed once, with the quota and the home that the first disk to return knew. A later disk's are only logged, as they are if the creation has left every log, and the runbook says to set them by hand.
-To keep them would take an entry that amends an item of the ledger. To hold the disk's file until the creation is decided would hold up its writes too. The marked test is `TestTheQuotaOfALostCreationIsSetThoughAnOlderDiskReturnedFirst`.
+**A lost creation** was filed with the quota and the home that the first disk to return knew, and not at all if it had left every log. Such a replica now sets aside all its tenants, and the leader files the creation of each that it has neither
+in force nor in the ledger (`shard/lost_creations.go`). The settings no longer travel in the item. Both regions keep the latest of them in a table, by the tenant's [identity](64-a-name-mixed-two-tenants.md), and whoever creates that tenant again,
+by a replay or a retry, makes them. To amend the item would have missed the retry. Such a tenant is owned by the region that creates it until a failback, since only its owner can change a setting. The tests are in `internal/core/lost_creations_test.go`.
+
+**What no design can bring back.** A write is gone if no byte of it is left: a put that was overwritten and whose entry has left the files, or a delete whose entry has, on a disk that has lost the page where its record is missing.
+Nor can a list of records show a delete if the disk has lost its state, and both regions have lost every incarnation that its log's summary names. Nothing then tells a record that it deleted from one that it never had.
+A loss window covers all three, and a disk with a damaged index keeps its files, with an alarm.

@@ -16,6 +16,9 @@ We did not make them items of the ledger. They touch no record, so there is noth
 **A hole in the first fix.** It answered a discard at once while the other region was deposed. But a deposed region can take over in its turn, and then replayed the write without force. Now every discard waits.
 Two older tests had demanded that answer. They now demand `unavailable`, that the discard is in force once the region is back, and that its repeat is acknowledged.
 
+**Another.** If the tenant's creation was stranded too, its quota was dropped, and the replay of the creation brought the tenant back without one. The survivor now keeps such a setting
+[until that tenant is created again](13-a-returning-replica-was-erased-with-its-unsent-writes.md), by a `rescue` entry (`TestAQuotaThatWasStrandedWithItsTenantsCreationIsSetWhenThatIsReplayed`).
+
 A quota or a home that was set in a cut is out of force from the takeover until the deposed region is back, as a stranded write is. A takeover names at most 20 such tenants of a shard, but counts and restores them all.
 
 **The tests.** Those of `decisions_test.go`, in `internal/core` and in `internal/core/shard`.

@@ -48,11 +48,12 @@ just as [a returning disk does](13-a-returning-replica-was-erased-with-its-unsen
 A loss window is listed. If an entry's bytes are destroyed on every replica, to wait would not bring them back.
 
 We did not put what is found into the reassembled state. A label cannot say that its run is in force, and a run of an abandoned branch would take another write's token. So the writes are filed as `outcome_unknown`, with `may_be_in_force`.
-One whose records could still be read is listed twice: `incomplete` under its token, and whole.
+One whose records could still be read is listed twice: `incomplete` under its token, and whole. It is [made once](114-a-write-that-was-listed-twice-was-made-twice.md).
 
 At first the search ignored the dictionaries that entries carry. If one had not crossed the link, every unsent write that was compressed with it was found and then dropped, with only a line in the log.
 The search now gathers those first, and also sets aside the commands of the Raft log that need them (`TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry`). If the carrying entry is itself destroyed, those writes stay in the kept files.
-A change of quota that is found in this way is not made again, since it may be of an abandoned branch, and the ledger has no item for a setting. `TestAnUnsentQuotaThatNoIndexLocatesIsSetAgain` is expected to fail.
+At first a change of quota that was found in this way was not made again, since it might be of an abandoned branch. But it names its own entry and its term, and a branch is left only for a later term, so it is now judged like any other
+that a disk brings (`TestAnUnsentQuotaThatNoIndexLocatesIsSetAgain`). The replica's summary names only its latest incarnations, and takes the earlier ones from its leader's log, or the quota could not replace an old one.
 
 A label takes 27 bytes for each run. Each replica with a damaged index reads all its files and needs room to copy them, even if the others turn out to have had all that it hid.
 Runs from before labels are found only through the index, so their files are kept and their writes are not filed.

@@ -13,17 +13,18 @@ So only a retry under the same key, or a replay, makes the same tenant again.
 
 **An attempt that fell short.** At first the home alone told two tenants apart, so that a creation could be retried without a key. Two clients who chose the same home were then still one tenant.
 
-**Three holes in the fix.**
+**Four holes in the fix.**
 
 | What went wrong | Now |
 |---|---|
 | A disk returned with Alice's write, and not with her creation, which a takeover had filed already or the log had trimmed. Bob's token listed that write, and could force it | A returning replica says which tenant each write was made in |
 | A rotation tied Alice's new secret to the tenant that had the name by then, which was Bob's | It is refused |
 | Alice's creation was rescued, and Bob's write was stranded in that term. It was taken for hers: he could not see it, and once her creation was discarded nobody could replay it | A rescued creation's term says nothing of a stranded write |
+| Alice's write was rescued as a command of a Raft log, and her creation was destroyed. Bob's token listed the write, and could force it | The leader names the tenant in each commit that it proposes, which takes 14 bytes of the Raft log. A rescued write that names none, such as one from a batch of the other region's log, is shown to no tenant's own token |
 
 **What no fix can reach.** A request for a new credential names only the tenant. If Alice's is made after Bob has the name, it is the same request as Bob's, and gets a secret for his tenant. The same holds for all that an `application` token asks.
 
-**The tests.** Those of `internal/core/scope_test.go`.
+**The tests.** Those of `internal/core/scope_test.go`, and `TestACommandThatIsRescuedFromTheRaftLogIsKeptFromAnotherTenantOfItsName`.
 
 **What it cost.** A client that repeats an undone creation without its key gets another tenant: it needs a new secret, and its stranded writes wait for an operator to force the creation.
 A tenant's secret can be made or rotated only once the region has the tenant, and while its shard can be read; revoking needs only the directory. A tenant's row, and each request of a tenant's token between nodes, is about ten bytes longer.

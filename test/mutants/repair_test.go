@@ -433,6 +433,21 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAReturningDiskDoesNotCarryOutAMoveThatHasFailed"},
 	},
 	{
+		"repair: keep the lost quota of the first disk to return",
+		[]edit{{"shard/lost_decisions.go", "cmp.Compare(a.Incarnation, b.Incarnation)) > 0", "cmp.Compare(a.Incarnation, b.Incarnation)) > 1"}},
+		catcher{"internal/core", "TestTheLaterOfTwoQuotasAwaitsALostCreationWhicheverDiskReturnsFirst"},
+	},
+	{
+		"repair: label no record",
+		[]edit{{"shard/unindexed.go", "tableWestLog, tableRecords, ", "tableWestLog, "}},
+		catcher{"internal/core", "TestADiskWithNoIndexAndNoEntriesFilesItsLostRecordsAndNoOthers"},
+	},
+	{
+		"repair: make a whole write again after its incomplete item",
+		[]edit{{"shard/pieces.go", "return put.Key == op.Key", "return false"}},
+		catcher{"internal/core", "TestAWriteThatIsFoundByItsLabelAndMadeUpFromItsRecordIsMadeOnce"},
+	},
+	{
 		"repair: take a record that a returning replica never had for deleted",
 		[]edit{{"shard/lost_deletes.go", "!log.Has(put.Incarnation, put.Offset) || ", ""}},
 		catcher{"internal/core", "TestLostDeletesAreFiledOnceAndNoOthers"},

@@ -61,5 +61,9 @@ func (s *Shard) ProposeCommit(p *CompressedCommit, done func(Result)) {
 		done(refused(refusal))
 		return
 	}
-	s.propose(&shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}, p.encoded, done)
+	command := &shardpb.Command{Lost: lost, MayRecount: s.mayRecount(p.request.Tenant, lost), Scope: p.Scope}
+	if _, t := s.tenants.Load().cached(p.request.Tenant); p.Scope == nil && t != nil && t.exists() {
+		command.ProposedFor = &pb.TenantScope{FirstHome: t.firstHome, Creation: t.creation}
+	}
+	s.propose(command, p.encoded, done)
 }

@@ -110,20 +110,23 @@ func (rs *resolver) replayCreation(c *change, name []byte, item *shardpb.Item, a
 	used := item.Write.Epoch + c.epochsOfTakeovers()
 	epoch := ownership.NextEpoch(used, c.here)
 	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch, Creation: identityOf(item.Write).creation}, done)
-	// A returning replica may have known its quota, and a later home.
+	// An item of an earlier release may carry its tenant's quota, and a later home.
 	if maxBytes := item.Write.MaxBytes; maxBytes != nil {
 		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: tenant, MaxBytes: maxBytes})
 	}
-	if home, t := lastOf(item.Write.Handovers, 1)[0].Home, c.current(tenant); home != t.home {
+	if home, t := lastOf(item.Write.Handovers, 1)[0].Home, c.current(tenant); home != homeOf(item) {
 		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: []*shardpb.Handover{t.handOver(tenant, home, t.owner, t.epoch)}})
 	}
 }
 
-// appendCreation creates a tenant, and closes the stranded creations that this repeats.
+// appendCreation creates a tenant, closes the stranded creations that this repeats, and makes the settings that were lost with those.
 func (w *handoverWriter) appendCreation(c *change, h *shardpb.Handover, resolutions ...*shardpb.Resolution) {
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, EpochBumps: c.shardState.Outbox.EpochBumps, Handovers: []*shardpb.Handover{h}, Resolutions: resolutions}
 	w.ledger.supersedeRepeats(c, e)
 	w.outbox.append(c, e)
+	for _, setting := range c.deferredFor(h) {
+		w.setAgain(c, setting)
+	}
 }
 
 func resolves(resolutions []*shardpb.Resolution, item []byte) bool {

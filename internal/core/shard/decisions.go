@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 )
@@ -83,7 +84,7 @@ func (l *ledger) countSettings(c *change, e *shardpb.Entry, sign int64) {
 
 // restoreSettings makes a stranded change of a quota or of homes again. The entry has its term.
 func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
-	if stranded.Kind == shardpb.Kind_KIND_QUOTA {
+	if rs.deferSettings(c, stranded); stranded.Kind == shardpb.Kind_KIND_QUOTA {
 		if c.mayRestore(stranded.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetQuotas) {
 			was := c.current(stranded.Tenant).quota.maxBytes()
 			rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: stranded.Tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true, Settings: stranded.Settings})
@@ -97,6 +98,20 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 		}
 	}
 	if len(e.Handovers) > 0 {
+		rs.outbox.append(c, e)
+	}
+}
+
+// deferSettings keeps those of a stranded entry whose tenants were undone too, until they are created again (lost_decisions.go).
+func (rs *resolver) deferSettings(c *change, stranded *shardpb.Entry) {
+	e, tenants := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE}, slices.Sorted(slices.Values(settingsOf(stranded)))
+	for _, s := range stranded.Settings {
+		d := s.Decision
+		if _, listed := slices.BinarySearch(tenants, s.Tenant); listed && d.FirstHome.Valid() && c.current(s.Tenant).identity() != (identity{d.FirstHome, d.Creation}) {
+			e.Deferred = append(e.Deferred, settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: ownership.NewShardState(c.here)}, s))
+		}
+	}
+	if len(e.Deferred) > 0 {
 		rs.outbox.append(c, e)
 	}
 }

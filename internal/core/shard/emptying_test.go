@@ -74,3 +74,23 @@ func TestClosedItemsGiveUpTheirDocumentsOnceNothingCanNeedThem(t *testing.T) {
 		})
 	}
 }
+
+// The list is that of a disk of East which has trimmed the delete, and returns after the item has given up its operations.
+func TestADeleteWhoseItemWasEmptiedIsNotFiledAgain(t *testing.T) {
+	east, west := peerShards(t)
+	east.put("a", "1")
+	east.deliver(west, east.ShardState().Outbox.End)
+	east.put("a", "")
+	list := &shardpb.Item{Keys: &shardpb.KeyList{}, Known: east.ShardState().CloneVT()}
+	west.takeOver()
+	east.rejoin(west)
+	west.discard(west.ledger()[0])
+	west.deliver(east, west.ShardState().Outbox.End)
+	west.waitAndEmpty(25, east.ShardState().Inbox.End)
+	west.waitAndEmpty(25, east.ShardState().Inbox.End)
+	var deletes []*shardpb.Item
+	read := west.look(func(r *reading) { deletes, _ = r.lostDeletes([]*shardpb.Item{list}) })
+	if !read || !west.ledger()[0].Emptied || len(deletes) > 0 {
+		t.Fatalf("the ledger is %v, and would get %v", west.ledger(), deletes)
+	}
+}

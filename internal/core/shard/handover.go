@@ -32,7 +32,8 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 			return refused(e)
 		}
 		owner := r.Home
-		if r.OtherDeposed || c.shardState.ForkOpen() {
+		// Only its owner can make the settings that await it, and a takeover could come before the other region has.
+		if r.OtherDeposed || c.shardState.ForkOpen() || len(c.deferredFor(&shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Creation: r.Creation})) > 0 {
 			owner = c.here
 		}
 		// A takeover may have undone an earlier tenant of this name. Start above the epoch it began with.

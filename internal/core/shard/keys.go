@@ -33,10 +33,12 @@ const (
 	tableCreators           table = 'c' // credential: the HandoverBytes of the tenants that it has created in this region
 	tableDictionaries       table = 'd' // ID: dictionary
 	tableUndoneEpochs       table = 'e' // tenant: the highest of its epochs that was undone here, and the highest base
+	tableFiledDeletes       table = 'f' // hash of tenant and key, itemName: nothing; that item deletes that record
 	tableHistory            table = 'h' // tenant: its latest epochs
 	tableIdempotencyRecords table = 'k' // generation, hash of tenant and idempotency key: idempotency record
 	tableEastLog            table = 'l' // offset: a run of Entry
 	tableWestLog            table = 'm' // likewise
+	tableDeferred           table = 'q' // tenant, 0, Kind, identity: an Item with a setting that awaits the tenant's creation
 	tableRecords            table = 'r' // tenant, 0, key: record
 	tableSettings           table = 's' // tenant, 0, Kind: the Decision that is in force
 	tableTenants            table = 't' // tenant: row

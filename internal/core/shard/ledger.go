@@ -153,6 +153,7 @@ func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
 	if !isCreation(item) {
 		l.addNamesake(c, hashKey(e.Tenant, replayKey(item)), name)
 		l.keepEarlierRetry(c, item)
+		c.noteFiledDeletes(name, e)
 	}
 	return item
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -23,6 +24,8 @@ import (
 // own logs had, or that was lost in an earlier term. The replica keeps its file until its leader sees that nothing is left to do, since the owner may change meanwhile.
 //
 // A move is made again only as a change of home. The tenant stays with its owner until a failback.
+//
+// If the tenant's creation was lost too, both regions keep its latest settings, and whoever creates that tenant again makes them.
 
 func (k keys) setting(s *shardpb.Setting) []byte {
 	return append(k.named(tableSettings, s.Tenant), 0, byte(s.Kind))
@@ -60,13 +63,14 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 		return
 	}
 	var tenants []string
-	original := map[string]*shardpb.Decision{}
+	original, homes := map[string]*shardpb.Decision{}, map[string]pb.Region{}
 	for _, s := range e.Settings {
 		if original[s.Tenant] = s.Decision; !e.Restored {
 			tenants = append(tenants, s.Tenant)
 		}
 	}
 	for _, h := range e.Handovers {
+		homes[h.Tenant] = h.Home
 		if _, listed := original[h.Tenant]; e.Restored || !listed && h.Home != h.WasHome {
 			tenants = append(tenants, h.Tenant)
 		}
@@ -80,72 +84,75 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 		if s.Was = c.decisionOn(s); s.Decision != nil {
 			s.Decision.Again = this
 		} else {
+			t := c.current(tenant)
 			s.Decision, this.Serial = this, s.Was.GetSerial()+1
+			this.FirstHome, this.Creation, this.MaxBytes, this.Home = t.firstHome, t.creation, e.MaxBytes, cmp.Or(homes[tenant], t.home)
 		}
 		e.Settings = append(e.Settings, s)
 	}
 }
 
-// oldRow reads through a source of its own, so that a damaged row costs no write.
-func (a *audit) oldRow(tenant string) *row {
-	s := a.source
-	t := parseRow(s.get(s.named(tableTenants, tenant)))
-	a.survives(s.err)
-	return t
-}
-
 // setAsideSettings is for an entry that the group lacks.
 func (a *audit) setAsideSettings(e *shardpb.Entry) {
-	changed := map[string]*shardpb.Handover{}
-	for _, h := range e.Handovers {
-		changed[h.Tenant] = h
-	}
 	for _, s := range e.Settings {
-		t := a.oldRow(s.Tenant)
-		t.quota, t.home = quotaOf(e.MaxBytes), cmp.Or(changed[s.Tenant].GetHome(), s.Decision.Origin) // or else it found the tenant there
-		a.setAsideSetting(s, t, e.UnixMs)
+		a.setAsideSetting(s, e.UnixMs)
 	}
 }
 
-// auditSettings is for keys whose logs have trimmed or lost entries that the group lacks.
-func (a *audit) auditSettings() {
-	a.scanPastDamage(tableSettings, func(key, value []byte) {
-		name := a.rest(key)
-		s := &shardpb.Setting{Tenant: string(name[:len(name)-2]), Kind: shardpb.Kind(name[len(name)-1]), Decision: &shardpb.Decision{}}
-		a.check(s.Decision.UnmarshalVT(value))
-		if d := s.Decision; a.err == nil && a.owes(ownership.Position{Origin: d.Origin, Incarnation: d.Incarnation, Offset: d.Offset}) {
-			a.setAsideSetting(s, a.oldRow(s.Tenant), 0)
-		}
-	})
+// auditSetting is for keys whose logs have trimmed or lost entries that the group lacks.
+func (a *audit) auditSetting(key, value []byte) {
+	name := a.rest(key)
+	s := &shardpb.Setting{Tenant: string(name[:len(name)-2]), Kind: shardpb.Kind(name[len(name)-1]), Decision: &shardpb.Decision{}}
+	a.check(s.Decision.UnmarshalVT(value))
+	if d := s.Decision; a.err == nil && a.owes(ownership.Position{Origin: d.Origin, Incarnation: d.Incarnation, Offset: d.Offset}) {
+		a.setAsideSetting(s, 0)
+	}
 }
 
-func (a *audit) setAsideSetting(s *shardpb.Setting, t *row, unixMs int64) {
-	if !t.exists() || s.Kind == shardpb.Kind_KIND_MOVE && t.home != s.Decision.Origin && !a.arrived(s.Decision) {
+func (a *audit) auditDeferred(_, value []byte) {
+	item := &shardpb.Item{}
+	if a.check(item.UnmarshalVT(value)); !covers(a.group, a.own) {
+		a.setAside(item)
+	}
+}
+
+func (a *audit) setAsideSetting(s *shardpb.Setting, unixMs int64) {
+	d := s.Decision
+	if !d.FirstHome.Valid() && !a.completeFromRow(s) || s.Kind == shardpb.Kind_KIND_MOVE && d.Home != d.Origin && !a.arrived(d) {
 		return
 	}
-	item := a.withLogs(&shardpb.Entry{Kind: s.Kind, UnixMs: unixMs, Tenant: s.Tenant, Settings: []*shardpb.Setting{s}})
-	if item.FirstEpoch, item.FirstHome, item.Creation = t.firstEpoch, t.firstHome, t.creation; s.Kind == shardpb.Kind_KIND_QUOTA {
-		item.Write.MaxBytes = t.quota.maxBytes()
-	} else {
-		item.Write.Handovers = []*shardpb.Handover{{Tenant: s.Tenant, Home: t.home}}
+	item := settingItem(a.withLogs(&shardpb.Entry{UnixMs: unixMs}), s)
+	if log := item.Known.Log(d.Origin); a.endUnknown && d.Again == nil && d.Offset > log.End { // It was found without the index.
+		log.Spans, log.End = append(log.Spans, &ownership.Span{First: log.End + 1, Incarnation: d.Incarnation}), d.Offset
 	}
 	a.setAside(item)
+}
+
+// settingItem fills in an item that has an empty entry.
+func settingItem(item *shardpb.Item, s *shardpb.Setting) *shardpb.Item {
+	d, e := s.Decision, item.Write
+	e.Kind, e.Tenant, e.Settings = s.Kind, s.Tenant, []*shardpb.Setting{s}
+	if item.FirstHome, item.Creation = d.FirstHome, d.Creation; s.Kind == shardpb.Kind_KIND_QUOTA {
+		e.MaxBytes = d.MaxBytes
+	} else {
+		e.Handovers = []*shardpb.Handover{{Tenant: s.Tenant, Home: d.Home}}
+	}
+	return item
+}
+
+// completeFromRow is for a decision of an earlier release, which does not say what it chose. The row does, if the decision is in force.
+// It reads through a source of its own, so that a damaged row costs no write.
+func (a *audit) completeFromRow(setting *shardpb.Setting) bool {
+	s, d := a.source, setting.Decision
+	t, now := parseRow(s.get(s.named(tableTenants, setting.Tenant))), s.decisionOn(setting)
+	d.FirstHome, d.Creation, d.MaxBytes, d.Home = t.firstHome, t.creation, t.quota.maxBytes(), t.home
+	return a.survives(s.err) && t.exists() && now.GetIncarnation() == d.Incarnation && now.GetOffset() == d.Offset
 }
 
 // arrived reports whether the other region took a move that handed a tenant over. If not, the move was never done, and may have been said to have failed.
 func (a *audit) arrived(d *shardpb.Decision) bool {
 	log := a.own.Log(d.Origin)
 	return d.Again != nil || log.StrandingOf(d.Incarnation, d.Offset) == nil && (d.Origin != a.own.Region || d.Offset <= a.own.UndoFloor)
-}
-
-// settledHome leaves out a move that did not arrive.
-func (a *audit) settledHome(tenant string, t *row) pb.Region {
-	s := a.source
-	d := s.decisionOn(&shardpb.Setting{Tenant: tenant, Kind: shardpb.Kind_KIND_MOVE})
-	if a.survives(s.err) && d != nil && !a.arrived(d) {
-		return d.Origin
-	}
-	return t.home
 }
 
 func (a *audit) setAsideDiscard(item *shardpb.Item) {
@@ -155,9 +162,7 @@ func (a *audit) setAsideDiscard(item *shardpb.Item) {
 	}
 }
 
-func isForTenant(decision *shardpb.Item, t *row) bool {
-	return t.firstEpoch == decision.FirstEpoch && t.identity() == identity{decision.FirstHome, decision.Creation}
-}
+func isForTenant(decision *shardpb.Item, t *row) bool { return t.identity() == writtenTo(decision) }
 
 // isStillToMake reports whether a replica's decision is not in force, and nothing has replaced it.
 func (s *source) isStillToMake(decision *shardpb.Item, t *row) bool {
@@ -177,46 +182,85 @@ func (s *source) isStillToMake(decision *shardpb.Item, t *row) bool {
 	return now.Serial < lost.Serial && (had(now) || had(now.Again))
 }
 
-// lostDecisions returns those among some items that are still to be made.
-func (r *reading) lostDecisions(items []*shardpb.Item) []*shardpb.Item {
-	return slices.DeleteFunc(slices.Clone(items), func(item *shardpb.Item) bool {
-		if item.Keys != nil {
-			return true
+// lostDecisions returns those among some items that are still to be made, and those that are still to be kept for a tenant's creation.
+func (r *reading) lostDecisions(items []*shardpb.Item) (due, deferred []*shardpb.Item) {
+	for _, item := range items {
+		if item.Keys != nil || isCreation(item) {
+			continue
 		}
 		w, t := item.Write, r.storedRow(item.Write.Tenant)
-		if len(w.Settings) > 0 {
-			if d := w.Settings[0].Decision; accountsFor(r.view.Log(d.Origin), d.Incarnation, d.Offset) {
-				return true
+		isSetting := len(w.Settings) > 0
+		switch {
+		case isSetting && accountsFor(r.view.Log(decisionOf(item).Origin), decisionOf(item).Incarnation, decisionOf(item).Offset):
+		case isSetting && !isForTenant(item, t):
+			if r.outranksDeferred(item) {
+				deferred = append(deferred, item)
 			}
-			if r.err == nil && !isForTenant(item, t) {
-				r.shard.m.Log().Warn("a returning replica had changed a setting of a tenant whose creation is not in force; see docs/runbooks/damaged-data.md",
-					"tenant", w.Tenant, "setting", kindName(w.Kind))
-			}
+		case r.isStillToMake(item, t):
+			due = append(due, item)
 		}
-		return !r.isStillToMake(item, t)
-	})
+	}
+	return due, deferred
+}
+
+func decisionOf(setting *shardpb.Item) *shardpb.Decision { return setting.Write.Settings[0].Decision }
+
+func (k keys) deferred(tenant string, of identity, kind shardpb.Kind) []byte {
+	return binary.BigEndian.AppendUint64(append(k.named(tableDeferred, tenant), 0, byte(kind), byte(of.firstHome)), of.creation)
+}
+
+// outranksDeferred orders any two decisions, so the regions keep the same one in whichever order they come.
+func (s *source) outranksDeferred(setting *shardpb.Item) bool {
+	kept := &shardpb.Item{}
+	if !s.load(s.deferred(setting.Write.Tenant, writtenTo(setting), setting.Write.Kind), kept) || s.err != nil {
+		return true
+	}
+	a, b := decisionOf(setting), decisionOf(kept)
+	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Incarnation, b.Incarnation)) > 0
+}
+
+// keepDeferred is never undone. Nothing deletes what it keeps, since a takeover may undo the creation once more.
+func (c *change) keepDeferred(settings []*shardpb.Item) {
+	for _, setting := range settings {
+		if c.outranksDeferred(setting) {
+			c.set(c.deferred(setting.Write.Tenant, writtenTo(setting), setting.Write.Kind), codec.Encode(setting))
+		}
+	}
+}
+
+// deferredFor returns the settings that await a creation.
+func (s *source) deferredFor(creation *shardpb.Handover) (settings []*shardpb.Item) {
+	for _, kind := range []shardpb.Kind{shardpb.Kind_KIND_QUOTA, shardpb.Kind_KIND_MOVE} {
+		if setting := (&shardpb.Item{}); s.load(s.deferred(creation.Tenant, identity{creation.Home, creation.Creation}, kind), setting) && s.err == nil {
+			settings = append(settings, setting)
+		}
+	}
+	return settings
 }
 
 // decideAgain judges the decision once more, since the leader that passed it on may be of the other region.
 func (rs *resolver) decideAgain(c *change, decision *shardpb.Item) {
 	w := decision.Write
-	t := c.current(w.Tenant)
-	if c.authority(w.Tenant).owner != c.here || !c.isStillToMake(decision, t) {
+	if w.Kind != shardpb.Kind_KIND_RESOLUTION {
+		rs.handovers.setAgain(c, decision)
 		return
 	}
-	e := &shardpb.Entry{Kind: w.Kind, Restored: true, Settings: w.Settings}
-	switch w.Kind {
-	case shardpb.Kind_KIND_RESOLUTION:
-		item := &shardpb.Item{}
-		c.load(c.item(w.Resolutions[0].Item), item)
-		if c.err == nil {
-			rs.discard(c, item, w.Resolutions[0].Actor)
-		}
-		return
-	case shardpb.Kind_KIND_QUOTA:
-		e.Tenant, e.MaxBytes, e.WasMaxBytes = w.Tenant, w.MaxBytes, t.quota.maxBytes()
-	default:
-		e.Handovers = []*shardpb.Handover{t.handOver(w.Tenant, w.Handovers[0].Home, t.owner, t.epoch)}
+	if item := (&shardpb.Item{}); c.authority(w.Tenant).owner == c.here && c.load(c.item(w.Resolutions[0].Item), item) && c.err == nil && item.State == open {
+		rs.discard(c, item, w.Resolutions[0].Actor)
 	}
-	rs.outbox.append(c, e)
+}
+
+func (w *handoverWriter) setAgain(c *change, setting *shardpb.Item) {
+	lost := setting.Write
+	t := c.current(lost.Tenant)
+	if t.owner != c.here || !c.isStillToMake(setting, t) {
+		return
+	}
+	e := &shardpb.Entry{Kind: lost.Kind, Restored: true, Settings: lost.Settings}
+	if lost.Kind == shardpb.Kind_KIND_QUOTA {
+		e.Tenant, e.MaxBytes, e.WasMaxBytes = lost.Tenant, lost.MaxBytes, t.quota.maxBytes()
+	} else {
+		e.Handovers = []*shardpb.Handover{t.handOver(lost.Tenant, lost.Handovers[0].Home, t.owner, t.epoch)}
+	}
+	w.outbox.append(c, e)
 }

@@ -96,8 +96,15 @@ type audit struct {
 	resolvedAt map[string]place
 	// unreadable has the places that the group lacks, and whose entries are damaged here.
 	unreadable map[ownership.Position]bool
-	// found has the writes whose entries were found without the index.
-	found map[foundWrite]bool
+	old        replica.OldKeys
+	// found has the writes whose entries were found without the index, and foundRequests has their requests.
+	found         map[foundWrite]bool
+	foundRequests map[uint64]bool
+	// survey is nil until it is needed. opless has, by their names, the large items whose operations the index does not lead to.
+	survey *survey
+	opless map[string]*shardpb.Item
+	// created has the creations that are known from a log.
+	created map[creation]bool
 	// deleted has the records whose deletes are known from a log.
 	deleted []string
 	// stateless says that the logs are described by a summary, which may be of a later state than the keys.
@@ -110,7 +117,8 @@ type audit struct {
 
 func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error) {
 	a := &audit{group: s.decodeState(holdings), yield: yield, unreadable: map[ownership.Position]bool{}, found: map[foundWrite]bool{}}
-	a.orders, a.resolvedAt = map[place]uint64{}, map[string]place{}
+	a.orders, a.resolvedAt, a.created = map[place]uint64{}, map[string]place{}, map[creation]bool{}
+	a.old, a.foundRequests, a.opless = old, map[uint64]bool{}, map[string]*shardpb.Item{}
 	a.source = source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
 	// A command has no place until it has been applied.
 	loaded := old.Entries != nil && a.survives(s.Load()) && s.work.holes == nil
@@ -128,18 +136,20 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 		trimmed = trimmed || a.firstOwed(origin) <= a.own.Log(origin).Trimmed
 	}
 	lacksEntries := trimmed || len(a.unreadable) > 0 || a.endUnknown
-	if len(a.unreadable) > 0 || a.endUnknown {
-		a.auditUnindexed(old)
-	}
 	if lacksEntries {
-		a.auditRecords()
+		a.auditHiddenEntries()
+		a.scanPastDamage(tableTenants, func(key, value []byte) { a.setAsideTenant(string(a.rest(key)), parseRow(value)) })
+		a.scanPastDamage(tableRecords, a.recordAuditor(func(_ []byte, item *shardpb.Item) { a.setAsideWrite(item, nil) }))
 	}
 	if trimmed {
 		a.auditCommands(old.Proposals)
 	}
-	a.auditLedger()
+	a.scanPastDamage(tableLedger, func(_, value []byte) { a.auditItem(value, false) })
+	a.scanPastDamage(tableDeferred, a.auditDeferred)
 	if lacksEntries {
-		a.auditSettings()
+		a.scanPastDamage(tableSettings, a.auditSetting)
+	}
+	if a.auditHiddenValues(lacksEntries); lacksEntries {
 		a.auditKeys()
 	}
 	return !a.partial, a.failure
@@ -168,6 +178,7 @@ func (a *audit) openCheckpoint(s *Shard, summary []byte) {
 		a.keys, a.own = s.bank(state), state.ShardState
 	} else {
 		a.own, a.stateless = s.decodeState(summary), true
+		a.own.UndoFloor = a.own.Outbox.Trimmed
 		a.keys = s.bank(&shardpb.State{SecondBank: secondBankInUse(s.prefix, a.own.SecondBank, func(start, end []byte) (found bool) {
 			a.scanPastPages(start, end, func(_, _ []byte, _ *engine.Damage) bool { found = true; return false }, func([]byte) {})
 			return found
@@ -182,6 +193,7 @@ func (a *audit) openCheckpoint(s *Shard, summary []byte) {
 		}, func([]byte) { a.endUnknown = true })
 		if !hasState {
 			a.nameEntriesAfter(known, origin)
+			nameEntriesBefore(log, a.group.Log(origin))
 		}
 	}
 }
@@ -200,6 +212,14 @@ func (a *audit) nameEntriesAfter(known uint64, origin pb.Region) {
 		if missing := !a.checked() || raw == nil; e.Incarnation != 0 || missing && log.Head().Incarnation != 0 {
 			log.Spans = append(log.Spans, &ownership.Span{First: offset, Incarnation: e.Incarnation, Term: e.Term})
 		}
+	}
+}
+
+// nameEntriesBefore gives a summary the incarnations of its trimmed entries, if another version of the log shares a later entry.
+func nameEntriesBefore(summary, other *ownership.Log) {
+	if common := summary.Common(other); common > 0 && summary.SpanAt(common).Incarnation != 0 {
+		later := func(s *ownership.Span) bool { return s.First >= summary.Spans[0].First }
+		summary.Spans = append(slices.DeleteFunc(slices.Clone(other.Spans), later), summary.Spans...)
 	}
 }
 
@@ -245,8 +265,8 @@ func (a *audit) auditLog(origin pb.Region) {
 		stranded := log.StrandingOf(p.Incarnation, offset) != nil
 		inLedger := stranded && a.get(a.item(itemName(p, e))) != nil
 		switch a.checked(); {
-		case inLedger || isReplay(e) && !a.isEmptied(e.Resolutions[0].Item): // auditLedger has those, and what was replayed
-		case stranded:
+		case inLedger || isReplay(e) && !a.isEmptied(e.Resolutions[0].Item): // auditItem has those, and what was replayed
+		case stranded && origin != a.own.Region: // It was never in force here, so no row says whose it is.
 			a.setAside(placedItem(p, e))
 		default:
 			a.setAsideWrite(placedItem(p, e), nil)
@@ -260,10 +280,7 @@ func (a *audit) becomesItem(e *shardpb.Entry) bool {
 		return e.Kind == shardpb.Kind_KIND_WRITE
 	}
 	e.Tenant, e.Epoch = e.Handovers[0].Tenant, e.Handovers[0].Epoch
-	if t := a.oldRow(e.Tenant); t.firstEpoch == e.Epoch {
-		e.MaxBytes = t.quota.maxBytes()
-		e.Handovers = append(e.Handovers, &shardpb.Handover{Tenant: e.Tenant, Home: a.settledHome(e.Tenant, t)})
-	}
+	a.created[creationOf(e.Handovers[0])] = true
 	return true
 }
 
@@ -272,14 +289,14 @@ func (a *audit) isEmptied(name []byte) bool {
 	return a.load(a.item(name), item) && item.Emptied
 }
 
-// auditRecords is for keys whose logs have trimmed or lost entries that the group lacks. The records that one of those wrote are all
-// that is left of it.
-func (a *audit) auditRecords() {
+// recordAuditor is for keys whose logs have trimmed or lost entries that the group lacks. The records that one of those wrote are all
+// that is left of it. It returns a function that is given any record, and passes on an item for each of those.
+func (a *audit) recordAuditor(owed func(key []byte, item *shardpb.Item)) func(key, value []byte) {
 	firstOwed := map[pb.Region]uint64{}
 	if !anyGaps(a.group) { // A summary may not name the incarnation of a gap.
 		firstOwed[pb.East], firstOwed[pb.West] = a.firstOwed(pb.East), a.firstOwed(pb.West)
 	}
-	a.scanPastDamage(tableRecords, func(key, value []byte) {
+	return func(key, value []byte) {
 		r := parseRecord(value)
 		if !r.origin.Valid() {
 			return // It is a stand-in.
@@ -297,11 +314,11 @@ func (a *audit) auditRecords() {
 		}
 		item := placedItem(p, &shardpb.Entry{
 			Tenant: tenant, Epoch: r.epoch, Seq: r.seq, Ops: []*pb.Op{{Key: name, Value: bytes.Clone(r.compressed)}},
-			Fingerprint: xxh3.HashString(p.ETag() + name), Incomplete: true,
+			Fingerprint: xxh3.HashStringSeed(p.ETag()+name, xxh3.Hash(r.compressed)), Incomplete: true,
 		})
 		item.Offset = item.Write.Fingerprint // One write may have left several records.
-		a.setAsideWrite(item, nil)
-	})
+		owed(key, item)
+	}
 }
 
 // auditCommands is for keys whose logs have trimmed such entries, since no record tells of a delete. A command that made no entry which the outbox still has is given the
@@ -314,6 +331,9 @@ func (a *audit) auditCommands(proposals []replica.Proposal) {
 	x := extraction{stored: map[regionsDictionary][]byte{}}
 	for _, p := range proposals {
 		for _, item := range x.itemsOf(p, here) {
+			if a.foundRequests[requestOf(item.Write)] {
+				continue
+			}
 			if !isPlaced(item) && !retained[requestOf(item.Write)] {
 				item.LogIncarnation, item.LogOffset, item.MayBeInForce = trimmed.Incarnation, trimmed.Offset, true
 			}
@@ -324,27 +344,37 @@ func (a *audit) auditCommands(proposals []replica.Proposal) {
 	}
 }
 
-// auditLedger leaves out the items that a client has made again. Of one that was discarded, it sets aside the discard.
-func (a *audit) auditLedger() {
-	a.scanPastDamage(tableLedger, func(_, value []byte) {
-		item := &shardpb.Item{}
-		if a.check(item.UnmarshalVT(value)); a.err == nil && item.State == discarded {
-			a.setAsideDiscard(item)
-		}
-		if a.err != nil || item.Emptied || item.State != open && item.State != replayed || len(item.ReplayOf) > 0 {
-			return
-		}
-		switch p := itemPosition(item); {
-		case isRescued(item) && a.group.Outbox.Extends(a.own.Outbox) && a.group.Inbox.Extends(a.own.Inbox):
-		case isRescued(item):
-			a.loadOps(item)
-			item.State, item.ResolvedBy, item.ResolvedUnixMs = 0, "", 0
-			a.setAside(item)
-		case a.owes(p):
-			a.loadOps(item)
-			a.setAsideWrite(placedItem(p, item.Write), item)
-		}
-	})
+// auditItem leaves out an item that a client has made again. Of one that was discarded, it sets aside the discard.
+// One that was found without the index may have been closed since.
+func (a *audit) auditItem(stored []byte, found bool) {
+	item := &shardpb.Item{}
+	if a.check(item.UnmarshalVT(stored)); a.err == nil && item.State == discarded {
+		a.setAsideDiscard(item)
+	}
+	if a.err != nil || item.Emptied || item.State != open && item.State != replayed || len(item.ReplayOf) > 0 || found && a.survey.closed[string(nameOf(item))] {
+		return
+	}
+	if isRescued(item) && a.group.Outbox.Extends(a.own.Outbox) && a.group.Inbox.Extends(a.own.Inbox) && !a.endUnknown || !isRescued(item) && !a.owes(itemPosition(item)) {
+		return
+	}
+	item.MayBeInForce = item.MayBeInForce || found
+	incomplete := item.Write.Incomplete
+	if a.loadOps(item); a.checked() {
+		a.setAsideItem(item)
+	} else {
+		item.Write.Incomplete, a.opless[string(nameOf(item))] = incomplete, item
+	}
+}
+
+func (a *audit) setAsideItem(stored *shardpb.Item) {
+	if isRescued(stored) {
+		stored.State, stored.ResolvedBy, stored.ResolvedUnixMs, stored.RemadeBy, stored.Replaced, stored.Beneath = 0, "", 0, 0, 0, nil
+		a.setAside(stored)
+		return
+	}
+	item := placedItem(itemPosition(stored), stored.Write)
+	item.MayBeInForce = item.MayBeInForce || stored.MayBeInForce
+	a.setAsideWrite(item, stored)
 }
 
 func (a *audit) scanPastDamage(t table, visit func(key, value []byte)) {
@@ -445,6 +475,6 @@ func (a *audit) withLogs(e *shardpb.Entry) *shardpb.Item {
 func placedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	return &shardpb.Item{Origin: p.Origin, Offset: p.Incarnation, LogIncarnation: p.Incarnation, LogOffset: p.Offset, MayBeInForce: p.Incarnation == 0, Write: &shardpb.Entry{
 		Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: p.Offset, Term: uint64(p.Term), Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Handovers: e.Handovers,
-		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete, MaxBytes: e.MaxBytes,
+		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete,
 	}}
 }

@@ -88,7 +88,8 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 	default:
 		return nil
 	}
-	return []*shardpb.Item{{Write: e, Origin: here, Offset: command.Id}}
+	to := cmp.Or(command.Scope, command.ProposedFor)
+	return []*shardpb.Item{{Write: e, Origin: here, Offset: command.Id, FirstHome: to.GetFirstHome(), Creation: to.GetCreation()}}
 }
 
 func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
@@ -160,7 +161,7 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	lastDecisionsArrived := a.UndoFloor >= min(s.decisionsSentAt, a.Outbox.End)
 	s.m.Go(func() {
 		read := s.look(func(r *reading) {
-			var others []*shardpb.Item // decisions and lists of keys
+			var others []*shardpb.Item // decisions, tenants and lists of keys
 			for _, write := range writes {
 				item := &shardpb.Item{}
 				if r.check(item.UnmarshalVT(write)); item.Known == nil {
@@ -174,10 +175,12 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			}
 			had := r.reachedOutbox(rescue.Items)
 			rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.has), had > 0
+			others = slices.DeleteFunc(others, func(item *shardpb.Item) bool { return isCreation(item) && r.hasCreation(item) })
 			if settled = (agreed || len(rescue.Items)+len(others) == 0) && r.decompressRescued(rescue); settled {
 				deletes, moreDeletes := r.lostDeletes(others)
-				rescue.Items, rescue.Decisions = append(rescue.Items, deletes...), r.lostDecisions(others)
-				more = moreDeletes || len(rescue.Decisions) > 0
+				rescue.Items = slices.Concat(r.view.lostCreations(others), rescue.Items, deletes)
+				rescue.Decisions, rescue.Deferred = r.lostDecisions(others)
+				more = moreDeletes || len(rescue.Decisions)+len(rescue.Deferred) > 0
 			}
 		})
 		settled = settled && read
@@ -185,7 +188,7 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 		if !lastDecisionsArrived {
 			rescue.Decisions = nil
 		}
-		if !settled || len(rescue.Items)+len(rescue.Decisions) == 0 {
+		if !settled || len(rescue.Items)+len(rescue.Decisions)+len(rescue.Deferred) == 0 {
 			done(settled && !more, hadFirst)
 			return
 		}
@@ -200,41 +203,37 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 
 func isPlaced(item *shardpb.Item) bool { return item.LogOffset != 0 }
 
-// has reports whether an item's place is in force, or a takeover has filed its write whole.
+// has reports whether an item's place is in force, or the ledger has all that it tells of its write.
 func (r *reading) has(item *shardpb.Item) (has bool) {
 	if !isPlaced(item) {
 		return false
 	}
+	if isCreation(item) && r.hasCreation(item) {
+		return true
+	}
 	if accountsFor(r.view.Log(item.Origin), item.LogIncarnation, item.LogOffset) || item.LogIncarnation == 0 && r.showsWrite(item) {
+		return true
+	}
+	if s := (source{keys: r.keys, from: r.from}); s.wholeOf(item) != nil { // A damaged item must not hold this one up.
 		return true
 	}
 	w := item.Write // A shard that was reassembled may have given it another incarnation.
 	r.scan(r.item(itemPrefix(w.Tenant, w.Epoch, w.Seq)), r.item(itemPrefix(w.Tenant, w.Epoch, w.Seq+1)), func(_, value []byte) bool {
-		var other shardpb.Item
-		r.check(other.UnmarshalVTUnsafe(value))
-		if r.err == nil && !isRescued(&other) && other.Offset == item.LogOffset {
-			has = w.Incomplete && other.Write.Incarnation == item.LogIncarnation || !other.Write.Incomplete && requestOf(other.Write) == requestOf(w)
+		other := &shardpb.Item{}
+		if r.check(other.UnmarshalVT(value)); r.err != nil || isRescued(other) || other.Origin != item.Origin || other.Offset != item.LogOffset {
+			return w.Seq != 0
+		}
+		switch r.loadOps(other); {
+		case w.Incomplete:
+			has = hasPuts(other.Write.Ops, w.Ops) || other.Write.Incarnation == item.LogIncarnation && (other.Emptied || !other.Write.Incomplete)
+		case !other.Write.Incomplete:
+			has = requestOf(other.Write) == requestOf(w)
+		case len(other.Write.Ops) > 0 && hasPuts(w.Ops, other.Write.Ops):
+			item.LogIncarnation = other.Write.Incarnation // so that the two are known for one write (pieces.go)
 		}
 		return !has && w.Seq != 0
 	})
 	return has
-}
-
-// wholeOf returns the item that a returning replica has added for a write which a takeover filed incomplete, or nil.
-func (s *source) wholeOf(item *shardpb.Item) (whole *shardpb.Item) {
-	w := item.Write
-	if !w.Incomplete || isRescued(item) {
-		return nil
-	}
-	s.scan(s.item(itemPrefix(w.Tenant, w.Epoch, w.Seq)), s.item(itemPrefix(w.Tenant, w.Epoch, w.Seq+1)), func(_, value []byte) bool {
-		other := &shardpb.Item{}
-		s.check(other.UnmarshalVT(value))
-		if s.err == nil && !other.Write.Incomplete && other.LogIncarnation == w.Incarnation && other.LogOffset == item.Offset {
-			whole = other
-		}
-		return whole == nil
-	})
-	return whole
 }
 
 // showsWrite reports whether each record that an item wrote is still just as it left it. It reads through a source of its own, so
@@ -311,7 +310,7 @@ func (rs *resolver) rescue(c *change, r *shardpb.Rescue) Result {
 		return refused(e)
 	}
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE, Rescued: slices.DeleteFunc(r.Items, func(item *shardpb.Item) bool { return rs.ledger.wasRescued(c, item) })}
-	if e.Decisions = r.Decisions; len(e.Rescued)+len(e.Decisions) == 0 {
+	if e.Decisions, e.Deferred = r.Decisions, r.Deferred; len(e.Rescued)+len(e.Decisions)+len(e.Deferred) == 0 {
 		return Result{}
 	}
 	for _, item := range e.Rescued {
@@ -340,12 +339,13 @@ func (l *ledger) wasRescued(c *change, item *shardpb.Item) bool {
 	names := slices.Concat(l.findNamesakes(c, hashKey(tenant, replayKey(item))), c.watchOf(tenant).Creations)
 	return slices.ContainsFunc(names, func(name []byte) bool {
 		var other shardpb.Item
-		return c.load(c.item(name), &other) && requestOf(other.Write) == requestOf(item.Write)
+		return c.load(c.item(name), &other) && (requestOf(other.Write) == requestOf(item.Write) || other.State == open && sameCreation(&other, item))
 	})
 }
 
 // enactRescue is never undone, and is repeated if a takeover strands the entry.
 func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
+	c.keepDeferred(e.Deferred)
 	for _, item := range e.Rescued {
 		if item = item.CloneVT(); c.get(c.item(nameOf(item))) == nil && !c.hides(c.item(nameOf(item))) {
 			c.restated = true
@@ -357,7 +357,9 @@ func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 
 // noteRescued has the tenants' owner close the items that their clients have already made again, and make the lost decisions.
 func (l *ledger) noteRescued(c *change, f *filing, e *shardpb.Entry) {
-	f.lost = append(f.lost, e.Decisions...)
+	if f.lost = append(append(f.lost, e.Decisions...), e.Deferred...); e.Kind == shardpb.Kind_KIND_CREATION { // It may have crossed those.
+		f.lost = append(f.lost, c.deferredFor(e.Handovers[0])...)
+	}
 	for _, rescued := range e.Rescued {
 		if item := (&shardpb.Item{}); c.load(c.item(nameOf(rescued)), item) && item.State == open {
 			l.noteIfDecided(c, f, item)

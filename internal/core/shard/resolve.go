@@ -132,6 +132,14 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	if shown := r.Request.IfCurrent; shown != "" && !c.holdsAsShown(before, shown) {
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "a record has changed since the item was read; read it again, and decide on what it holds now")
 	}
+	if piece := c.leaveOutMadePieces(item); len(w.Ops) == 0 {
+		rs.close(c, verdict{madeBy: piece.RemadeBy, replaced: piece.Replaced}.superseding(name, r.Actor))
+		return nil
+	} else if piece != nil {
+		if before, e = rs.committer.overwritten(c, w.Tenant, w.Ops, nil); e != nil {
+			return e
+		}
+	}
 	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
 	if e != nil {
 		return e

@@ -84,8 +84,11 @@ func (s *source) foreignItems(scope *pb.TenantScope, name string, tenant *row) f
 		}
 	})
 	return func(item *shardpb.Item) bool {
-		if to := writtenTo(item); to != (identity{}) {
-			return !slices.Contains(own, to)
+		switch {
+		case isCreation(item):
+			return !slices.Contains(own, identityOf(item.Write))
+		case isRescued(item): // One that does not say whose it is may be anybody's.
+			return !slices.Contains(own, writtenTo(item))
 		}
 		return slices.ContainsFunc(foreign, func(creation *shardpb.Item) bool {
 			return follows(item, creation) || tenant.exists() && item.Write.Epoch < tenant.firstEpoch
@@ -103,7 +106,14 @@ func (a *audit) setAsideWrite(item, stored *shardpb.Item) {
 			to = identityOf(creation.Write)
 		}
 	}
-	if s.err == nil && !isCreation(item) {
+	if !a.survives(s.err) {
+		to = a.onlyTenant(item.Write)
+	}
+	a.setAsideFor(to, item)
+}
+
+func (a *audit) setAsideFor(to identity, item *shardpb.Item) {
+	if !isCreation(item) {
 		item.FirstHome, item.Creation = to.firstHome, to.creation
 	}
 	a.setAside(item)

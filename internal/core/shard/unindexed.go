@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"bytes"
+	"maps"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -10,27 +14,109 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// The runs of the two logs have labels in the store's files (segments/label.go), so an audit finds the entries that a destroyed
-// part of the index hides. Each is a write that some region made at that offset. But only the index knew which runs were in force,
-// and the files may still have one of a branch that the replica has left. So every write that is found at an owed offset is set
-// aside, and its item says that it may be in force.
+// Whatever an audit needs has a label in the store's files (segments/label.go), so it finds what a destroyed part of the index hides.
+// Each value was once in force. But only the index knew which still were, and the files may have some that were overwritten since, or that
+// are of a branch which the replica has left. So every write that is found at an owed offset is set aside, and its item says that it may be in force.
+//
+// A setting needs no such warning. It names its own entry and its term, and a branch is left only for a later term.
 
-// IsLogRun is replica.Config.Labelled.
-func IsLogRun(id replica.GroupID, key []byte) bool {
-	return keys{prefix: id.Prefix()}.logOfRun(key).Valid()
+// NeedsLabel is replica.Config.Labelled.
+func NeedsLabel(id replica.GroupID, key []byte) bool {
+	prefix := id.Prefix()
+	if len(key) <= len(prefix) || !bytes.HasPrefix(key, prefix) {
+		return false
+	}
+	switch table(key[len(prefix)] &^ secondBank) {
+	case tableEastLog, tableWestLog, tableRecords, tableTenants, tableSettings, tableDeferred, tableLedger:
+		return true
+	case tableItemParts:
+		return itemPart(key[len(key)-1]) == partOps
+	}
+	return false
 }
 
-// logOfRun returns the region whose log has a run under that key, in either bank, or none.
-func (k keys) logOfRun(key []byte) pb.Region {
-	if n := len(k.prefix); len(key) == n+1+8 && string(key[:n]) == string(k.prefix) {
-		switch table(key[n] &^ secondBank) {
-		case tableEastLog:
-			return pb.East
-		case tableWestLog:
-			return pb.West
-		}
+// searchLabels visits each copy of each labelled value, under its key in the audit's bank. It reads all the files, if the index is damaged.
+func (a *audit) searchLabels(visit func(in table, key, value []byte)) {
+	if !a.old.Unindexed() {
+		return
 	}
-	return 0
+	a.partial = true
+	err := a.old.SearchLabels(func(key, value []byte) {
+		if a.stateless || key[len(a.prefix)]&secondBank == a.bank { // without the state, the bank is a guess
+			portable := a.portable(key)
+			visit(table(portable[0]), a.local(portable), value)
+			a.checked()
+		}
+	})
+	if err != nil && a.failure == nil {
+		a.failure = err
+	}
+}
+
+// isHidden reports whether the index fails to say what a key holds.
+func (a *audit) isHidden(key []byte) bool {
+	_, err := a.from.Get(key)
+	return !a.survives(err)
+}
+
+// survey is what must be known of all the files, which are in no order, before any of their writes is set aside.
+type survey struct {
+	dictionaries map[compression.ID][]byte // those that hidden entries carry
+	// tenants has a row for each creation of a name.
+	tenants map[string][]*row
+	// closed has the names of the items that were ever discarded, superseded or emptied.
+	closed map[string]bool
+}
+
+// surveyed must not first be called during a search.
+func (a *audit) surveyed() *survey {
+	if a.survey != nil {
+		return a.survey
+	}
+	s := &survey{map[compression.ID][]byte{}, map[string][]*row{}, map[string]bool{}}
+	if !a.old.Unindexed() {
+		return s
+	}
+	a.survey = s
+	a.searchLabels(func(in table, key, value []byte) {
+		switch name := string(a.rest(key)); in {
+		case tableTenants:
+			t := parseRow(value)
+			if !slices.ContainsFunc(s.tenants[name], func(had *row) bool { return had.identity() == t.identity() && had.firstEpoch == t.firstEpoch }) {
+				s.tenants[name] = append(s.tenants[name], t)
+			}
+		case tableLedger:
+			var item shardpb.Item
+			if item.UnmarshalVTUnsafe(value) == nil && (item.Emptied || item.State == discarded || item.State == superseded) {
+				s.closed[name] = true
+			}
+		default:
+			for _, raw := range parseRunOf(in, key, value).items {
+				for _, stored := range looseEntry(raw).Dictionaries {
+					s.dictionaries[compression.IDOf(stored)] = bytes.Clone(stored)
+				}
+			}
+		}
+	})
+	return s
+}
+
+// parseRunOf returns no items unless the table is a log.
+func parseRunOf(in table, key, value []byte) run {
+	if in != tableEastLog && in != tableWestLog {
+		return run{}
+	}
+	return parseRun(offsetOf(key), value)
+}
+
+// onlyTenant returns the tenant that a write was made in, if the files know of only one of its name, and that one is old enough.
+func (a *audit) onlyTenant(w *shardpb.Entry) identity {
+	rows := a.surveyed().tenants[w.Tenant]
+	if !slices.ContainsFunc(rows, func(t *row) bool { return t.firstEpoch <= w.Epoch }) ||
+		slices.ContainsFunc(rows, func(t *row) bool { return t.identity() != rows[0].identity() }) {
+		return identity{}
+	}
+	return rows[0].identity()
 }
 
 // foundWrite is what a record says of the write that put it.
@@ -40,15 +126,12 @@ type foundWrite struct {
 	itemPlace
 }
 
-// auditUnindexed sets aside the owed entries that the index did not lead to.
-func (a *audit) auditUnindexed(old replica.OldKeys) {
-	// All dictionaries are gathered first, since the files are in no order.
-	carried := map[compression.ID][]byte{}
-	a.searchHidden(old, func(_ ownership.Position, e *shardpb.Entry) {
-		for _, stored := range e.Dictionaries {
-			carried[compression.IDOf(stored)] = stored
-		}
-	})
+// auditHiddenEntries sets aside the owed entries that the index did not lead to.
+func (a *audit) auditHiddenEntries() {
+	carried := a.surveyed().dictionaries
+	if a.survey == nil {
+		return
+	}
 	a.decompress = a.decompressor(func(id compression.ID) []byte {
 		if carried[id] != nil {
 			return carried[id]
@@ -59,15 +142,15 @@ func (a *audit) auditUnindexed(old replica.OldKeys) {
 		foundWrite
 		request uint64
 	}
-	seen, requests := map[version]bool{}, map[uint64]bool{}
-	a.searchHidden(old, func(p ownership.Position, e *shardpb.Entry) {
+	seen := map[version]bool{}
+	a.searchEntries(func(p ownership.Position, e *shardpb.Entry) {
 		if v := (version{foundWrite{p.Origin, e.Tenant, itemPlace{e.Epoch, e.Seq, p.Offset}}, requestOf(e)}); !seen[v] {
-			seen[v], a.found[v.foundWrite], requests[v.request] = true, true, true
+			seen[v], a.found[v.foundWrite], a.foundRequests[v.request] = true, true, true
 			a.setAsideFound(p, e)
 		}
 	})
 	if len(carried) > 0 {
-		a.auditCompressedCommands(old.Proposals, carried, requests)
+		a.auditCompressedCommands(a.old.Proposals, carried, maps.Clone(a.foundRequests))
 	}
 }
 
@@ -91,43 +174,91 @@ func (a *audit) auditCompressedCommands(proposals []replica.Proposal, carried ma
 	}
 }
 
-// searchHidden visits each copy of each entry that is found at a hidden place.
-func (a *audit) searchHidden(old replica.OldKeys, visit func(ownership.Position, *shardpb.Entry)) {
-	err := old.SearchUnindexed(func(key, value []byte) {
-		origin := a.logOfRun(key)
-		if !origin.Valid() || !a.stateless && key[len(a.prefix)]&secondBank != a.bank { // without the state, the bank is a guess
-			return
-		}
-		in := parseRun(offsetOf(key), value)
-		for i, raw := range in.items {
-			p, hidden := a.hiddenPlace(origin, in.first+uint64(i))
+// searchEntries visits each copy of each entry that is found at a hidden place.
+func (a *audit) searchEntries(visit func(ownership.Position, *shardpb.Entry)) {
+	a.searchLabels(func(in table, key, value []byte) {
+		found := parseRunOf(in, key, value)
+		for i, raw := range found.items {
+			p, hidden := a.hiddenPlace(pb.East+pb.Region(in-tableEastLog), found.first+uint64(i))
 			if e := (&shardpb.Entry{}); hidden && e.UnmarshalVT(raw) == nil {
 				visit(p, e)
 			}
 		}
 	})
-	if err != nil && a.failure == nil {
-		a.failure = err
-	}
 }
 
 // hiddenPlace reports whether an offset may have an entry that is owed and was not read. One past the log's known end has no incarnation.
+// One that was trimmed may still be in the files, and is then all that tells of a delete.
 func (a *audit) hiddenPlace(origin pb.Region, offset uint64) (ownership.Position, bool) {
-	p := a.own.Position(origin, offset)
-	if offset <= a.own.Log(origin).End {
-		return p, a.unreadable[p]
+	p, log := a.own.Position(origin, offset), a.own.Log(origin)
+	if offset <= log.End {
+		return p, a.unreadable[p] || offset <= log.Trimmed && p.Incarnation != 0 && a.owes(p)
 	}
 	p.Incarnation = 0
 	return p, a.endUnknown
 }
 
 func (a *audit) setAsideFound(p ownership.Position, e *shardpb.Entry) {
-	for _, item := range e.Rescued { // The pages of the ledger may be destroyed too.
+	for _, item := range slices.Concat(e.Rescued, e.Deferred) { // The pages of the ledger may be destroyed too.
 		a.setAside(item)
 	}
-	if a.becomesItem(e) {
+	if a.setAsideSettings(e); a.becomesItem(e) {
 		item := placedItem(p, e)
 		item.Offset, item.MayBeInForce = requestOf(e), true // Two branches may each have a write there.
-		a.setAside(item)
+		a.setAsideFor(a.onlyTenant(e), item)
 	}
+}
+
+// auditHiddenValues does for the values that the index hides what has been done for the others.
+func (a *audit) auditHiddenValues(lacksEntries bool) {
+	if a.surveyed(); a.survey == nil {
+		return
+	}
+	seen, yield := map[uint64]bool{}, a.yield
+	defer func() { a.yield = yield }()
+	a.yield = func(order uint64, write []byte) { // The files have most values more than once.
+		if h := xxh3.Hash(write); !seen[h] {
+			seen[h] = true
+			yield(order, write)
+		}
+	}
+	auditRecord := a.recordAuditor(func(key []byte, item *shardpb.Item) {
+		if a.isHidden(key) {
+			item.MayBeInForce = true
+			a.setAsideFor(a.onlyTenant(item.Write), item)
+		}
+	})
+	for _, name := range slices.Sorted(maps.Keys(a.survey.tenants)) {
+		for _, t := range a.survey.tenants[name] {
+			if lacksEntries && a.isHidden(a.named(tableTenants, name)) {
+				a.setAsideTenant(name, t)
+			}
+		}
+	}
+	a.searchLabels(func(in table, key, value []byte) {
+		switch {
+		case in == tableRecords && lacksEntries:
+			auditRecord(key, value)
+		case in == tableSettings && lacksEntries && a.isHidden(key):
+			a.auditSetting(key, value)
+		case in == tableDeferred && a.isHidden(key):
+			a.auditDeferred(key, value)
+		case in == tableLedger && a.isHidden(key):
+			a.auditItem(value, true)
+		}
+	})
+	if len(a.opless) == 0 {
+		return
+	}
+	a.searchLabels(func(in table, key, value []byte) {
+		if in != tableItemParts {
+			return
+		}
+		name := string(a.rest(key[:len(key)-1]))
+		if item := a.opless[name]; item != nil {
+			delete(a.opless, name)
+			a.check(item.Write.UnmarshalVT(value))
+			a.setAsideItem(item)
+		}
+	})
 }

@@ -65,8 +65,9 @@ type OldKeys struct {
 	Proposals []Proposal
 	// Summary is the checkpoint's, as the log has it.
 	Summary []byte
-	// SearchUnindexed yields the values that have labels, in force or not, if the index has been found damaged.
-	SearchUnindexed func(yield func(key, value []byte)) error
+	// Unindexed reports whether the index has been found damaged. SearchLabels yields the values that have labels, in force or not.
+	Unindexed    func() bool
+	SearchLabels func(yield func(key, value []byte)) error
 }
 
 func (er *eraser) holdings() []byte {
@@ -108,7 +109,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 		}
 		reader, file, whole := h.logs.reader(), h.newUnfiled(er.id), false
 		var unindexed string
-		old := OldKeys{Summary: l.state.GetSummary(), SearchUnindexed: er.searchUnindexed}
+		old := OldKeys{Summary: l.state.GetSummary(), Unindexed: er.indexDamaged, SearchLabels: er.searchLabels}
 		er.keys.Rewind()
 		er.occupy(h.m.Go, func() (err error) {
 			var fragments []*fragment

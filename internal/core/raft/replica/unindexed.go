@@ -20,12 +20,11 @@ func (er *eraser) indexInDoubt() bool {
 	return keys.Unchecked() || keys.Damaged(nil)
 }
 
-// searchUnindexed blocks.
-func (er *eraser) searchUnindexed(yield func(key, value []byte)) error {
-	if keys := er.repairer.savedKeys(); keys.Damaged(nil) {
-		return keys.SearchLabels(yield)
-	}
-	return nil
+func (er *eraser) indexDamaged() bool { return er.repairer.savedKeys().Damaged(nil) }
+
+// searchLabels blocks.
+func (er *eraser) searchLabels(yield func(key, value []byte)) error {
+	return er.repairer.savedKeys().SearchLabels(yield)
 }
 
 // copyIfUnindexed returns the copy's folder, or nothing if none is needed. It blocks.

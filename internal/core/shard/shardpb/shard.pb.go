@@ -157,7 +157,9 @@ type Command struct {
 	// Of a commit: the leader knows of no other lost record of its tenant, so it may count the tenant's bytes afresh. See quota.go.
 	MayRecount bool `protobuf:"varint,261,opt,name=may_recount,json=mayRecount,proto3" json:"may_recount,omitempty"`
 	// Of a commit or a decision on the ledger, if a tenant's own token asked for it.
-	Scope         *homeportv1.TenantScope `protobuf:"bytes,160,opt,name=scope,proto3" json:"scope,omitempty"`
+	Scope *homeportv1.TenantScope `protobuf:"bytes,160,opt,name=scope,proto3" json:"scope,omitempty"`
+	// Of a commit that has no scope: the tenant that had the name when it was proposed. Only a rescue reads it.
+	ProposedFor   *homeportv1.TenantScope `protobuf:"bytes,413,opt,name=proposed_for,json=proposedFor,proto3" json:"proposed_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +528,13 @@ func (x *Command) GetMayRecount() bool {
 func (x *Command) GetScope() *homeportv1.TenantScope {
 	if x != nil {
 		return x.Scope
+	}
+	return nil
+}
+
+func (x *Command) GetProposedFor() *homeportv1.TenantScope {
+	if x != nil {
+		return x.ProposedFor
 	}
 	return nil
 }
@@ -1936,7 +1945,9 @@ type Rescue struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*Item                `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// Quotas, homes and discards that a returning replica had. See lost_decisions.go.
-	Decisions     []*Item `protobuf:"bytes,210,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	Decisions []*Item `protobuf:"bytes,210,rep,name=decisions,proto3" json:"decisions,omitempty"`
+	// Those of tenants whose creations are not in force.
+	Deferred      []*Item `protobuf:"bytes,413,rep,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1981,6 +1992,13 @@ func (x *Rescue) GetItems() []*Item {
 func (x *Rescue) GetDecisions() []*Item {
 	if x != nil {
 		return x.Decisions
+	}
+	return nil
+}
+
+func (x *Rescue) GetDeferred() []*Item {
+	if x != nil {
+		return x.Deferred
 	}
 	return nil
 }
@@ -2404,7 +2422,9 @@ type Entry struct {
 	// Of a rescue: what the tenants' owner is to decide again.
 	Decisions []*Item `protobuf:"bytes,211,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// Of a move: the order that it carries out or cancels, without its place in the log.
-	Order         *OrderRecord `protobuf:"bytes,277,opt,name=order,proto3" json:"order,omitempty"`
+	Order *OrderRecord `protobuf:"bytes,277,opt,name=order,proto3" json:"order,omitempty"`
+	// Of a rescue: settings that are to be made when their tenants are created again.
+	Deferred      []*Item `protobuf:"bytes,413,rep,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2684,6 +2704,13 @@ func (x *Entry) GetOrder() *OrderRecord {
 	return nil
 }
 
+func (x *Entry) GetDeferred() []*Item {
+	if x != nil {
+		return x.Deferred
+	}
+	return nil
+}
+
 // Setting is a change of a tenant's quota or of its home. See lost_decisions.go.
 type Setting struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2765,7 +2792,12 @@ type Decision struct {
 	Serial uint64 `protobuf:"varint,4,opt,name=serial,proto3" json:"serial,omitempty"`
 	Term   uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	// The entry that last made it again, if any. It has no serial.
-	Again         *Decision `protobuf:"bytes,6,opt,name=again,proto3" json:"again,omitempty"`
+	Again *Decision `protobuf:"bytes,6,opt,name=again,proto3" json:"again,omitempty"`
+	// The tenant that it was for, and the quota or the home that it chose. Decisions of earlier releases lack these.
+	FirstHome     homeportv1.Region `protobuf:"varint,7,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	Creation      uint64            `protobuf:"fixed64,8,opt,name=creation,proto3" json:"creation,omitempty"`
+	MaxBytes      *uint64           `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	Home          homeportv1.Region `protobuf:"varint,10,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2842,13 +2874,45 @@ func (x *Decision) GetAgain() *Decision {
 	return nil
 }
 
+func (x *Decision) GetFirstHome() homeportv1.Region {
+	if x != nil {
+		return x.FirstHome
+	}
+	return homeportv1.Region(0)
+}
+
+func (x *Decision) GetCreation() uint64 {
+	if x != nil {
+		return x.Creation
+	}
+	return 0
+}
+
+func (x *Decision) GetMaxBytes() uint64 {
+	if x != nil && x.MaxBytes != nil {
+		return *x.MaxBytes
+	}
+	return 0
+}
+
+func (x *Decision) GetHome() homeportv1.Region {
+	if x != nil {
+		return x.Home
+	}
+	return homeportv1.Region(0)
+}
+
 // KeyList has all the records that a replica had in a range of keys. See lost_deletes.go.
 type KeyList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each is a tenant, a zero and a record's key. An empty end is that of all records.
-	Start         []byte   `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte   `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Hashes        []uint64 `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	Start  []byte   `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End    []byte   `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Hashes []uint64 `protobuf:"fixed64,3,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	// Set if the replica had lost its state. The range is then one tenant's, and these say which of its writes the replica had in force:
+	// none after that seq, nor any from the first that it had stranded in an epoch.
+	ThroughSeq    *uint64          `protobuf:"varint,4,opt,name=through_seq,json=throughSeq,proto3,oneof" json:"through_seq,omitempty"`
+	Stranded      []*FirstStranded `protobuf:"bytes,5,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2904,6 +2968,72 @@ func (x *KeyList) GetHashes() []uint64 {
 	return nil
 }
 
+func (x *KeyList) GetThroughSeq() uint64 {
+	if x != nil && x.ThroughSeq != nil {
+		return *x.ThroughSeq
+	}
+	return 0
+}
+
+func (x *KeyList) GetStranded() []*FirstStranded {
+	if x != nil {
+		return x.Stranded
+	}
+	return nil
+}
+
+type FirstStranded struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FirstStranded) Reset() {
+	*x = FirstStranded{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FirstStranded) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FirstStranded) ProtoMessage() {}
+
+func (x *FirstStranded) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
+func (*FirstStranded) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *FirstStranded) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FirstStranded) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 // Undo is what a write overwrote.
 type Undo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2922,7 +3052,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3064,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3077,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -2998,7 +3128,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3010,7 +3140,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3023,7 +3153,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Handover) GetTenant() string {
@@ -3107,7 +3237,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3119,7 +3249,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3132,7 +3262,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -3190,7 +3320,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3332,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3345,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -3259,20 +3389,18 @@ type Item struct {
 	MayBeInForce bool `protobuf:"varint,72,opt,name=may_be_in_force,json=mayBeInForce,proto3" json:"may_be_in_force,omitempty"`
 	// It is closed, and has given up its operations and its undo.
 	Emptied bool `protobuf:"varint,181,opt,name=emptied,proto3" json:"emptied,omitempty"`
-	// Set if it is no write, but a decision or a list of keys that a replica has set aside: the two logs of that replica. It is never in the ledger.
-	Known *ownership.ShardState `protobuf:"bytes,210,opt,name=known,proto3" json:"known,omitempty"`
-	Keys  *KeyList              `protobuf:"bytes,211,opt,name=keys,proto3" json:"keys,omitempty"`
-	// Of a setting: what its tenant was created with.
-	FirstEpoch    uint64            `protobuf:"varint,212,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
-	FirstHome     homeportv1.Region `protobuf:"varint,213,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
-	Creation      uint64            `protobuf:"fixed64,182,opt,name=creation,proto3" json:"creation,omitempty"`
+	// Set if it is no write, but a decision, a tenant or a list of keys that a replica has set aside: the two logs of that replica. It is never in the ledger.
+	Known         *ownership.ShardState `protobuf:"bytes,210,opt,name=known,proto3" json:"known,omitempty"`
+	Keys          *KeyList              `protobuf:"bytes,211,opt,name=keys,proto3" json:"keys,omitempty"`
+	FirstHome     homeportv1.Region     `protobuf:"varint,213,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	Creation      uint64                `protobuf:"fixed64,182,opt,name=creation,proto3" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3284,7 +3412,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3297,7 +3425,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -3426,13 +3554,6 @@ func (x *Item) GetKeys() *KeyList {
 	return nil
 }
 
-func (x *Item) GetFirstEpoch() uint64 {
-	if x != nil {
-		return x.FirstEpoch
-	}
-	return 0
-}
-
 func (x *Item) GetFirstHome() homeportv1.Region {
 	if x != nil {
 		return x.FirstHome
@@ -3463,7 +3584,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3475,7 +3596,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3488,7 +3609,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -3536,7 +3657,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3548,7 +3669,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3561,7 +3682,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -3612,7 +3733,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3624,7 +3745,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3637,7 +3758,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -3671,7 +3792,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3804,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3817,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -3804,7 +3925,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3937,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3950,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -4211,7 +4332,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4223,7 +4344,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4236,7 +4357,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -4271,7 +4392,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4404,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4417,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -4326,7 +4447,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4338,7 +4459,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4351,7 +4472,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -4379,7 +4500,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4391,7 +4512,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4404,7 +4525,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -4432,7 +4553,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4565,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4578,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -4486,7 +4607,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4498,7 +4619,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4511,7 +4632,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -4550,7 +4671,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4562,7 +4683,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4575,7 +4696,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -4641,7 +4762,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4774,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4787,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -4748,7 +4869,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4760,7 +4881,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4773,7 +4894,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -4829,7 +4950,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4841,7 +4962,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4854,7 +4975,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -4880,7 +5001,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4892,7 +5013,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4905,7 +5026,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -4925,7 +5046,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4937,7 +5058,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4950,7 +5071,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -4971,7 +5092,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe9\x0e\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xa7\x0f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5018,7 +5139,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lost\x12 \n" +
 	"\vmay_recount\x18\x85\x02 \x01(\bR\n" +
 	"mayRecount\x12/\n" +
-	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scopeB\x06\n" +
+	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scope\x12<\n" +
+	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedForB\x06\n" +
 	"\x04body\"i\n" +
 	"\n" +
 	"LostRecord\x12\x0e\n" +
@@ -5128,10 +5250,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05among\x18\x04 \x03(\x06R\x05among\x12\x14\n" +
 	"\x05after\x18\x05 \x03(\x06R\x05after\x12!\n" +
 	"\flast_request\x18\x06 \x01(\x06R\vlastRequest\x12#\n" +
-	"\rthrough_index\x18\a \x01(\x04R\fthroughIndex\"i\n" +
+	"\rthrough_index\x18\a \x01(\x04R\fthroughIndex\"\x9c\x01\n" +
 	"\x06Rescue\x12*\n" +
 	"\x05items\x18\x01 \x03(\v2\x14.homeport.shard.ItemR\x05items\x123\n" +
-	"\tdecisions\x18\xd2\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\"\xf4\x01\n" +
+	"\tdecisions\x18\xd2\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\x121\n" +
+	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferred\"\xf4\x01\n" +
 	"\x04Seed\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x06R\bsnapshot\x12\x14\n" +
@@ -5161,7 +5284,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xb1\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xe4\n" +
 	"\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
@@ -5205,7 +5328,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aemptied\x18\xb5\x01 \x03(\fR\aemptied\x124\n" +
 	"\bsettings\x18\xd2\x01 \x03(\v2\x17.homeport.shard.SettingR\bsettings\x123\n" +
 	"\tdecisions\x18\xd3\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\x122\n" +
-	"\x05order\x18\x95\x02 \x01(\v2\x1b.homeport.shard.OrderRecordR\x05orderB\f\n" +
+	"\x05order\x18\x95\x02 \x01(\v2\x1b.homeport.shard.OrderRecordR\x05order\x121\n" +
+	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferredB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_was_max_bytes\"\xad\x01\n" +
@@ -5213,18 +5337,33 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
 	"\bdecision\x18\x03 \x01(\v2\x18.homeport.shard.DecisionR\bdecision\x12*\n" +
-	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xcd\x01\n" +
+	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xf6\x02\n" +
 	"\bDecision\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06serial\x18\x04 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12.\n" +
-	"\x05again\x18\x06 \x01(\v2\x18.homeport.shard.DecisionR\x05again\"I\n" +
+	"\x05again\x18\x06 \x01(\v2\x18.homeport.shard.DecisionR\x05again\x122\n" +
+	"\n" +
+	"first_home\x18\a \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1a\n" +
+	"\bcreation\x18\b \x01(\x06R\bcreation\x12 \n" +
+	"\tmax_bytes\x18\t \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
+	"\x04home\x18\n" +
+	" \x01(\x0e2\x13.homeport.v1.RegionR\x04homeB\f\n" +
+	"\n" +
+	"_max_bytes\"\xba\x01\n" +
 	"\aKeyList\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\x9e\x01\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\x12$\n" +
+	"\vthrough_seq\x18\x04 \x01(\x04H\x00R\n" +
+	"throughSeq\x88\x01\x01\x129\n" +
+	"\bstranded\x18\x05 \x03(\v2\x1d.homeport.shard.FirstStrandedR\bstrandedB\x0e\n" +
+	"\f_through_seq\"7\n" +
+	"\rFirstStranded\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x9e\x01\n" +
 	"\x04Undo\x12\x16\n" +
 	"\x06before\x18\x01 \x03(\fR\x06before\x124\n" +
 	"\vlast_origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\n" +
@@ -5252,7 +5391,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\"1\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd0\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb6\x06\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -5274,13 +5413,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fmay_be_in_force\x18H \x01(\bR\fmayBeInForce\x12\x19\n" +
 	"\aemptied\x18\xb5\x01 \x01(\bR\aemptied\x125\n" +
 	"\x05known\x18\xd2\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\x05known\x12,\n" +
-	"\x04keys\x18\xd3\x01 \x01(\v2\x17.homeport.shard.KeyListR\x04keys\x12 \n" +
-	"\vfirst_epoch\x18\xd4\x01 \x01(\x04R\n" +
-	"firstEpoch\x123\n" +
+	"\x04keys\x18\xd3\x01 \x01(\v2\x17.homeport.shard.KeyListR\x04keys\x123\n" +
 	"\n" +
 	"first_home\x18\xd5\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
 	"\bcreation\x18\xb6\x01 \x01(\x06R\bcreationB\x16\n" +
-	"\x14_stranded_discard_by\"\x9c\x01\n" +
+	"\x14_stranded_discard_byJ\x06\b\xd4\x01\x10\xd5\x01\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +
 	"\x05forks\x18\x02 \x03(\v2\x14.homeport.shard.ForkR\x05forks\x12\x12\n" +
@@ -5463,7 +5600,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -5492,139 +5629,146 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Setting)(nil),                    // 24: homeport.shard.Setting
 	(*Decision)(nil),                   // 25: homeport.shard.Decision
 	(*KeyList)(nil),                    // 26: homeport.shard.KeyList
-	(*Undo)(nil),                       // 27: homeport.shard.Undo
-	(*Handover)(nil),                   // 28: homeport.shard.Handover
-	(*Resolution)(nil),                 // 29: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 30: homeport.shard.Beneath
-	(*Item)(nil),                       // 31: homeport.shard.Item
-	(*Watch)(nil),                      // 32: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 33: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 34: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 35: homeport.shard.Namesakes
-	(*State)(nil),                      // 36: homeport.shard.State
-	(*Replay)(nil),                     // 37: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 38: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 39: homeport.shard.KeyAges
-	(*KeyBracket)(nil),                 // 40: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 41: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 42: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 43: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 44: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 45: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 46: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 47: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 48: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 49: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 50: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 51: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 52: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 53: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 54: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 55: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 56: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 57: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 58: homeport.v1.Loss
+	(*FirstStranded)(nil),              // 27: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 28: homeport.shard.Undo
+	(*Handover)(nil),                   // 29: homeport.shard.Handover
+	(*Resolution)(nil),                 // 30: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 31: homeport.shard.Beneath
+	(*Item)(nil),                       // 32: homeport.shard.Item
+	(*Watch)(nil),                      // 33: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 34: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 35: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 36: homeport.shard.Namesakes
+	(*State)(nil),                      // 37: homeport.shard.State
+	(*Replay)(nil),                     // 38: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 39: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 40: homeport.shard.KeyAges
+	(*KeyBracket)(nil),                 // 41: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 42: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 43: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 44: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 45: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 46: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 47: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 48: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 49: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 50: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 51: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 52: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 53: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 54: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 55: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 56: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 57: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 58: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 59: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	49, // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
-	8,  // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
-	4,  // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
-	6,  // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
-	7,  // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	10, // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	11, // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
-	12, // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	13, // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	14, // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
-	15, // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	18, // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	47, // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	48, // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
-	5,  // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	14, // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	14, // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	17, // 17: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	14, // 18: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	16, // 19: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	19, // 20: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	20, // 21: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
-	9,  // 22: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	14, // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	3,  // 24: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,  // 25: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	50, // 26: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	51, // 27: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	52, // 28: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	51, // 29: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	53, // 30: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	51, // 31: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	54, // 32: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	23, // 33: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	51, // 34: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	31, // 35: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	31, // 36: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	36, // 37: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	22, // 38: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	22, // 39: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	29, // 40: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,  // 41: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	55, // 42: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	27, // 43: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	28, // 44: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	29, // 45: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	56, // 46: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	31, // 47: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	38, // 48: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	24, // 49: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	31, // 50: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	44, // 51: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	0,  // 52: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	25, // 53: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	25, // 54: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	51, // 55: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	25, // 56: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	51, // 57: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	51, // 58: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	51, // 59: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	51, // 60: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	51, // 61: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	57, // 62: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	30, // 63: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	23, // 64: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	51, // 65: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	57, // 66: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	30, // 67: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	54, // 68: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	26, // 69: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	51, // 70: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	33, // 71: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	34, // 72: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	54, // 73: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	43, // 74: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	44, // 75: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	44, // 76: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	46, // 77: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	45, // 78: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	42, // 79: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	41, // 80: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	38, // 81: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	38, // 82: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	38, // 83: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	39, // 84: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	39, // 85: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	56, // 86: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	37, // 87: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16, // 88: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	40, // 89: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	38, // 90: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	56, // 91: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	58, // 92: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	46, // 93: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	94, // [94:94] is the sub-list for method output_type
-	94, // [94:94] is the sub-list for method input_type
-	94, // [94:94] is the sub-list for extension type_name
-	94, // [94:94] is the sub-list for extension extendee
-	0,  // [0:94] is the sub-list for field type_name
+	50,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	8,   // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
+	4,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
+	6,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
+	7,   // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
+	10,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	11,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
+	12,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	13,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	14,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
+	15,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	18,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	48,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	49,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	5,   // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
+	14,  // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	14,  // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	17,  // 17: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	14,  // 18: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	16,  // 19: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	19,  // 20: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	20,  // 21: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	9,   // 22: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	14,  // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	3,   // 24: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	2,   // 25: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	51,  // 26: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	51,  // 27: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	52,  // 28: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	53,  // 29: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	52,  // 30: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	54,  // 31: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	52,  // 32: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	55,  // 33: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	23,  // 34: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	52,  // 35: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	32,  // 36: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	32,  // 37: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	32,  // 38: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	37,  // 39: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	22,  // 40: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	22,  // 41: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	30,  // 42: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 43: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	56,  // 44: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	28,  // 45: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	29,  // 46: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	30,  // 47: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	57,  // 48: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	32,  // 49: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	39,  // 50: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	24,  // 51: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	32,  // 52: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	45,  // 53: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	32,  // 54: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	0,   // 55: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	25,  // 56: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	25,  // 57: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	52,  // 58: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	25,  // 59: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	52,  // 60: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	52,  // 61: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	27,  // 62: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	52,  // 63: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	52,  // 64: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	52,  // 65: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	52,  // 66: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	52,  // 67: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	58,  // 68: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	31,  // 69: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	23,  // 70: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	52,  // 71: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	58,  // 72: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	31,  // 73: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	55,  // 74: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	26,  // 75: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	52,  // 76: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	34,  // 77: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	35,  // 78: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	55,  // 79: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	44,  // 80: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	45,  // 81: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	45,  // 82: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	47,  // 83: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	46,  // 84: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	43,  // 85: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	42,  // 86: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	39,  // 87: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	39,  // 88: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	39,  // 89: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	40,  // 90: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	40,  // 91: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	57,  // 92: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	38,  // 93: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	16,  // 94: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	41,  // 95: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	39,  // 96: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	57,  // 97: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	59,  // 98: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	47,  // 99: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	100, // [100:100] is the sub-list for method output_type
+	100, // [100:100] is the sub-list for method input_type
+	100, // [100:100] is the sub-list for extension type_name
+	100, // [100:100] is the sub-list for extension extendee
+	0,   // [0:100] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -5665,15 +5809,17 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[20].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[30].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[35].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
