@@ -13,11 +13,13 @@ If one of those disks is an old copy, the writes that it shared only with an abs
 lost. If %[1]s has taken over from %[2]s while %[2]s was re-seeding it, those shards
 will go on with what they had before, and report a loss window. If %[1]s restarted and has not caught up
 with %[2]s, it may then take over without what only %[2]s has, even writes that were acknowledged as both.`,
+	"replaced": `You are saying that every machine on which %[1]s or %[2]s ran before it was founded or restored elsewhere
+is stopped, or has joined the new ones. If one still runs, it will go on honouring secrets that you revoke.`,
 }
 
 func vouchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "vouch region|disks --region REGION",
+		Use:   "vouch region|disks|replaced --region REGION",
 		Short: "Let a waiting region or waiting shards go on, on your word",
 		Long: `A last resort, for when what is awaited will not come. It says what is risked, and asks first.
 
@@ -25,9 +27,11 @@ func vouchCommand() *cobra.Command {
            prove current, or lost its lease and has no witness to renew it
   disks    machines rebooted while one of a shard's three is missing for good, or shards were being
            re-seeded, or catching up after a power loss, from a region that is gone for good,
-           or a region that lost power must take over before the other has confirmed it`,
+           or a region that lost power must take over before the other has confirmed it
+  replaced a region was started again on other machines, and no change of credentials is acknowledged
+           while its former ones may run`,
 		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",
-		ValidArgs: []string{"region", "disks"},
+		ValidArgs: []string{"region", "disks", "replaced"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
 	yes := yesFlag(command)

@@ -33,6 +33,21 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestARotationOfANameThatTheRegionLacksIsProvisional"},
 	},
 	{
+		"door: acknowledge a change of credentials at a directory that waits",
+		[]edit{{"region/lease/credentials.go", "!k.waiting() && !k.mayBeReplaced(", "!k.mayBeReplaced("}},
+		catcher{"internal/core", "TestASecondFoundingAcknowledgesNoRotationThatTheFirstIgnores"},
+	},
+	{
+		"door: call a revocation final on a stranger's word",
+		[]edit{{"region/directory/credential_lease.go", " || !st.remoteSpeaks()", ""}},
+		catcher{"internal/core", "TestAStrangersAgreementMakesNoRevocationFinal"},
+	},
+	{
+		"door: forget that an ousted founding may still run",
+		[]edit{{"region/directory/namesakes.go", "f, region := st.foundings(),", "f, region := Foundings{Speaks: st.foundings().Speaks},"}},
+		catcher{"internal/core", "TestNoChangeOfCredentialsIsAcknowledgedWhileAnOustedFoundingMayRun"},
+	},
+	{
 		"door: answer a catch-up on credentials without a barrier",
 		[]edit{{"region/directory/credential_lease.go", "nonce uint64) {\n\tst.Barrier(func", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }(func"}},
 		catcher{"internal/core", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // A node judges callers by its own list of credentials, which is stale if the node has restarted,
@@ -24,6 +25,8 @@ import (
 //     it would otherwise go on granting for as long as its disks hang.
 //  6. A directory that may have forgotten revocations grants nothing until it has recorded that it has caught up.
 //  7. Only a controller that has passed a barrier since it was asked tells the other region that it has caught up.
+//
+// namesakes.go has the rules for a region that has two directories.
 
 // caughtUpName names the document that has the nonce of the last restart after which the directory caught up on credentials.
 const caughtUpName = "credentials/caught-up"
@@ -48,6 +51,7 @@ type catchUp struct {
 	// nonce goes out with each pull. An answer that repeats it is no older than this attempt.
 	nonce    uint64
 	answered bool
+	answerer uint64 // the incarnation of the directory that did
 	// told is the list of that answer. The feed will not do, since a replaced controller can take it back.
 	told []*credential
 }
@@ -118,16 +122,19 @@ func (st *controller) renewCredentialLease(asked machine.Instant) {
 		}
 		st.noticeFreeze()
 		now := st.m.Now()
-		switch {
+		if c := g.catchUp; c != nil && !st.dealsWith(c.answerer) {
+			c.answered = false
+		}
+		switch speaks := st.foundings().Speaks; {
 		case now < g.until && !st.mayHaveForgotten():
-			if g.catchUp = nil; len(revokedIn(st.mergeCredentials())) == 0 {
+			if g.catchUp = nil; speaks && len(revokedIn(st.mergeCredentials())) == 0 {
 				g.until = asked.Add(credentialLeaseLength(len(st.roll())))
 			}
 		case g.catchUp == nil || now.Sub(g.renewed) > silence(0):
 			// After a pause, an answer or a silence from before it says nothing, so the attempt starts again.
 			g.catchUp = &catchUp{began: now, nonce: st.random()}
 			st.pull(st.link.source)
-		case !st.caughtUp(now):
+		case !speaks || !st.caughtUp(now):
 		case st.mayHaveForgotten():
 			st.recordCaughtUp()
 		default:
@@ -234,9 +241,13 @@ func (st *controller) finishSpreading() {
 		if now < min(s.expires, ends) {
 			return false
 		}
-		provisional := !agrees(entriesOf(st.remote.clusterMap.Credentials, s.name), s.entries)
+		provisional := !agrees(entriesOf(st.remote.clusterMap.Credentials, s.name), s.entries) || !st.remoteSpeaks()
 		if provisional && now < s.remoteBy {
 			return false
+		}
+		if err := st.cannotEndSecrets(); err != nil {
+			st.m.Soon(func() { s.done(false, pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the change is recorded, but %v", err)) })
+			return true
 		}
 		st.m.Soon(func() { s.done(provisional, nil) })
 		return true

@@ -24,6 +24,7 @@ type link struct {
 	source            machine.Peer // the other controller
 	heard             machine.Instant
 	turn              int
+	founding          remoteFounding
 
 	reader  machine.Peer // who pulled last
 	edition uint64       // that the reader has
@@ -81,6 +82,9 @@ func (st *controller) pushRemote() {
 
 func (s *Service) offer(to machine.Peer, edition, nonce uint64) {
 	e := &directorypb.Exchange{Deltas: s.near.since(edition), Edition: s.near.edition, Leading: s.controller != nil, Nonce: nonce}
+	if s.controller != nil {
+		s.controller.describeFounding(e)
+	}
 	s.m.Send(to, machine.TopicTopology, codec.Encode(e))
 }
 
@@ -129,8 +133,13 @@ func (st *controller) offered(from machine.Peer, e *directorypb.Exchange) {
 	}
 	before := st.remote.edition
 	st.remote.follow(e.Deltas)
-	if c := st.grantor.catchUp; c != nil && e.Nonce == c.nonce && (e.Edition == st.remote.edition || e.Edition == 0) {
-		c.answered, c.told = true, st.remote.clusterMap.Credentials
+	if e.Leading && e.Edition == st.remote.edition {
+		l.founding = remoteFounding{e.Founding, e.Speaks, e.NamesakeMayRun}
+	} else if st.remote.edition != before {
+		l.founding = remoteFounding{}
+	}
+	if c := st.grantor.catchUp; c != nil && e.Nonce == c.nonce && (e.Edition == st.remote.edition || e.Edition == 0) && st.dealsWith(e.Founding) {
+		c.answered, c.answerer, c.told = true, e.Founding, st.remote.clusterMap.Credentials
 	}
 	if st.remote.edition != before {
 		st.stale, st.unplanned = true, true

@@ -44,7 +44,12 @@ func (s *Service) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 	case *pb.Request_PutCredential:
 		c := r.PutCredential.GetCredential()
 		st.orderCredential(s.auditRecord(actor, "credential put", strings.TrimSpace(c.GetName()+" "+c.GetRole()+" "+c.GetTenant())), c.GetName(), reply,
-			func() (*clusterMap, error) { return st.putCredential(c) })
+			func() (*clusterMap, error) {
+				if err := st.cannotEndSecrets(); err != nil {
+					return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
+				}
+				return st.putCredential(c)
+			})
 	case *pb.Request_RevokeCredential:
 		name := r.RevokeCredential.GetName()
 		st.orderCredential(s.auditRecord(actor, "credential revoke", name), name, reply,

@@ -76,6 +76,7 @@ type Service struct {
 	// voidUntil is the latest end of any grant that was asked for before this node last froze.
 	voidUntil machine.Instant
 	alone     func() (alone, vouched bool)
+	foundings func() Foundings
 
 	maySit func(addresses []string) bool
 }
@@ -99,6 +100,7 @@ func New(m machine.Machine, c Config) *Service {
 	s.agent = agent{Service: s, ticket: s.random()}
 	s.bootstrapper = bootstrapper{Service: s, answers: map[string]*directorypb.Tell{}}
 	s.alone = func() (bool, bool) { return true, true }
+	s.foundings = func() Foundings { return Foundings{Speaks: true} }
 	s.maySit = func([]string) bool { return true }
 	s.view.Store(&view{nearMap: &clusterMap{}, remoteMap: &clusterMap{}})
 	saved := s.saved.load()

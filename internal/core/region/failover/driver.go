@@ -136,12 +136,16 @@ func (l *leadership) vouch(actor string, r *pb.VouchRequest, reply func(*pb.Resp
 			"tenant until they meet; repeat with accept_risk", l.region.Other().Name()).Response())
 		return
 	}
-	l.lease.Vouch(func(err *pb.Error) {
+	give, what := l.lease.Vouch, "for the region "+l.region.Name()
+	if r.GetFor() == "replaced" {
+		give, what = l.lease.VouchReplaced, "that the machines which were replaced are stopped"
+	}
+	give(func(err *pb.Error) {
 		if err != nil {
 			reply(err.Response())
 			return
 		}
-		l.directory.AuditAndAnswer(actor, "vouch", "for the region "+l.region.Name(), reply)
+		l.directory.AuditAndAnswer(actor, "vouch", what, reply)
 	})
 }
 

@@ -155,7 +155,7 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		replaced := slices.DeleteFunc(c.GetReplacedFoundings(), func(incarnation uint64) bool { return incarnation == f.GetIncarnation() })
 		c.ReplacedFoundings = append(replaced[max(0, len(replaced)+1-rememberedFoundings):], c.GetRemoteFounding().GetIncarnation())
 		if !displaces(f, c.GetRemoteFounding()) {
-			c.Ousted = c.GetRemoteFounding()
+			c.Ousted, c.NamesakeMayRun = c.GetRemoteFounding(), true
 		}
 		c.RemoteFounding, c.PredecessorLingers = f, true
 		c.Replacements++
@@ -164,6 +164,9 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 	if c.GetSupplanted() != k.supplanted() {
 		c.Supplanted = k.supplanted()
 		return &amendment{leaseRecord: c}
+	}
+	if k.noteNamesake(now, c) {
+		return &amendment{leaseRecord: c, what: "the witness has heard from another directory of this region"}
 	}
 	if c.GetPredecessorLingers() && k.predecessorsOver(now) {
 		c.PredecessorLingers = false

@@ -74,6 +74,7 @@ func New(m machine.Machine, d *directory.Service, c Config) *Service {
 	s.view.share.region = m.Self().Site.Region()
 	s.publish()
 	d.SetMaySit(s.maySit)
+	d.SetFoundings(s.foundings)
 	machine.Receive(m, machine.TopicLease, s.receiveNear)
 	machine.Receive(m, machine.TopicGrant, s.receiveRemote)
 	m.Soon(s.tick) // a restarted node may lead within a beat, and needs its neighbours' lease by then

@@ -129,7 +129,7 @@ func postFailback(in *input) *pb.Request {
 }
 
 type vouch struct {
-	For        string `json:"for" enum:"region,disks"`
+	For        string `json:"for" enum:"region,disks,replaced"`
 	AcceptRisk flag   `json:"accept_risk" enum:"true" doc:"A false word can strand or lose acknowledged writes."`
 }
 

@@ -1336,9 +1336,15 @@ type Exchange struct {
 	Leading bool `protobuf:"varint,4,opt,name=leading,proto3" json:"leading,omitempty"`
 	// In a pull: a number to repeat. In an offer: that number, if the sender is a leader whose edition
 	// has every credential that its region knows of.
-	Nonce         uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nonce uint64 `protobuf:"fixed64,5,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// In a leader's offer: the incarnation of its directory.
+	Founding uint64 `protobuf:"fixed64,6,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The edition is that leader's own, and its directory speaks for its region. See namesakes.go.
+	Speaks bool `protobuf:"varint,7,opt,name=speaks,proto3" json:"speaks,omitempty"`
+	// The sender knows of a replaced directory, of either region, that may still run.
+	NamesakeMayRun bool `protobuf:"varint,8,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Exchange) Reset() {
@@ -1404,6 +1410,27 @@ func (x *Exchange) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *Exchange) GetFounding() uint64 {
+	if x != nil {
+		return x.Founding
+	}
+	return 0
+}
+
+func (x *Exchange) GetSpeaks() bool {
+	if x != nil {
+		return x.Speaks
+	}
+	return false
+}
+
+func (x *Exchange) GetNamesakeMayRun() bool {
+	if x != nil {
+		return x.NamesakeMayRun
+	}
+	return false
 }
 
 // Saved is the file in which a node keeps its last cluster maps.
@@ -1820,13 +1847,16 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"clusterMap\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\tR\x06voters\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\xa9\x01\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"\x87\x02\n" +
 	"\bExchange\x12\x17\n" +
 	"\x04pull\x18\x01 \x01(\x06H\x00R\x04pull\x88\x01\x01\x121\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x19.homeport.directory.DeltaR\x06deltas\x12\x18\n" +
 	"\aedition\x18\x03 \x01(\x06R\aedition\x12\x18\n" +
 	"\aleading\x18\x04 \x01(\bR\aleading\x12\x14\n" +
-	"\x05nonce\x18\x05 \x01(\x06R\x05nonceB\a\n" +
+	"\x05nonce\x18\x05 \x01(\x06R\x05nonce\x12\x1a\n" +
+	"\bfounding\x18\x06 \x01(\x06R\bfounding\x12\x16\n" +
+	"\x06speaks\x18\a \x01(\bR\x06speaks\x12(\n" +
+	"\x10namesake_may_run\x18\b \x01(\bR\x0enamesakeMayRunB\a\n" +
 	"\x05_pull\"s\n" +
 	"\x05Saved\x122\n" +
 	"\x04near\x18\x01 \x01(\v2\x1e.homeport.directory.ClusterMapR\x04near\x126\n" +

@@ -274,8 +274,10 @@ type LeaseRecord struct {
 	SeatsLeft uint64 `protobuf:"varint,71,opt,name=seats_left,json=seatsLeft,proto3" json:"seats_left,omitempty"`
 	// When this directory was last confirmed, the other had restarted too. See blackout.go.
 	AfterBlackout bool `protobuf:"varint,72,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A directory of either region was replaced on machines that nobody has seen stop. See credentials.go.
+	NamesakeMayRun bool `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -465,6 +467,13 @@ func (x *LeaseRecord) GetSeatsLeft() uint64 {
 func (x *LeaseRecord) GetAfterBlackout() bool {
 	if x != nil {
 		return x.AfterBlackout
+	}
+	return false
+}
+
+func (x *LeaseRecord) GetNamesakeMayRun() bool {
+	if x != nil {
+		return x.NamesakeMayRun
 	}
 	return false
 }
@@ -1911,7 +1920,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\x8c\a\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xb6\a\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1942,7 +1951,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"supplanted\x12\x1d\n" +
 	"\n" +
 	"seats_left\x18G \x01(\x04R\tseatsLeft\x12%\n" +
-	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\"\x8b\x01\n" +
+	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\x12(\n" +
+	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\"\x8b\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +

@@ -74,6 +74,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.Supplanted = m.Supplanted
 	r.SeatsLeft = m.SeatsLeft
 	r.AfterBlackout = m.AfterBlackout
+	r.NamesakeMayRun = m.NamesakeMayRun
 	if rhs := m.ReplacedFoundings; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -679,6 +680,18 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NamesakeMayRun {
+		i--
+		if m.NamesakeMayRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AfterBlackout {
 		i--
@@ -2531,6 +2544,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	if m.AfterBlackout {
 		n += 3
 	}
+	if m.NamesakeMayRun {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4048,6 +4064,26 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AfterBlackout = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesakeMayRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamesakeMayRun = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,68 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
+)
+
+// A region can have two directories at once: one on the machines that it has moved to, and a namesake on empty or old disks elsewhere.
+// Neither sees the other's nodes or credentials. The lease decides which of them speaks for the region, and credentials follow it:
+//
+//  1. A directory that does not speak for its region grants no credential lease, and acknowledges no change of credentials.
+//  2. Only the founding that this region deals with can say that it has caught up, or that a change is final.
+//  3. A directory that was replaced while it was cut off may never learn of that, and goes on judging those who read from it.
+//     Until an operator says that its machines are stopped, neither region acknowledges a change of credentials.
+//
+// A revocation is recorded even so, since it can only do good. A put is not, since its caller would never be shown the new secret.
+
+// Foundings is what the lease knows of that, at the directory's leader.
+type Foundings struct {
+	// Speaks says that the directory has been confirmed or vouched for, and has no sign that another has taken its place.
+	Speaks bool
+	// Remote is the incarnation of the other region's directory that this one deals with, or zero if there has been none.
+	Remote uint64
+	// NamesakeMayRun says that a directory of either region was replaced, and that nobody has seen its machines stop.
+	NamesakeMayRun bool
+}
+
+// SetFoundings names the source of that.
+func (s *Service) SetFoundings(foundings func() Foundings) { s.foundings = foundings }
+
+// remoteFounding is what the other region's leader said of itself, with the edition of its cluster map that this controller has.
+type remoteFounding struct {
+	incarnation            uint64
+	speaks, namesakeMayRun bool
+}
+
+func (st *controller) describeFounding(e *directorypb.Exchange) {
+	f := st.foundings()
+	e.Founding, e.Speaks, e.NamesakeMayRun = st.Restart().Nonce, f.Speaks && st.published, f.NamesakeMayRun
+}
+
+func (st *controller) dealsWith(incarnation uint64) bool {
+	named := st.foundings().Remote
+	return named == 0 || named == incarnation
+}
+
+// remoteSpeaks reports whether the other region's cluster map, as this controller has it, is from the directory that speaks for that region.
+func (st *controller) remoteSpeaks() bool {
+	return st.link.founding.speaks && st.dealsWith(st.link.founding.incarnation)
+}
+
+// cannotEndSecrets returns why a secret that this directory ends may still be honoured in its region's name, or nil.
+func (st *controller) cannotEndSecrets() error {
+	f, region := st.foundings(), st.m.Self().Site.Region()
+	switch {
+	case !f.Speaks:
+		return errors.New("the other region has not confirmed that this directory speaks for its region; mend the link, or see `homeport vouch`")
+	case f.NamesakeMayRun:
+	case st.link.founding.namesakeMayRun && st.remoteSpeaks():
+		region = region.Other()
+	default:
+		return nil
+	}
+	return fmt.Errorf("a region was started again on other machines, and its former ones may still honour old secrets; "+
+		"stop those, and run `homeport vouch replaced --region %s`", region.Name())
+}
