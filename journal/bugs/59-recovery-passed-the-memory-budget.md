@@ -26,4 +26,7 @@ With the first two, the worst node of the same rejoin had 206 MiB. `TestARejoinO
 It now counts all that is committed, and the same run had 258, and 297 on a leader. These are single runs.
 
 **What it cost.** A node of 256 MiB undoes one shard at a time, and that rejoin took 23 s. Large commits wait their turn too, to be applied on a small node and to cross the link, and a batch that had to wait is read twice.
-The window is the sender's, so a node whose peer shards are led by many nodes can be sent one window by each.
+
+**A hole in the second.** The window is the sender's, and leaves out what is sent as it is written. So a node could hold a window from each of many senders, and a large batch for each of its shards.
+A receiver now declines a large batch while it has two windows that it has accepted and not applied (`lacksMemoryFor` in `mirror/largebatches.go`). `TestANodeHoldsFewOfTheLargeBatchesThatItIsSent` shows it.
+A batch that is declined crosses the link again, up to 2 s later. It is still in memory for the moment in which it arrives.

@@ -48,6 +48,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestNoChangeOfCredentialsIsAcknowledgedWhileAnOustedFoundingMayRun"},
 	},
 	{
+		"door: accept every large batch",
+		[]edit{{"shard/mirror/receive.go", "if s.mirror.lacksMemoryFor(size) {", "if false {"}},
+		catcher{"internal/core", "TestANodeHoldsFewOfTheLargeBatchesThatItIsSent"},
+	},
+	{
 		"door: answer a catch-up on credentials without a barrier",
 		[]edit{{"region/directory/credential_lease.go", "nonce uint64) {\n\tst.Barrier(func", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }(func"}},
 		catcher{"internal/core", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},

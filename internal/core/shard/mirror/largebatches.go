@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"slices"
+	"time"
 
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -11,8 +12,14 @@ import (
 // a node's shards send theirs at the same moment, and the other region holds each until it has been applied. So large batches
 // share one window for the whole node, Config.LargeBatchBytes, and the streams that wait for it take turns. Other batches never wait for it,
 // nor do those of the tail, which is in memory anyway.
+//
+// That is the sender's bound. A node may hear from many senders, and from their tails, so it also has one for what it accepts.
 
-const largeBatchBytes = 4 * fetchBytes
+const (
+	largeBatchBytes = 4 * fetchBytes
+	// stuckAfter is how long a stream's batches count against that bound while none of them is applied.
+	stuckAfter = 10 * time.Second
+)
 
 // takeRoom counts a fetched batch against that window, if it is large. It counts only for as long as it should
 // need, or a peer shard that is stuck would hold up all the others.
@@ -72,4 +79,27 @@ func (mr *Mirror) grantLarge() {
 			}
 		}
 	}
+}
+
+// lacksMemoryFor reports whether a batch is large, and the node has two windows that it has accepted and not applied. Its sender
+// asks for a gap after askAfter, and sends it again. A shard that is stuck is left out, or it would hold up all the others.
+func (mr *Mirror) lacksMemoryFor(bytes int) bool {
+	if ifLarge(bytes) == 0 || mr.config.LargeBatchBytes == 0 {
+		return false
+	}
+	waiting := 0
+	for _, s := range mr.streams {
+		if mr.m.Now().Sub(s.advancedAt) < stuckAfter {
+			waiting += s.largeHeld + s.largeProposed
+		}
+	}
+	return waiting >= 2*mr.config.LargeBatchBytes
+}
+
+// ifLarge returns the size of a batch that is large, and otherwise zero.
+func ifLarge(bytes int) int {
+	if bytes <= largeBatchBytes {
+		return 0
+	}
+	return bytes
 }

@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 const (
@@ -30,6 +31,9 @@ type receiver struct {
 	// accepted is the last offset of the batches that are held or proposed, if any are.
 	accepted  uint64
 	proposals int
+	// largeHeld and largeProposed are the bytes of the large ones. advancedAt is when the first was accepted, or the last applied.
+	largeHeld, largeProposed int
+	advancedAt               machine.Instant
 	// fresh counts the entries that the peer shard was seen to write, less those that went by the live lane.
 	fresh uint64
 	seen  lagProbe
@@ -79,11 +83,19 @@ func (s *stream) accept(b *mirrorpb.Beat) {
 			s.peer.data.Kick()
 			return
 		}
-		if s.shard.Space().Room.Inbox < int64(replica.DiskCopies*(s.mirror.heldBytes()+batch.SizeVT())) {
+		size := batch.SizeVT()
+		if s.shard.Space().Room.Inbox < int64(replica.DiskCopies*(s.mirror.heldBytes()+size)) {
 			return // The peer shard keeps it, and sends it again. Should its own disks fill, it refuses its clients.
 		}
+		if s.mirror.lacksMemoryFor(size) {
+			s.fedAt = s.m.Now() // the path is not at fault
+			return
+		}
+		if s.proposals+len(s.held) == 0 {
+			s.advancedAt = s.m.Now()
+		}
 		s.accepted = expected + uint64(len(batch.Entries)) - 1
-		s.held, s.heldSize = append(s.held, batch), s.heldSize+batch.SizeVT()
+		s.held, s.heldSize, s.largeHeld = append(s.held, batch), s.heldSize+size, s.largeHeld+ifLarge(size)
 		s.feed()
 	}
 }
@@ -138,9 +150,11 @@ func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	s.held[0], s.held, s.heldSize = nil, s.held[1:], s.heldSize-size
 	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
+	s.largeHeld, s.largeProposed = s.largeHeld-ifLarge(size), s.largeProposed+ifLarge(size)
 	turns.Begin(cost)
 	s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: batch}}, func(r shard.Result) {
 		s.proposals--
+		s.largeProposed, s.advancedAt = s.largeProposed-ifLarge(size), s.m.Now()
 		if r.Response != nil {
 			s.dropHeld() // they would be refused too
 		}
@@ -148,7 +162,7 @@ func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	})
 }
 
-func (s *stream) dropHeld() { s.held, s.heldSize = nil, 0 }
+func (s *stream) dropHeld() { s.held, s.heldSize, s.largeHeld = nil, 0, 0 }
 
 // proposeSpare proposes a command once the node has capacity to spare for it.
 func (s *stream) proposeSpare(cost admission.Cost, c *shardpb.Command, done func(shard.Result)) {
