@@ -53,6 +53,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestANodeHoldsFewOfTheLargeBatchesThatItIsSent"},
 	},
 	{
+		"door: compact into the room that is promised",
+		[]edit{{"raft/replica/room.go", "leastRoomBytes) - h.owed(p)", "leastRoomBytes)"}},
+		catcher{"internal/core", "TestACompactionLeavesTheRoomThatACheckpointNeeds"},
+	},
+	{
 		"door: answer a catch-up on credentials without a barrier",
 		[]edit{{"region/directory/credential_lease.go", "nonce uint64) {\n\tst.Barrier(func", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }(func"}},
 		catcher{"internal/core", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},

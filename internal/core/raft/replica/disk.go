@@ -66,7 +66,7 @@ func (h *Host) openReplicas() ([]storedReplica, error) {
 			saved = append(saved, id.space())
 		}
 	}
-	if h.store, err = openStore(h.m, f, h.config, saved, store.secret); err != nil {
+	if h.store, err = openStore(h.m, f, h.config, saved, store.secret, h.spareForCompaction); err != nil {
 		return nil, errors.Join(err, h.logs.close())
 	}
 	states, damage, err := appliedStates(h.store.Engine())

@@ -121,7 +121,8 @@ type Host struct {
 
 	readyUntil    atomic.Int64 // an Instant
 	pressure      atomic.Pointer[Pressure]
-	proposedBytes int64 // since the node started
+	proposedBytes atomic.Int64 // since the node started
+	steppedBytes  int64        // of the entries that followers have taken in this turn, and have yet to log
 	probing       bool
 	liveBytes     map[engine.SpaceID]uint64
 

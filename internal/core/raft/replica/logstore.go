@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -43,18 +44,18 @@ type logStore struct {
 	secret       uint64
 	logger       *slog.Logger
 
-	segments []*segment // oldest first, numbered without gaps
-	waiting  []write    // for the next sync
-	buffer   []byte     // of a write that is done, for the next
-	labelled []byte     // the data of the entry that is being written
-	retired  []*segment // to become spares after the next sync in which no head keeps them
-	written  location   // every record before it can be read from its file
-	replayed location   // where the log ended when it was opened
-	lastGap  uint32     // the last segment in which a gap was found then, or zero
-	tears    []tear     // where the gaps begin that are only torn writes (torn.go)
-	damaged  bool       // some other gap was found
-	fresh    int        // bytes appended since segments were last retired
-	appended int64      // bytes, since it was opened
+	segments []*segment   // oldest first, numbered without gaps
+	waiting  []write      // for the next sync
+	buffer   []byte       // of a write that is done, for the next
+	labelled []byte       // the data of the entry that is being written
+	retired  []*segment   // to become spares after the next sync in which no head keeps them
+	written  location     // every record before it can be read from its file
+	replayed location     // where the log ended when it was opened
+	lastGap  uint32       // the last segment in which a gap was found then, or zero
+	tears    []tear       // where the gaps begin that are only torn writes (torn.go)
+	damaged  bool         // some other gap was found
+	fresh    int          // bytes appended since segments were last retired
+	appended atomic.Int64 // bytes, since it was opened
 
 	kept map[GroupID][]*replicapb.Kept // as the latest heads have it
 	// unread is what the disk refused to read when the log was opened. See logOfUnseen.
@@ -194,7 +195,7 @@ func (s *logStore) appendRecord(w *write, kind uint64, id GroupID, fields func([
 	binary.LittleEndian.PutUint64(record, xxh3.HashSeed(record[8:], last.seedAt(last.size)))
 	at := location{last.number, last.size, uint32(len(record))}
 	last.size += at.size
-	s.appended += int64(len(record))
+	s.appended.Add(int64(len(record)))
 	return at
 }
 
@@ -279,7 +280,7 @@ func (s *logStore) write(w write, held bool) (err error) {
 	// the store is writing. A new file is therefore grown in strides, with zeros, which read as the end.
 	data := w.data
 	if end := int64(w.offset) + int64(len(data)); end > w.segment.length {
-		data = append(data, make([]byte, min(growthBytes, s.segmentBytes/4))...)
+		data = append(data, make([]byte, s.growth())...)
 		w.segment.length = int64(w.offset) + int64(len(data))
 	}
 	if _, err := w.segment.file.WriteAt(data, int64(w.offset)); err != nil {
@@ -287,6 +288,9 @@ func (s *logStore) write(w write, held bool) (err error) {
 	}
 	return w.segment.file.SyncData()
 }
+
+// growth is how far beyond its last record a file is made longer.
+func (s *logStore) growth() int64 { return int64(min(growthBytes, s.segmentBytes/4)) }
 
 func (s *logStore) create(number uint32, held bool) (file vfs.File, length int64, err error) {
 	if len(s.spares) > 0 && !held {

@@ -50,6 +50,7 @@ func (h *Host) probeDisk() {
 	h.probing = true
 	was, stats := p, engine.Stats{}
 	p.accepted = h.accepted()
+	p.accepted.unapplied = h.unappliedBytes()
 	var exhausted error
 	h.offLoop(func() error {
 		stats = h.store.Engine().Stats()

@@ -63,7 +63,7 @@ func (g *Group) Propose(parts ...[]byte) error {
 	l.unapplied += len(l.proposals) - before
 	g.wake()
 	g.host.proposed.thisPeriod++
-	g.host.proposedBytes += int64(size)
+	g.host.proposedBytes.Add(int64(size))
 	return nil
 }
 

@@ -81,10 +81,10 @@ func (h *Host) startReadBacks() {
 		case !slices.Contains(rep.readBacks, r):
 		case !rep.elector.replaceable():
 			r.start() // No follower is caught up, so the group's writes wait for this one.
-		case h.m.Now() >= q.restUntil || h.logs.appended >= q.restUntilLog:
+		case h.m.Now() >= q.restUntil || h.logs.appended.Load() >= q.restUntilLog:
 			bytes := r.start()
 			rest := time.Duration(bytes) * time.Second / catchUpBytesPerSecond
-			q.restUntil, q.restUntilLog = h.m.Now().Add(rest), h.logs.appended+int64(bytes/catchUpFactor)
+			q.restUntil, q.restUntilLog = h.m.Now().Add(rest), h.logs.appended.Load()+int64(bytes/catchUpFactor)
 			h.m.After(rest, h.turnSoon)
 		default:
 			return false

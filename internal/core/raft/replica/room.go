@@ -20,10 +20,25 @@ const DiskCopies = 3
 type accepted struct {
 	unsaved int64 // bytes that were waiting for a checkpoint
 	logged  int64 // bytes since the node started. A proposal counts when it is made, and again in the log.
+	// unapplied is the bytes of the entries that had been logged and not applied. Only a measurement has it.
+	unapplied int64
+	// compacted is what compactions have written since then. What they free shows at the next measurement.
+	compacted int64
 }
 
 func (h *Host) accepted() accepted {
-	return accepted{unsaved: int64(h.store.Unsaved()), logged: h.proposedBytes + h.logs.appended}
+	return accepted{unsaved: int64(h.store.Unsaved()), logged: h.proposedBytes.Load() + h.logs.appended.Load(), compacted: h.store.Engine().CompactedBytes()}
+}
+
+func (h *Host) unappliedBytes() (bytes int64) {
+	for _, g := range h.sorted {
+		for _, e := range g.log.recent {
+			if e.GetIndex() > g.applied.Index {
+				bytes += int64(len(e.GetData()))
+			}
+		}
+	}
+	return bytes
 }
 
 // Room is how many more bytes of each kind a disk can take. A figure is negative once the disk is past that kind's limit.
@@ -52,10 +67,27 @@ func (p Pressure) roomWithout(owed int64) Room {
 
 // Room is what the disk will have once all that the node has accepted is on it. It errs on the low side, until the next measurement.
 func (h *Host) Room() Room {
-	p, now := h.pressure.Load(), h.accepted()
+	p := h.pressure.Load()
+	return p.roomWithout(h.owed(p))
+}
+
+// owed returns how much of the room that was measured has been taken or promised since. Safe from any goroutine.
+func (h *Host) owed(p *Pressure) int64 {
+	now := h.accepted()
 	logged := now.logged - p.accepted.logged
 	// A small proposal can leave much to save, such as the undo of a delete.
-	return p.roomWithout(max(p.accepted.unsaved+DiskCopies*logged, now.unsaved+logged))
+	return max(p.accepted.unsaved+DiskCopies*(p.accepted.unapplied+logged), now.unsaved+logged) + now.compacted - p.accepted.compacted
+}
+
+// spareForCompaction returns how many more bytes a compaction may write. It may take the floor, since nothing else can free a full disk,
+// but for a little that elections need. Safe from any goroutine.
+func (h *Host) spareForCompaction() int64 {
+	p := h.pressure.Load()
+	if p.DiskTotal == 0 {
+		return math.MaxInt64
+	}
+	usable := int64(p.DiskFree - p.ReserveBytes)
+	return usable - min(usable/4, leastRoomBytes) - h.owed(p)
 }
 
 // peerRoom is what a peer's latest heartbeat said of its disk.
@@ -74,7 +106,7 @@ func (h *Host) tellRoom(heartbeat *replicapb.NodeHeartbeat) {
 
 func (p *peer) hearRoom(heartbeat *replicapb.NodeHeartbeat) {
 	told := heartbeat.Room
-	p.room = peerRoom{Room{told.GetWrites(), told.GetDeletes(), told.GetInbox()}, heartbeat.RoomForWrites, p.host.proposedBytes}
+	p.room = peerRoom{Room{told.GetWrites(), told.GetDeletes(), told.GetInbox()}, heartbeat.RoomForWrites, p.host.proposedBytes.Load()}
 	for _, g := range p.host.sorted {
 		if g.lead != nil {
 			p.room.counted -= int64(g.lead.unapplied)
@@ -84,7 +116,7 @@ func (p *peer) hearRoom(heartbeat *replicapb.NodeHeartbeat) {
 
 // roomLeft is the peer's room once it also has all that this node has proposed. Between two heartbeats that can be more than its margin.
 func (p *peer) roomLeft() Room {
-	owed := DiskCopies * (p.host.proposedBytes - p.room.counted)
+	owed := DiskCopies * (p.host.proposedBytes.Load() - p.room.counted)
 	return Room{p.room.Writes - owed, p.room.Deletes - owed, p.room.Inbox - owed}
 }
 
@@ -163,8 +195,9 @@ func (g *Group) lacksRoomFor(m *raftpb.Message) bool {
 	const fewBytes = 4 << 10
 	floor, bytes := floorBytes(total), dataBytes(m.Entries)
 	needs := int64(DiskCopies * bytes)
-	left := h.Room().Inbox + floor/2 - needs
-	if left < floor/4 && g.othersHaveRoom(needs) {
+	left := h.Room().Inbox + floor/2 - needs - DiskCopies*h.steppedBytes - h.logs.growth()
+	// A write that replaces a record also saves the old document, for its undo.
+	if undo := int64(bytes) + h.steppedBytes; left-undo < floor/4 && g.othersHaveRoom(needs+undo) {
 		return true
 	}
 	// To decline a new entry holds back the trims behind it too. So that is done only if it cannot fit even with one copy fewer.

@@ -97,7 +97,7 @@ func (sn *snapshotter) offer(o *outgoing) {
 		o.view = sn.keys.Snapshot()
 		offer := &replicapb.Offer{RecoveryGeneration: sn.log.head.RecoveryGeneration, Term: sn.term(), Applied: sn.applied, Seed: o.seed, Bytes: sn.host.StoredBytes(sn.id)}
 		offer.Holdings = sn.eraser.holdings()
-		o.index, o.logAt = sn.applied.Index, sn.host.logs.appended
+		o.index, o.logAt = sn.applied.Index, sn.host.logs.appended.Load()
 		o.sentAt = sn.host.m.Now()
 		o.to.transfer(&replicapb.Transfer{Group: uint32(sn.id), Id: o.id, Step: &replicapb.Transfer_Offer{Offer: offer}})
 	})
@@ -138,7 +138,7 @@ func (sn *snapshotter) receiveReply(from *peer, id uint64, r *replicapb.Reply) {
 func (sn *snapshotter) overdue(o *outgoing) int64 {
 	h := sn.host
 	pace := max(2, 2*float64(h.StoredBytes(sn.id))/float64(h.retentionBudget()+1))
-	return int64(min(pace*float64(h.logs.appended-o.logAt), math.MaxInt64/2)) - o.sentBytes
+	return int64(min(pace*float64(h.logs.appended.Load()-o.logAt), math.MaxInt64/2)) - o.sentBytes
 }
 
 // chunkBytes returns the bounds of a chunk's size. Each waits for the reply to the last, so a transfer that is

@@ -11,11 +11,11 @@ import (
 )
 
 // openStore opens what holds every replica's state.
-func openStore(m machine.Machine, f *folder, c Config, saved []engine.SpaceID, secret uint64) (*storage.Store, error) {
+func openStore(m machine.Machine, f *folder, c Config, saved []engine.SpaceID, secret uint64, spare func() int64) (*storage.Store, error) {
 	unsaved := int64(unsavedShare(c.MemoryBytes))
 	e, err := segments.Open(engine.Config{
 		FS: f.fs, Dir: f.path(storeFolder), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
-		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved, Secret: secret,
+		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved, Secret: secret, Spare: spare,
 		Labelled: func(key []byte) bool {
 			id := GroupID(engine.SpaceOf(key))
 			return c.Labelled != nil && id != DirectoryGroup && c.Labelled(id, key)

@@ -46,7 +46,7 @@ func (h *Host) turn() {
 		h.touched[i].pipeline.collect()
 	}
 	groups := h.touched
-	h.touched = nil
+	h.touched, h.steppedBytes = nil, 0
 	for _, g := range groups {
 		g.pipeline.touched = false
 	}

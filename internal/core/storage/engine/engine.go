@@ -24,6 +24,8 @@ type Config struct {
 	Wall func() time.Time
 	// NewJob, if set, paces background work. The job calls rest every few microseconds of its work, and may be made to sleep there.
 	NewJob func() (rest func())
+	// Spare, if set, returns how many more bytes of the disk a compaction may take. It is called from any goroutine.
+	Spare func() int64
 	// Saved lists spaces that are known to have been saved. If only some files of one are left, it is damaged, and not an unfinished first save.
 	Saved []SpaceID
 	// Labelled, if set, names the keys whose values can be found without the index. Secret seals their labels, and is the same at every start.

@@ -2,8 +2,10 @@ package segments
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
@@ -30,6 +32,7 @@ type sweep struct {
 // It sweeps one space at a time, so that only one has moved values twice on the disk.
 func (st *Store) Compact() (more bool, err error) {
 	c := st.conditions()
+	c.freeBytes = min(c.freeBytes, st.spare())
 	var neediest *Space
 	var greatest float64
 	for _, s := range st.allSpaces() {
@@ -44,6 +47,23 @@ func (st *Store) Compact() (more bool, err error) {
 		return st.scrub() || neediest != nil, nil
 	}
 	return true, neediest.compact(c)
+}
+
+// CompactedBytes returns how much compactions have written since the store was opened.
+func (st *Store) CompactedBytes() int64 { return st.compacted.Load() }
+
+// takeSpare counts what a compaction is about to write, or fails it. A compaction that finds no room is tried again, but a checkpoint
+// that finds none ends the process. The choice of victims is no safeguard: writes are accepted during a sweep, it rewrites
+// an unknown part of the index, and damaged segments are swept whatever their size.
+func (st *Store) takeSpare(bytes int, mirrored bool) error {
+	if mirrored {
+		bytes *= 2
+	}
+	if int64(bytes) > st.spare() {
+		return fmt.Errorf("the room that is left is needed for checkpoints: %w", syscall.ENOSPC)
+	}
+	st.compacted.Add(int64(bytes))
+	return nil
 }
 
 // tidy closes the deleted files whose readers have left, and reports whether a sweep is under way.
@@ -70,6 +90,7 @@ func (s *Space) compact(c conditions) error {
 		return nil
 	}
 	st := step{draft: newDraft(from, from.live < int64(s.store.tuning.largeBytes), s.store.newJob()), sweep: sw, from: from}
+	st.compacts = true
 	ended := st.run()
 	if err := s.conclude(st.draft); err != nil {
 		return err

@@ -19,6 +19,8 @@ type draft struct {
 	err   error
 	// rest lets the job yield to clients.
 	rest func()
+	// compacts says that the job is a compaction, which must leave room for checkpoints.
+	compacts bool
 
 	// Values live until they are overwritten, bases for some tens of checkpoints, and most deltas until the
 	// next. Kept apart, the short-lived leave segments that empty by themselves.
@@ -54,6 +56,9 @@ func (d *draft) check(err error) { d.err = cmp.Or(d.err, err) }
 func (d *draft) write(to *stream, data []byte) location {
 	if to.size >= segmentBytes {
 		d.endSegment(to)
+	}
+	if d.err == nil && d.compacts {
+		d.err = d.space.store.takeSpare(len(data), to.mirrored)
 	}
 	if d.err == nil && to.files == nil {
 		d.err = to.begin()

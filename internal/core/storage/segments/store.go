@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -31,6 +32,9 @@ type Store struct {
 
 	cache   cache
 	written atomic.Uint64
+	// spare is as in engine.Config, and compacted is the part of written that compactions wrote.
+	spare     func() int64
+	compacted atomic.Int64
 	// newDamage says that a segment has failed since the last scrub of all spaces began.
 	newDamage atomic.Bool
 	steps     int // of Compact
@@ -67,6 +71,9 @@ func Open(c engine.Config) (*Store, error) {
 	st.labelled, st.secret = c.Labelled, c.Secret
 	if st.cache.room = c.MemoryBytes; st.newJob == nil {
 		st.newJob = func() func() { return func() {} }
+	}
+	if st.spare = c.Spare; st.spare == nil {
+		st.spare = func() int64 { return math.MaxInt64 }
 	}
 	if st.wall == nil {
 		st.wall = func() time.Time { return time.Time{} }

@@ -1,0 +1,137 @@
+package core_test
+
+import (
+	"fmt"
+	"path"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/vfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
+)
+
+// bytesUnder returns what the files in a folder of the node's disk take.
+func (n *node) bytesUnder(dir string) (bytes int64) {
+	names, _ := n.disk.List(dir)
+	for _, name := range names {
+		if info, err := n.disk.Stat(path.Join(dir, name)); err == nil && info.IsDir() {
+			bytes += n.bytesUnder(path.Join(dir, name))
+		} else if err == nil {
+			bytes += info.Size()
+		}
+	}
+	return bytes
+}
+
+// diskBound says how many bytes a node's files may take, of a disk's total. leastFree follows what they leave.
+type diskBound struct{ bytes, total, leastFree int64 }
+
+// boundDisk restarts a node on a disk whose room follows what it writes.
+func (c *cluster) boundDisk(n *node, bound *diskBound) {
+	n.fault = func(op errorfs.Op) error {
+		free := bound.bytes - n.bytesUnder(c.config.Dir)
+		bound.leastFree = min(bound.leastFree, free)
+		n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: uint64(max(free, 0)), TotalBytes: uint64(bound.total)})
+		if free < 0 && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	n.crash()
+	c.startNode(east, n, n.disk)
+}
+
+// smallDisk gives a follower of the only shard a disk of that size.
+func smallDisk(t *testing.T, total int64) (c *cluster, follower *node, capacity *diskBound) {
+	c = newCluster(t, func(config *core.Config) {
+		config.Shards, config.MemoryBytes, config.LogRetention = 1, 64<<20, time.Second
+	})
+	c.create("acme", east)
+	_, followers := c.leaderOf(east, "acme")
+	capacity = &diskBound{bytes: total, total: total}
+	c.boundDisk(followers[0], capacity)
+	c.Run(3 * time.Second)
+	return c, followers[0], capacity
+}
+
+// On a real process a checkpoint may run at any moment of a compaction, and ends the process if it finds no room.
+func TestACompactionLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
+	const documentBytes, unsavedWrites, freeBytes = 100_000, 12, 3_600_000
+	c, follower, capacity := smallDisk(t, 256<<20)
+	for i := range 100 {
+		c.must(east, put("acme", fmt.Sprint(i), c.noise(documentBytes), ""))
+	}
+	for i := 0; i < 100; i += 5 {
+		c.must(east, put("acme", fmt.Sprint(i), "1", ""))
+	}
+	c.Run(130 * time.Second)
+	c.cut()
+	document := c.noise(documentBytes)
+	for i := range unsavedWrites {
+		c.must(east, put("acme", fmt.Sprint("new-", i), document, ""))
+	}
+	c.Run(2 * time.Second)
+
+	// The disk fills, so the garbage is no longer tolerated.
+	used := follower.bytesUnder(c.config.Dir)
+	capacity.total, capacity.bytes, capacity.leastFree = 48<<20, used+freeBytes, freeBytes
+	c.Run(5 * time.Second)
+	if unsaved := int64(2 * unsavedWrites * len(document)); capacity.leastFree < unsaved {
+		t.Fatalf("a compaction left %d bytes free, while %d waited for a checkpoint", capacity.leastFree, unsaved)
+	}
+	c.Run(2 * time.Minute)
+	equal(c, "the follower's failure", follower.machine.Failure, nil)
+	equal(c, "that the garbage was reclaimed in the end", follower.bytesUnder(c.config.Dir) < used+freeBytes-1<<20, true)
+}
+
+// Each of these deletes is a few bytes in the log, and leaves megabytes to save for its undo.
+func TestAFollowerWithLittleRoomOutlivesDeletesOfLargeRecords(t *testing.T) {
+	knownissue.Expect(t, 105, "saving a checkpoint: no space left")
+	const records = 16
+	c, follower, capacity := smallDisk(t, 256<<20)
+	for i := range records {
+		c.must(east, put("acme", fmt.Sprint(i), c.noise(700_000), ""))
+	}
+	c.Run(130 * time.Second)
+	c.cut()
+	capacity.bytes = follower.bytesUnder(c.config.Dir) + 3<<20
+	c.Run(3 * time.Second)
+	for i := 0; i < records; i += 4 {
+		deletes := put("acme", fmt.Sprint(i), "", "")
+		for j := i + 1; j < i+4; j++ {
+			deletes.GetCommit().Ops = append(deletes.GetCommit().Ops, &pb.Op{Key: fmt.Sprint(j)})
+		}
+		c.doAt(c.leader(east, 0), deletes)
+	}
+	c.Run(10 * time.Second)
+	equal(c, "the follower's failure", follower.machine.Failure, nil)
+}
+
+// Some of the writes replace a record, whose old document is then saved too.
+func TestAFollowerWhoseDiskFillsByWritesStaysUp(t *testing.T) {
+	const diskBytes, documentBytes = 12 << 20, 300_000
+	c := newCluster(t, func(config *core.Config) {
+		config.Shards, config.MemoryBytes, config.LogRetention = 1, 16<<20, time.Second
+	})
+	c.create("acme", east)
+	leader, followers := c.leaderOf(east, "acme")
+	c.boundDisk(followers[1], &diskBound{bytes: diskBytes, total: diskBytes})
+	c.Run(3 * time.Second)
+	for _, n := range c.nodes[east] {
+		n.machine.Slowness = 10 * time.Millisecond
+	}
+	for i := range diskBytes / documentBytes {
+		key := i
+		if i%3 == 0 {
+			key = c.Rand.IntN(i + 1)
+		}
+		c.doAt(leader, put("acme", fmt.Sprint(key), c.noise(documentBytes), ""))
+	}
+	c.Run(10 * time.Second)
+	equal(c, "the follower's failure", followers[1].machine.Failure, nil)
+}

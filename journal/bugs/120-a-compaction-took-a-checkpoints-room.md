@@ -1,0 +1,11 @@
+# 120. A compaction took the room that a checkpoint needed
+
+**How it showed.** A simulated follower had 3.6 MB free, and 3.2 MB waiting for a checkpoint. A compaction took the free room down to 2 MB before it gave any back. On a real process the two run side by side, and a checkpoint that finds no room ends it.
+
+**Cause.** A compaction sized its sweep by the disk's free room, all of which may be [promised already](49-requests-filled-the-disks.md). Nor did the node count what a compaction had written since the last measurement.
+
+**Fix.** Both use one account (`owed` in `replica/room.go`). A compaction chooses its victims by the room that is not promised, and gives up a step that would pass it (`takeSpare` in `segments/compact.go`). What it writes counts as used until the next measurement.
+
+**Test.** `TestACompactionLeavesTheRoomThatACheckpointNeeds`, in `internal/core`.
+
+**Cost.** On a nearly full disk, compactions wait for checkpoints, and write no more in a second than is free. Writes may wait for the next measurement while one runs.
