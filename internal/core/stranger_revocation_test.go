@@ -140,3 +140,14 @@ func TestCredentialsChangeAgainOnceARestartedRegionIsConfirmed(t *testing.T) {
 	c.restartWith(west, c.disks(west))
 	c.poll(west, revokeCredential("stolen"), isFinal)
 }
+
+// Nobody tells the second founding of the first, so it has only its own wait to go by.
+func TestAFoundingThatHearsNobodyAcknowledgesNoRotation(t *testing.T) {
+	c := withCredentials(t, 6)
+	founders, later := c.foundAgain()
+	c.Blocked = func(from, to machine.Peer) bool { return isAt(founders, from) != isAt(founders, to) }
+	c.Run(20 * time.Second)
+	if rotation := c.doAt(founders[0], putCredential("stolen", "fresh")); rotation.GetError() == nil {
+		t.Fatalf("East acknowledged the rotation, and at the first East the old secret is %s", later[0].verdict("stolen"))
+	}
+}

@@ -35,7 +35,7 @@ var doorMutants = []mutant{
 	{
 		"door: acknowledge a change of credentials at a directory that waits",
 		[]edit{{"region/lease/credentials.go", "!k.waiting() && !k.mayBeReplaced(", "!k.mayBeReplaced("}},
-		catcher{"internal/core", "TestASecondFoundingAcknowledgesNoRotationThatTheFirstIgnores"},
+		catcher{"internal/core", "TestAFoundingThatHearsNobodyAcknowledgesNoRotation"},
 	},
 	{
 		"door: call a revocation final on a stranger's word",
