@@ -962,7 +962,7 @@ var mutants = []mutant{
 	{
 		"let a node on its reserve go on leading",
 		[]edit{{"raft/replica/handover.go", "diskFull: h.pressure.Load().OnReserve", "diskFull: false"}},
-		catcher{"internal/core/raft/replica", "TestANodeOnItsReserveLeadsOnlyIfNoOtherCan"},
+		catcher{"internal/core/raft/replica", "TestOfNodesThatAreAsFullOneThatHasItsReserveLeads"},
 	},
 	{
 		"take no notice of unanswered probes",

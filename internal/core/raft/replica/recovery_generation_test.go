@@ -101,7 +101,7 @@ func TestALeftOutReplicaStaysOutWhileTheHeirsAreAtWork(t *testing.T) {
 	b.syncTime = 3 * time.Second
 	c.start(a)
 	c.Run(2 * time.Second)
-	if g := a.lists[0].group; g.verifier.leftOutOf == nil {
+	if g := a.lists[0].group; g.verifier.leftOutOf == nil || g.eraser.erasing || g.log.last().index == 0 {
 		t.Fatalf("a was to keep its log, outside the recovery generation\n%s", c)
 	}
 	b.syncTime = 0

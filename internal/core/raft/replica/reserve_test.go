@@ -121,3 +121,24 @@ func (c *cluster) startWithRoomFor(n *node, writes int64, atCheckpoint bool) (er
 	}
 	return errors.Join(err, m.Failure)
 }
+
+// All three are too full for writes, and have room enough to follow. Only the one that restarts cannot take its reserve again.
+func TestOfNodesThatAreAsFullOneThatHasItsReserveLeads(t *testing.T) {
+	c := running(t, 3, 1)
+	a := c.node("a")
+	reserve := a.host.reserve.wanted
+	setFree := func(bytes uint64) {
+		for _, n := range c.nodes {
+			n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 64 * reserve})
+		}
+	}
+	setFree(32 * reserve)
+	c.Run(2 * time.Second)
+	c.kill(a)
+	setFree(reserve * 3 / 2)
+	c.start(a)
+	c.Run(time.Minute)
+	if !a.host.Pressure().OnReserve || c.leader(0).node == a {
+		t.Fatalf("a has %+v, and should be on its reserve and follow\n%s", a.host.Pressure(), c)
+	}
+}
