@@ -1029,7 +1029,7 @@ var mutants = []mutant{
 	{
 		"take a paused rival's word that it leads",
 		[]edit{{"raft/replica/report.go", "(!vf.historian.mayBeRival(from.name) || vf.historian.outvoted(r.Term))", "from != nil"}},
-		catcher{"internal/core/raft/replica", "TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt"},
+		catcher{"internal/core/raft/replica", "TestARivalsWordThatItLeadsErasesNobodyUntilMostVotersFollowIt"},
 	},
 	{
 		"overlook a contradiction in the trimmed part of a log",
@@ -1084,7 +1084,7 @@ var mutants = []mutant{
 	{
 		"erase a contradicted history and report no loss",
 		[]edit{{"raft/replica/group.go", "g.historian.noteFork(g.verifier.answer(from.name))", ""}},
-		catcher{"internal/core/raft/replica", "TestARivalHistoryThatStayedUpIsReported"},
+		catcher{"internal/core/raft/replica", "TestAReplicaWhoseCommittedEntryIsContradictedNotesTheFork"},
 	},
 	{
 		"erase a rival history of an earlier recovery generation and report no loss",
@@ -1099,7 +1099,7 @@ var mutants = []mutant{
 	{
 		"prove a replica current by voters of another history",
 		[]edit{{"raft/replica/current.go", " && pv.historian.holdsRestartID(s.RestartId)", ""}},
-		catcher{"internal/core/raft/replica", "TestARivalThatWakesIsNotCurrent"},
+		catcher{"internal/core/raft/replica", "TestAVoterOfAnotherHistoryProvesNoReplicaCurrent"},
 	},
 	{
 		"wait for empty voters while another replica has the group",

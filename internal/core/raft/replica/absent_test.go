@@ -402,6 +402,9 @@ func TestARivalHistoryThatStayedUpIsReported(t *testing.T) {
 		b.disk, c.mayForget = old, true
 		c.start(b, third)
 		c.await("b and c to go on", 10*time.Second, func() bool { return b.lists[0].status.Leading })
+		if term := b.lists[0].status.RaftTerm; term == a.lists[0].status.RaftTerm {
+			t.Fatalf("both histories are in term %d, where Raft takes them for one", term)
+		}
 		c.Run(time.Duration(offset) * 17 * time.Millisecond)
 		c.heal()
 		c.settle()

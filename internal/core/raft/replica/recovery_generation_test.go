@@ -3,6 +3,8 @@ package replica
 import (
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
 
 // vouchWithOneReplica has b go on with the third replica, on a word that is true of both disks. Only the third and a,
@@ -103,6 +105,14 @@ func TestALeftOutReplicaStaysOutWhileTheHeirsAreAtWork(t *testing.T) {
 	c.Run(2 * time.Second)
 	if g := a.lists[0].group; g.verifier.leftOutOf == nil || g.eraser.erasing || g.log.last().index == 0 {
 		t.Fatalf("a was to keep its log, outside the recovery generation\n%s", c)
+	}
+	// b's slow disk has held up its answer too. Nor may a do anything once both have said that they are at work.
+	g := a.lists[0].group
+	for _, heir := range []*node{b, third} {
+		g.verifier.reports[heir.name] = &replicapb.Report{Echo: g.verifier.nonce, Lineage: g.applied.Lineage}
+	}
+	if g.historian.judgeLeftOut(); g.verifier.leftOutOf == nil || g.eraser.erasing {
+		t.Fatalf("a did not wait for heirs that are at work\n%s", c)
 	}
 	b.syncTime = 0
 	c.write(1)
