@@ -106,10 +106,11 @@ func TestALeftOutReplicaStaysOutWhileTheHeirsAreAtWork(t *testing.T) {
 	if g := a.lists[0].group; g.verifier.leftOutOf == nil || g.eraser.erasing || g.log.last().index == 0 {
 		t.Fatalf("a was to keep its log, outside the recovery generation\n%s", c)
 	}
-	// b's slow disk has held up its answer too. Nor may a do anything once both have said that they are at work.
+	// b's slow disk has kept a from hearing it. Nor may a do anything once both have said that they are at work.
 	g := a.lists[0].group
 	for _, heir := range []*node{b, third} {
-		g.verifier.reports[heir.name] = &replicapb.Report{Echo: g.verifier.nonce, Lineage: g.applied.Lineage}
+		p := a.host.peer(heir.name)
+		p.heard, p.hearsUs, g.verifier.reports[heir.name] = true, true, &replicapb.Report{Echo: g.verifier.nonce}
 	}
 	if g.historian.judgeLeftOut(); g.verifier.leftOutOf == nil || g.eraser.erasing {
 		t.Fatalf("a did not wait for heirs that are at work\n%s", c)
