@@ -54,7 +54,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: compact into the room that is promised",
-		[]edit{{"raft/replica/room.go", "leastRoomBytes) - h.owed(p)", "leastRoomBytes)"}},
+		[]edit{{"raft/replica/room.go", "usable - min(usable/4, leastRoomBytes) - h.owed(p)", "usable"}},
 		catcher{"internal/core", "TestACompactionLeavesTheRoomThatACheckpointNeeds"},
 	},
 	{
