@@ -281,6 +281,7 @@ what that cost and which test shows it.
 - [114. A write that was listed twice was made twice](bugs/114-a-write-that-was-listed-twice-was-made-twice.md)
 - [107. A second founding acknowledged a rotation that the first never heard of](bugs/107-a-second-founding-acknowledged-a-rotation.md)
 - [120. A compaction took the room that a checkpoint needed](bugs/120-a-compaction-took-a-checkpoints-room.md)
+- [115. A rival had forgotten the write that an item repeats](bugs/115-a-rival-had-forgotten-the-write-that-an-item-repeats.md)
 
 ## Old words and new
 

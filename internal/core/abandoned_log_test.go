@@ -14,15 +14,13 @@ func TestALaterRivalRepeatsAnAnswerAndThenGivesWayToAnAbandonedLog(t *testing.T)
 	c.cut()
 	write := put("acme", "order", "1", "key")
 	first := c.must(east, write).GetCommit()
-	for _, n := range c.nodes[east] {
-		n.crash()
-	}
+	c.isolate(east) // Had it been down, it could not tell how old the key is, and would refuse the repeat.
 	c.awaitOwner("acme", west)
 	c.putFiller(west, 100)
 	c.Run(10 * time.Second)
 
 	c.kill(west)
-	c.start(east)
+	c.heal()
 	c.Run(10 * time.Second)
 	c.must(east, confirmDown(west))
 	c.eventually("East repeats its answer", func() bool { return c.do(east, write).GetCommit().GetToken() == first.Token })

@@ -6,7 +6,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // strandUnderAnExpiredKey has a client send a=1 under a key, then a=2, and 80 minutes later another write under that key or a fresh one.
@@ -202,7 +201,6 @@ func TestTheRetryOfADiscardedWriteIsNotAnsweredFromAnOlderUseOfItsKey(t *testing
 
 // East's takeover ends its wait for West to let the key expire. West is down, and then takes over in turn without having heard of either.
 func TestARivalThatWasDownAnswersNoRetryFromAnOlderUseOfItsKey(t *testing.T) {
-	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
 	c := newCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, 3*time.Hour })
 	c.create("acme", east)
 	c.cut()

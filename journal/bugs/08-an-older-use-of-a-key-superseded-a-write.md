@@ -1,6 +1,6 @@
 # 08. An older use of its idempotency key superseded a stranded write
 
-Still open, if the region that takes over was down while the key expired, or the two take over in turn without meeting.
+Still open, if the key's second use is lost with its disks. A possible loss is then listed.
 
 **How it showed.** A job used one idempotency key every 80 minutes. East had let the key expire, and accepted the write as new. West had received the first use late, and still had the key.
 When the second was stranded, West closed it as `superseded` by the first, and even a forced replay wrote nothing. If both uses were stranded, the replay of the first closed the second.
@@ -20,6 +20,16 @@ So in a cut the owner holds the five generations that it had when the first expi
 The other region may have such a write all the same, or receive it later. Those keys now expire by their age, and in the receiver first (`shard/key_ages.go`). A write carries the age of its shard, and so does a batch, so the receiver
 knows how old a key is when it arrives. After 61 minutes it answers from the key only for a tenant that it owns, and if it takes over, its entry is an expiry of all such keys. The writer waits for 77 minutes, where it still has the key.
 
+**The fourth fix.** Two kinds of survivor could still have a key that the other region had used again. One was down, and cannot tell a minute from two hours, since a shard ages only while it has a leader and no calendar can be trusted.
+The other had been taken over unheard, which ends the wait for an expiry. If the key is young, a commit under it is a repeat, and must write nothing. If it is old, the commit may be the retry of a second use, and must be written.
+The survivor's disks and messages are the same in both cases, so it refuses the commit as `unavailable` (`shard/key_doubts.go`). It does so only for a key of which both of these held as it took over:
+
+- The key may have been over an hour old. For this a shard has a second clock, which errs toward too much. Each new leader adds the time since it last saw that clock run, or two hours if it never has.
+- The other region need not have waited for this one's word: the key's arrival was not acknowledged, or there may have been a rival takeover, or the disks may be old. Any ordered takeover allows for a rival, unless it is between two sites and the lease still runs.
+
+The refusal ends when the other region has rejoined, since the ledger then tells a retry from a repeat. It also ends once the key is surely over an hour old, and the commit is then a new write. The takeover's entry names those keys,
+so that the other region doubts them in its turn. A region that does not own the tenant leaves a key that it cannot judge to the owner.
+
 **What the model of the ledger found.** The seeds are kept in its test.
 
 | What went wrong | Now |
@@ -29,26 +39,32 @@ knows how old a key is when it arrives. After 61 minutes it answers from the key
 | A replay of the first was stranded together with the second, and the next replay closed both | A write that follows the same write in its own branch is a new use, whichever branch the first came from |
 | A re-seeded region lacked the keys that were due in the survivor, and let one be used again before the survivor had announced that | A takeover lets the keys that are due expire |
 | An item was replayed over an hour after a takeover, and its client's stranded retry was filed hours later. That stayed open, and could be made again | A replay's idempotency record is kept for as long as its tenant is watched |
+| A rival retried a write and used its key again. When it lost, the winner's first use closed both items | A write closes no item that follows, in its own branch, a use of the key that is no older than that write |
+| A survivor let a key be used for another write, and no longer found the retry that had the key before | An item's retry is sought in every generation |
+| The retry of a second use was undone, and took with it the record of the first use's retry | That record is put aside, and counts again |
 
-**What is open.** A shard ages only while it has a leader. One that was down cannot tell a minute from two hours, and no calendar can be trusted to tell it. So it may still answer from a key that the other region has let expire, if it takes over before the two have met.
-And a takeover must end the wait for an expiry, since the deposed region may have received it and used the key again. If it had not, and takes over in turn without hearing of that, it too has the key still.
-In both cases the retry of a stranded second use gets the answer of the first, and writes nothing. The stranded write is later listed as open, so it is not lost.
-`TestARivalThatWasDownAnswersNoRetryFromAnOlderUseOfItsKey` shows it, and is expected to fail.
+**What is open.** A region uses a key again in a cut, and then comes back on disks from before that. The second use is lost, and [a possible loss](../../docs/runbooks/possible-loss.md) is listed. A retry of it gets the answer of the first use, and writes nothing.
+`TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey` shows it, and is expected to fail. The same holds for a survivor that doubted the key, once the other region has rejoined without that write.
+The first case looks just like an ordinary power loss, so to close it every repeat would have to be refused for an hour after each of those, though both regions are well. The runbook says to use a new key.
+
+The second clock does not count the time that a batch spends on the link. It has a minute to spare for that.
 
 | Way out | Why it was not taken |
 |---|---|
 | The survivor makes every repeat of an older write as a new one | Tried. An ordinary repeat across a takeover is then made twice |
 | The survivor refuses it until the rejoin | Tried. An ordinary repeat is then refused for as long as the region is dead, and so is the retry |
 | The survivor goes by each key's age at the time of the repeat, and tells nobody | Tried. It then lets keys be used again that the deposed region still has, and the model of the ledger found the same bug after the next takeover |
-| A survivor that was down refuses the repeats of older writes for an hour | Not built. It would be safe, but would refuse every ordinary repeat after such a takeover |
-| A takeover lets every received key expire that is over an hour old | Tried. The test above then passes, and the same story with the regions exchanged still fails: West takes over when the key is 63 minutes old and uses it again, and East then takes over with the key |
+| A survivor's doubts outlast a rejoin that reports a loss | Tried. Both regions then refused young keys for an hour after a re-seed, and old disks that report no such loss were still not covered |
+| A takeover lets every received key expire that is over an hour old | Tried. That is not enough: West takes over when the key is 63 minutes old and uses it again, and East then takes over with the key |
 | The owner keeps every key that it may have sent | Not built. It cannot tell a lost write from a lost acknowledgement, so a key first used as a cut begins would not expire in that cut. `TestTwoStrandedUsesOfOneKeyAreTwoWrites` requires that it does. Keeping all for a deposed region is bug 59 |
 
 **Only a refusal could close it.** Say a survivor was down, and is sent a write under a key that it has. If it was down for a minute, that is a repeat, and must write nothing. If it was down for two hours, it may be the retry of a second use, and must be written.
 Its disks and its messages are the same in both, so it can be right in both only by refusing until it meets the other region. Rivals that were up could do with less: no key is used again before 77 minutes, and a survivor refuses those that are between 61 and 77. That was not built.
 
-**The tests.** Those of `internal/core/expired_key_test.go`, and `TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger` in `internal/core/shard`.
+**The tests.** Those of `expired_key_test.go` and `doubted_key_test.go` in `internal/core`, and of `key_model_test.go` in `internal/core/shard`.
 
 **What it cost.** A repeat reads the ledger's index if some item is open. Each region adds one small entry to the log of a busy shard every quarter of an hour, and a long cut holds up to twice as many keys.
-A write with a key is up to six bytes longer in the log, and a batch about twelve. A shard goes on ticking for an hour after it has received one. None of this was measured.
+A write with a key is up to six bytes longer in the log, and a batch about twelve. A shard goes on ticking for up to 77 minutes after one, and a busy shard's state has about 4 KB of dates. None of this was measured.
 The expiry is a new kind of entry, and the shard's state has new fields.
+A survivor that restarted as a whole in the hour before its takeover may refuse the repeats of writes from before that restart, until the rejoin or for up to 62 minutes. So may one that stayed up, if a shard's new leader was never current under the last.
+A client that goes on repeating such a write for that long has it made again.

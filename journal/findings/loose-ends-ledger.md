@@ -17,8 +17,8 @@ A discard, and a move that changes the owner, is not acknowledged until both reg
 ## The model of the ledger
 
 `internal/core/shard/model_test.go` compares random stories of several takeovers with a small model. Its stories had retries, replays, discards, rivals and re-seeds, but no time passed in them.
-`key_model_test.go` adds hours with the link up or down, keys that are used again with the same documents or with others, and retries of discarded writes. It found six faults, which the page of bug 8 lists.
-It has no rivals and no region that is down, since that is where bug 8 is still open. To run fresh stories:
+`key_model_test.go` adds hours with the link up or down, keys that are used again with the same documents or with others, and retries of discarded writes. Other stories there have rivals, and regions that are down.
+The page of bug 8 lists what they found. To run fresh stories:
 
     go test ./internal/core/shard -run 'Stories|AllStranded' -stories 2000 -first-story 10000
 

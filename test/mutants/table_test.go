@@ -192,7 +192,7 @@ var mutants = []mutant{
 	},
 	{
 		"take an older use of a key for a retry",
-		[]edit{{"shard/namesakes.go", "return s.precedesFork(r, item, now) || ", "return "}},
+		[]edit{{"shard/namesakes.go", "return s.isOlderUse(r, item, now) || ", "return "}},
 		catcher{"internal/core", "TestAnOlderUseOfAKeySupersedesNoStrandedWrite"},
 	},
 	{
@@ -1232,8 +1232,18 @@ var mutants = []mutant{
 	},
 	{
 		"take over with the keys that the other region has let expire",
-		[]edit{{"shard/takeover.go", " KeysThrough: keysInDoubt(c.state),", ""}},
+		[]edit{{"shard/takeover.go", " KeysThrough: keysEndedByTakeover(c.state),", ""}},
 		catcher{"internal/core", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhoseDeliveryWasNotAcknowledged"},
+	},
+	{
+		"answer from a key that the other region may have used again",
+		[]edit{{"shard/commit.go", "if first.inDoubt(c.state.KeyDoubts, c.here) {", "if false {"}},
+		catcher{"internal/core/shard", "TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLedger"},
+	},
+	{
+		"count no time for a region that was down",
+		[]edit{{"shard/key_doubts.go", "unknownTime = 2 * time.Hour", "unknownTime = time.Second"}},
+		catcher{"internal/core/shard", "TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLedger"},
 	},
 	{
 		"count an abandoned log as delivered",

@@ -91,7 +91,9 @@ func (s *Shard) Apply(b storage.Batch, entries iter.Seq[replica.Entry]) error {
 func (s *Shard) Applied(b storage.Batch) {
 	c := s.work.finished
 	s.work.finished, s.logged = nil, s.logged+c.logged
-	s.adoptState(c.restated)
+	if s.adoptState(c.restated); c.restated {
+		s.followClock()
+	}
 	for _, t := range c.drafts {
 		t.ahead.Store(t.draft)
 	}
@@ -170,6 +172,9 @@ func (ap *applier) command(c *change, data []byte) {
 	c.awaited = command.Id>>proposalBits == c.shard.proposer
 	if len(c.state.TokenKey) == 0 {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true
+	}
+	if t := command.TimePassed; t != nil {
+		c.state.ClockMs, c.state.ClockRaftTerm, c.restated = c.state.ClockMs+t.AtMostMs, t.RaftTerm, true
 	}
 	if d := command.Delivery; d != nil {
 		ap.undos.deliver(c, d.Term, d.Offset)

@@ -29,6 +29,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 		first = nil
 	}
 	if first != nil && !cm.ledger.outlived(c, r, fingerprint, first) {
+		if first.inDoubt(c.state.KeyDoubts, c.here) {
+			return refused(errKeyInDoubt(c.here))
+		}
 		if first.fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}

@@ -80,6 +80,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		if origin == c.here {
 			c.completeExpiry()
 		}
+		c.state.KeysUnguarded = furthest(c.state.KeysUnguarded, e.KeysUnguarded)
 		c.restated = true
 		c.shardState.Outbox.EpochBumps, c.shardState.Inbox.EpochBumps = e.EpochBumps, e.EpochBumps // the other region is left no tenant to raise
 	case shardpb.Kind_KIND_MOVE:
@@ -97,6 +98,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		c.enactExpiry(origin, offset, e)
 	case shardpb.Kind_KIND_REJOIN:
 		ef.ledger.recordLoss(c, e)
+		c.state.KeyDoubts, c.restated = nil, true // the ledger now tells the retry of a stranded write from a repeat
 	}
 	for _, h := range e.Handovers {
 		ef.enactHandover(c, origin, offset, e, h)

@@ -36,11 +36,11 @@ func (c *change) logEnds() *shardpb.LogEnds {
 // hasExpired reports whether a commit is to take no notice of an idempotency record. The key of a write that was never
 // known to be delivered does not wait for the other region, so that a cut holds only the keys from about its beginning (key_ages.go).
 func (c *change) hasExpired(tenant string, r *idempotencyRecord) bool {
-	if r.within(c.state.KeysExpired) {
+	if r.within(c.state.KeysExpired) || r.inDoubt(c.state.KeyDoubts, c.here) && r.within(surelyOldKeys(c.state)) {
 		return true
 	}
 	if c.authority(tenant).owner != c.here {
-		return r.within(c.state.KeysExpiring) || r.within(oldInboxKeys(c.state))
+		return r.within(c.state.KeysExpiring) || r.within(oldInboxKeys(c.state)) || r.inDoubt(doubtsOfNonOwner(c.state), c.here)
 	}
 	undelivered := r.origin == c.here && r.offset > c.shardState.UndoFloor
 	return undelivered && r.within(c.state.KeysExpiring) && r.offset <= c.state.OutboxKeys.GetOldThrough()
@@ -82,6 +82,7 @@ func (c *change) adoptExpiry(survivor *shardpb.State) {
 	state := c.state
 	state.GenerationUsed, state.GenerationEnds = survivor.GenerationUsed, survivor.GenerationEnds
 	state.KeysDue, state.KeysExpiring, state.KeysExpiringAt = nil, nil, 0
-	state.KeysShared, state.OutboxKeys, state.InboxKeys = 0, nil, nil
+	state.KeysShared = 0
+	c.adoptKeyAges(survivor)
 	state.KeysExpired = furthest(survivor.KeysExpired, survivor.KeysExpiring)
 }

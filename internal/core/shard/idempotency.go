@@ -71,8 +71,8 @@ func (s *Shard) MayRemember(tenant, key string) bool {
 // It blocks, and is safe from any goroutine.
 func (s *Shard) Remembers(tenant, key string) (found bool) {
 	s.look(func(r *reading) {
-		first := r.findIdempotencyRecord(tenant, key)
-		found = first != nil && !first.within(s.ahead.Load().oldKeys)
+		first, v := r.findIdempotencyRecord(tenant, key), s.ahead.Load()
+		found = first != nil && !first.within(v.oldKeys) && !first.inDoubt(v.doubts, s.region)
 	})
 	return found
 }

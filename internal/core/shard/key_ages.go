@@ -15,7 +15,8 @@ import (
 //   - A batch also says which keys are shared: their writer knows that they have arrived, and will wait for an expiry.
 //   - A receiver answers from no other key that is over an hour old. If it takes over, its entry is an expiry of those.
 //
-// A shard's age counts only the time in which it has had a leader, so it never makes a key older than it is.
+// A shard's age counts only the time in which it has had a leader, so it never makes a key older than it is. For the keys that
+// may be older than that, see key_doubts.go.
 const (
 	// receiverKeepsKey is an hour, and a margin for the ticks that date a key and for a clock that runs fast.
 	receiverKeepsKey = 61 * time.Minute
@@ -29,62 +30,65 @@ func ageSeconds(state *shardpb.State) uint64 { return state.AgeMs/1000 + 1 }
 
 // dateKey notes when a write with an idempotency key was made.
 func (c *change) dateKey(origin pb.Region, offset uint64, e *shardpb.Entry) {
-	ages, made := &c.state.OutboxKeys, int64(ageSeconds(c.state))
+	ages, waited := &c.state.OutboxKeys, int64(0)
 	if origin != c.here {
 		if ages = &c.state.InboxKeys; e.AgeSeconds != 0 && e.AgeSeconds < c.sendersAge {
-			made -= int64(c.sendersAge - e.AgeSeconds)
+			waited = int64(c.sendersAge - e.AgeSeconds)
 		}
 	}
-	if brackets := (*ages).GetBrackets(); len(brackets) == 0 || made >= brackets[len(brackets)-1].BeforeSeconds {
-		bracket := &shardpb.KeyBracket{First: offset, BeforeSeconds: made + bracketSeconds}
-		*ages, c.restated = &shardpb.KeyAges{OldThrough: (*ages).GetOldThrough(), Brackets: append(brackets, bracket)}, true
+	made, since := int64(ageSeconds(c.state))-waited, clockSeconds(c.state)-waited
+	brackets := (*ages).GetBrackets()
+	if n := len(brackets); n > 0 && made < brackets[n-1].BeforeSeconds && since < brackets[n-1].SinceSeconds+bracketSeconds {
+		return
+	}
+	if *ages == nil {
+		*ages = &shardpb.KeyAges{}
+	}
+	(*ages).Brackets, c.restated = append(brackets, &shardpb.KeyBracket{First: offset, BeforeSeconds: made + bracketSeconds, SinceSeconds: since}), true
+}
+
+// bracketsThrough returns where the brackets of a log end that are old, by some measure. The newest reaches to the end of the log.
+func bracketsThrough(ages *shardpb.KeyAges, end uint64, old func(*shardpb.KeyBracket) bool) (through uint64, count int) {
+	brackets := ages.GetBrackets()
+	for count < len(brackets) && old(brackets[count]) {
+		count++
+	}
+	switch count {
+	case 0:
+		return ages.GetEndedThrough(), 0
+	case len(brackets):
+		return end, count
+	default:
+		return brackets[count].First - 1, count
 	}
 }
 
-// lastOfFirstBracket needs a bracket. The newest reaches to the end of its log.
-func lastOfFirstBracket(ages *shardpb.KeyAges, end uint64) uint64 {
-	if len(ages.Brackets) > 1 {
-		return ages.Brackets[1].First - 1
+func surelyOlder(state *shardpb.State, than time.Duration) func(*shardpb.KeyBracket) bool {
+	return func(b *shardpb.KeyBracket) bool {
+		return b.BeforeSeconds+int64(than.Seconds()) <= int64(ageSeconds(state))
 	}
-	return end
 }
 
 // ageKeys ends the brackets that have had their time.
 func (c *change) ageKeys() {
-	age := func(ages *shardpb.KeyAges, end uint64, kept time.Duration) {
-		for len(ages.GetBrackets()) > 0 && ages.Brackets[0].BeforeSeconds+int64(kept.Seconds()) <= int64(ageSeconds(c.state)) {
-			ages.OldThrough, ages.Brackets, c.restated = lastOfFirstBracket(ages, end), ages.Brackets[1:], true
+	age := func(ages *shardpb.KeyAges, end, shared uint64, kept time.Duration) {
+		if through, count := bracketsThrough(ages, end, surelyOlder(c.state, kept)); count > 0 {
+			if ages.EndedThrough, ages.Brackets, c.restated = through, ages.Brackets[count:], true; through > shared {
+				ages.OldThrough = through
+			}
 		}
 	}
-	age(c.state.OutboxKeys, c.shardState.Outbox.End, writerKeepsKey)
-	age(c.state.InboxKeys, c.shardState.Inbox.End, receiverKeepsKey)
-}
-
-// forgetSharedKeys drops the brackets that are no longer needed.
-func (c *change) forgetSharedKeys() {
-	forget := func(ages *shardpb.KeyAges, end, shared uint64) {
-		for len(ages.GetBrackets()) > 0 && lastOfFirstBracket(ages, end) <= shared {
-			ages.Brackets = ages.Brackets[1:]
-		}
-	}
-	forget(c.state.OutboxKeys, c.shardState.Outbox.End, c.shardState.UndoFloor)
-	forget(c.state.InboxKeys, c.shardState.Inbox.End, c.state.KeysShared)
+	age(c.state.OutboxKeys, c.shardState.Outbox.End, 0, writerKeepsKey)
+	age(c.state.InboxKeys, c.shardState.Inbox.End, c.state.KeysShared, receiverKeepsKey)
 }
 
 // oldInboxKeys ends the writes whose keys the other region may have let expire without this one's word. It is nil if there are none.
 func oldInboxKeys(state *shardpb.State) *shardpb.LogEnds {
-	switch through := state.InboxKeys.GetOldThrough(); {
-	case through == 0:
-		return nil
-	case state.ShardState.Region == pb.East:
-		return &shardpb.LogEnds{West: through}
-	default:
-		return &shardpb.LogEnds{East: through}
-	}
+	return endsOf(state.ShardState.Region, 0, state.InboxKeys.GetOldThrough())
 }
 
-// keysInDoubt is what a takeover lets expire. It includes the keys that are due here, since a peer shard that was re-seeded did not take those.
-func keysInDoubt(state *shardpb.State) *shardpb.LogEnds {
+// keysEndedByTakeover is what a takeover lets expire. It includes the keys that are due here, since a peer shard that was re-seeded did not take those.
+func keysEndedByTakeover(state *shardpb.State) *shardpb.LogEnds {
 	return furthest(oldInboxKeys(state), state.KeysDue)
 }
 

@@ -8,28 +8,40 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories hours pass, with the link up or down, and clients use their idempotency keys again. The model adds:
 //
 //   - A key is not used again within an hour of the write that has it.
 //   - For an hour, a retry leaves its write in force, though it was discarded, and whatever older use of its key a region has.
+//   - Or else it is refused, but only by a survivor that has not met the other region since, and that has been down since the key was used
+//     or has a use of it that is an hour old.
 
 // pass has both regions count some time. If they are linked, each receives and acknowledges the other's log meanwhile.
-func (s *ledgerStory) pass(total time.Duration, linked bool) {
+// A region that is down counts none, and afterwards cannot tell how much it has missed.
+func (s *ledgerStory) pass(total time.Duration, linked bool, down *lone) {
 	const step = 4 * time.Minute
-	linked = linked && !s.away
-	s.tell("%v pass; linked: %v", total, linked)
+	linked = linked && !s.away && down == nil
+	s.tell("%v pass; linked: %v; the peer is down: %v", total, linked, down != nil)
 	for ; total > 0; total, s.clock = total-step, s.clock+step {
 		for _, pair := range [][2]*lone{{s.owner, s.peer}, {s.peer, s.owner}} {
 			from, to := pair[0], pair[1]
+			if from == down {
+				continue
+			}
 			tick := &shardpb.Tick{Term: from.ShardState().Term, ElapsedMs: uint64(step.Milliseconds()), RetentionMs: 1 << 40}
 			if linked {
 				from.deliver(to, from.ShardState().Outbox.End)
 				tick.Delivered = to.ShardState().Inbox.End
 			}
+			from.clock.told = from.clock.told.Add(-step)
 			from.do(from.Tick(tick, 1))
 		}
+	}
+	if down != nil {
+		down.clock, s.wasDown[down] = clockKeeper{}, s.now
 	}
 }
 
@@ -69,7 +81,19 @@ func (s *ledgerStory) retryInTime() {
 			in.discarded, in.firstTerm = false, s.term
 		}
 	}
+	if s.refusal.GetCode() == pb.Code_CODE_UNAVAILABLE {
+		s.tell("which is refused")
+		s.require(s.away && s.mayDoubt(in.key), "the retry of write %d was refused for no reason", in.number)
+		return
+	}
 	s.require(s.isInForce(in), "the retry of write %d wrote nothing", in.number)
+}
+
+// mayDoubt reports whether the owner has a use of a key that it cannot know to be under an hour old.
+func (s *ledgerStory) mayDoubt(key string) bool {
+	return slices.ContainsFunc(s.inForce, func(m made) bool {
+		return m.key == key && (s.clock-m.sentAt >= time.Hour || m.first < s.wasDown[s.owner])
+	})
 }
 
 // repeatedByLaterUse reports whether a later write has the same key and documents. If that is sent after this
@@ -84,7 +108,7 @@ func (s *ledgerStory) repeatedByLaterUse(in *intent) bool {
 }
 
 func TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger(t *testing.T) {
-	seeds := []uint64{10417, 20239, 20398, 20960, 30421, 100314, 200135, 200142, 200988} // Each has shown a bug.
+	seeds := []uint64{1179, 10417, 20239, 20398, 20960, 30421, 100314, 200135, 200142, 200988} // Each has shown a bug.
 	for seed := range *ledgerStories {
 		seeds = append(seeds, *firstStory+seed)
 	}
@@ -100,7 +124,7 @@ func TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger(t *testing.T)
 				case n < 11:
 					s.retryInTime()
 				case n < 14:
-					s.pass(time.Duration([]int{4, 20, 64, 80, 80}[s.random.IntN(5)])*time.Minute, s.random.IntN(3) == 0)
+					s.pass(time.Duration([]int{4, 20, 64, 80, 80}[s.random.IntN(5)])*time.Minute, s.random.IntN(3) == 0, nil)
 				case n < 16:
 					s.replaySome()
 				case n < 17:
@@ -120,7 +144,7 @@ func TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger(t *testing.T)
 			if s.away {
 				s.rejoin()
 			}
-			s.pass(160*time.Minute, true) // An item's conflict may be its key, which expires in one region before the other.
+			s.pass(160*time.Minute, true, nil) // An item's conflict may be its key, which expires in one region before the other.
 			s.compare()
 			for _, item := range s.openItems() {
 				s.replay(item, false)
@@ -128,4 +152,87 @@ func TestRandomStoriesOfKeysThatExpireAgreeWithTheModelOfTheLedger(t *testing.T)
 			s.compare()
 		})
 	}
+}
+
+// In these stories a region may also be down while time passes, and the two may take over in turn without meeting.
+func TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLedger(t *testing.T) {
+	seeds := []uint64{53, 127} // Each has shown a bug.
+	for seed := range *ledgerStories {
+		seeds = append(seeds, *firstStory+seed)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			s := newLedgerStory(t, seed)
+			var peerHas []made
+			for range 50 {
+				switch n := s.random.IntN(25); {
+				case n < 2:
+					s.write()
+				case n < 7:
+					s.useAgain()
+				case n < 12:
+					s.retryInTime()
+				case n < 16:
+					down := []*lone{nil, s.peer}[s.random.IntN(2)]
+					s.pass(time.Duration([]int{4, 20, 64, 80}[s.random.IntN(4)])*time.Minute, s.random.IntN(3) == 0, down)
+				case s.away && n < 21:
+					ownerHas := s.inForce
+					s.takeBack(peerHas)
+					peerHas = ownerHas
+				case s.away && n < 22:
+					s.reseed()
+				case s.away:
+					s.rejoin()
+				case n < 21:
+					s.deliver(n < 19)
+				default:
+					peerHas = slices.Clone(s.inForce)
+					s.takeOver()
+				}
+			}
+			if s.away {
+				s.rejoin()
+			}
+			s.pass(160*time.Minute, true, nil)
+			s.compare()
+		})
+	}
+}
+
+// West lets a key that it doubted expire, which no expiry announces. East must learn of that from the takeover itself.
+func TestARegionDoubtsTheKeysThatItsSurvivorDoubted(t *testing.T) {
+	s := newLedgerStory(t, 0)
+	east, west := s.owner, s.peer
+	east.write("job")
+	s.pass(8*time.Minute, true, nil)
+	east.write("")
+	s.deliver(true) // This batch shares the key.
+	s.pass(4*time.Minute, false, west)
+	west.takeOverIn(3) // It leaves a term out, for a rival.
+	takeover := west.ShardState().Outbox.End
+	s.pass(52*time.Minute, false, nil)
+	west.do(west.Tick(&shardpb.Tick{Term: west.ShardState().Term, ElapsedMs: 240_000, RetentionMs: 1 << 40}, 1))
+	s.require(west.write("job") == 3, "West has not let the key expire")
+
+	east.do(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: &shardpb.Reconcile{PeerShard: west.ShardState().CloneVT(), Echo: east.ShardState().Incarnation}}})
+	east.do(UndoStep(0))
+	west.deliver(east, takeover)
+	east.takeOverIn(4)
+	s.require(east.write("job") != 1, "East answered the retry of the second use from the first")
+}
+
+func TestARivalClosesTheRetryOfAWriteThatItMadeHoursBefore(t *testing.T) {
+	knownissue.Expect(t, 115, "the write is in force, and its item is open")
+	s := newLedgerStory(t, 0)
+	east, west := s.owner, s.peer
+	east.write("held") // The generations around the first key that falls due in a cut are held, and no later ones.
+	s.pass(100*time.Minute, false, nil)
+	east.write("once")
+	west.takeOverIn(2)
+	west.write("once")
+	s.pass(100*time.Minute, false, nil)
+	east.takeOverIn(3)
+	west.rejoin(east)
+	state := east.ledger()[0].State
+	s.require(state == superseded, "the write is in force, and its item is %s", state.Name())
 }

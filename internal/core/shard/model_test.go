@@ -58,10 +58,12 @@ type ledgerStory struct {
 	inForce     []made
 	items       map[[2]uint64]*intent // by epoch and seq
 	told        []string
+	wasDown     map[*lone]int // when each region last was
+	refusal     *pb.Error     // of the last command
 }
 
 func newLedgerStory(t *testing.T, seed uint64) *ledgerStory {
-	s := &ledgerStory{T: t, random: rand.New(rand.NewPCG(seed, 0)), items: map[[2]uint64]*intent{}}
+	s := &ledgerStory{T: t, random: rand.New(rand.NewPCG(seed, 0)), items: map[[2]uint64]*intent{}, wasDown: map[*lone]int{}}
 	s.owner, s.peer = peerShards(t)
 	return s
 }
@@ -83,7 +85,7 @@ func (s *ledgerStory) isInForce(in *intent) bool {
 // apply gives the owner a command, and reports whether that made the write.
 func (s *ledgerStory) apply(in *intent, command *shardpb.Command) (wrote bool) {
 	before := s.tenant()
-	s.owner.do(command)
+	s.refusal = s.owner.do(command).GetError()
 	after := s.tenant()
 	if after.Seq == before.Seq {
 		return false

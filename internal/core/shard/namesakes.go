@@ -144,11 +144,18 @@ func (s *source) namesakesOf(tenant, key string) (items []*shardpb.Item) {
 	return items
 }
 
-// precedesFork reports whether a write that is in force was already so when an item was written.
+// isOlderUse reports whether a write that is in force had its key before an item used it again. Either it was in force when the item was
+// written, or a rival made it, no later than an earlier use of the key in the item's own branch.
 // A takeover on old disks may use epochs and seqs again, so it takes the term to tell that a write came after one.
-func (s *source) precedesFork(r *idempotencyRecord, item *shardpb.Item, now present) bool {
-	w := item.Write
-	return r.epoch <= w.Epoch && r.seq <= findFork(s.watchOf(w.Tenant), item).GetAfterSeq() && uint64(now.logs().Position(r.origin, r.offset).Term) <= w.Term
+func (s *source) isOlderUse(r *idempotencyRecord, item *shardpb.Item, now present) bool {
+	w, term := item.Write, uint64(now.logs().Position(r.origin, r.offset).Term)
+	if term > w.Term {
+		return false
+	}
+	return r.epoch <= w.Epoch && r.seq <= findFork(s.watchOf(w.Tenant), item).GetAfterSeq() ||
+		len(item.ReplayOf) == 0 && slices.ContainsFunc(s.namesakesOf(w.Tenant, replayKey(item)), func(earlier *shardpb.Item) bool {
+			return apartInBranch(earlier, item) && writtenBefore(earlier, item) && term <= earlier.Write.Term && len(earlier.ReplayOf) == 0
+		})
 }
 
 // judgeRetry says whether an item has since been made again, or something else has taken its idempotency
@@ -184,7 +191,7 @@ func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
 // isOtherUse reports whether an idempotency record is of a use of an item's key that neither repeats the item nor has taken the key
 // from it: a write from before the item, or the replay of a different write of its branch.
 func (s *source) isOtherUse(r *idempotencyRecord, item *shardpb.Item, now present) bool {
-	return s.precedesFork(r, item, now) || slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.seq), func(remade *shardpb.Item) bool {
+	return s.isOlderUse(r, item, now) || slices.ContainsFunc(s.remadeBy(item.Write.Tenant, r.seq), func(remade *shardpb.Item) bool {
 		return remade.State == replayed && s.different(remade, item) &&
 			(r.fingerprint == item.Write.Fingerprint || writtenBefore(s.original(remade), s.original(item)))
 	})
@@ -201,7 +208,7 @@ func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, fi
 		if item.Write.Fingerprint != fingerprint || item.State != open && item.State != discarded {
 			return false
 		}
-		return item.State == open && c.precedesFork(first, item, c) || slices.ContainsFunc(namesakes, func(older *shardpb.Item) bool {
+		return item.State == open && c.isOlderUse(first, item, c) || slices.ContainsFunc(namesakes, func(older *shardpb.Item) bool {
 			return older.State == replayed && older.RemadeBy == first.seq && writtenBefore(c.original(older), c.original(item)) && c.different(older, item)
 		})
 	})
@@ -216,17 +223,29 @@ func (l *ledger) outlived(c *change, r *pb.CommitRequest, fingerprint uint64, fi
 func (l *ledger) keepRetry(c *change, e *shardpb.Entry) {
 	if len(e.Resolutions) > 0 || c.state.StrandedOpen > 0 && len(l.openRepeats(c, e, e.IdempotencyKey, nil)) > 0 || l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey) {
 		if r := c.findIdempotencyRecord(e.Tenant, idempotencyRecordKey(e)); r != nil {
-			c.set(c.keptRetry(e.Tenant, e.IdempotencyKey, e.Fingerprint), r.appendTo(c.scratch()))
+			c.setKeptRetry(e.Tenant, e.IdempotencyKey, r)
 		}
 	}
 }
 
-// keepEarlierRetry is for an item that has just been filed.
+// keepEarlierRetry is for an item that has just been filed. A later write may have taken the key from its retry.
 func (l *ledger) keepEarlierRetry(c *change, item *shardpb.Item) {
 	w, key := item.Write, replayKey(item)
-	if r := c.findIdempotencyRecord(w.Tenant, key); r != nil && r.fingerprint == w.Fingerprint {
-		c.set(c.keptRetry(w.Tenant, key, w.Fingerprint), r.appendTo(c.scratch()))
+	h := hashKey(w.Tenant, key)
+	for generation := range c.bloomFilter.generationsWith(h, c.state) {
+		if r := parseIdempotencyRecord(c.get(c.idempotencyRecord(generation, h))); r != nil && r.fingerprint == w.Fingerprint {
+			c.setKeptRetry(w.Tenant, key, r)
+			return
+		}
 	}
+}
+
+// setKeptRetry puts aside the retry of an earlier use of the key, which counts again if this one is undone.
+func (c *change) setKeptRetry(tenant, key string, r *idempotencyRecord) {
+	if earlier := parseIdempotencyRecord(c.get(c.keptRetry(tenant, key, r.fingerprint))); earlier != nil && earlier.seq < r.seq {
+		c.set(c.keptRetry(tenant, spareKey(key, r.seq), r.fingerprint), earlier.appendTo(c.scratch()))
+	}
+	c.set(c.keptRetry(tenant, key, r.fingerprint), r.appendTo(c.scratch()))
 }
 
 // dropRetry is the inverse of both, for a write that is undone.
@@ -234,9 +253,14 @@ func (l *ledger) dropRetry(c *change, e *shardpb.Entry) {
 	if !l.filed.mayHold(0, hashKey(e.Tenant, e.IdempotencyKey)) {
 		return
 	}
-	key := c.keptRetry(e.Tenant, e.IdempotencyKey, e.Fingerprint)
-	if r := parseIdempotencyRecord(c.get(key)); r != nil && r.seq == e.Seq {
-		c.delete(key)
+	kept := func(key string) []byte { return c.keptRetry(e.Tenant, key, e.Fingerprint) }
+	if r := parseIdempotencyRecord(c.get(kept(e.IdempotencyKey))); r == nil || r.seq != e.Seq {
+		return
+	}
+	c.delete(kept(e.IdempotencyKey))
+	if earlier := parseIdempotencyRecord(c.get(kept(spareKey(e.IdempotencyKey, e.Seq)))); earlier != nil {
+		c.set(kept(e.IdempotencyKey), earlier.appendTo(c.scratch()))
+		c.delete(kept(spareKey(e.IdempotencyKey, e.Seq)))
 	}
 }
 

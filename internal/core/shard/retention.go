@@ -53,7 +53,6 @@ func (ap *applier) tick(c *change, t *shardpb.Tick) {
 		ap.logs.abandonOutbox(c)
 	}
 
-	c.forgetSharedKeys()
 	c.ageKeys()
 	if state.KeysDue == nil && a.UndoFloor >= state.KeysExpiringAt {
 		c.completeExpiry()
@@ -109,6 +108,6 @@ func (s *Shard) Tick(t *shardpb.Tick, replicas int) *shardpb.Command {
 // when the outbox may be dropped at every tick and the idempotency records must still age, as they must while some are dated. So must closed items.
 func (s *Shard) Retains() bool {
 	retains := func(l *ownership.Log) bool { return l.Trimmed < l.End }
-	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil || len(s.state.InboxKeys.GetBrackets()) > 0 ||
-		awaitsEmptying(s.state)
+	return retains(s.ShardState().Outbox) || retains(s.ShardState().Inbox) || s.state.HeldGenerations != nil || awaitsEmptying(s.state) ||
+		len(s.state.InboxKeys.GetBrackets())+len(s.state.OutboxKeys.GetBrackets()) > 0
 }

@@ -9,6 +9,7 @@ import (
 // reseed has the peer come back by a snapshot, and not by undoing its stranded writes.
 func (s *ledgerStory) reseed() {
 	s.tell("%s is re-seeded", s.peer.region.Name())
+	s.wasDown[s.peer] = s.wasDown[s.owner] // It takes the survivor's dates with its keys.
 	s.peer.beginSalvage(s.owner)
 	s.peer.salvageTo(s.owner)
 	s.peer.stage(s.owner.pieces())

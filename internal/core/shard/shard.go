@@ -50,6 +50,8 @@ type Shard struct {
 	library      *compression.Library
 	dictionaries *dictionaries // of the bank in use
 
+	clock clockKeeper
+
 	undelivered undeliveredWrites
 	// decisionsSentAt is where the outbox ended once this leader had last passed on lost decisions.
 	decisionsSentAt uint64
@@ -167,13 +169,16 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), s.m.Wall().UnixMilli()
 	c.Delivery, s.delivery = s.delivery, nil
 	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
-	if len(s.state.TokenKey) == 0 {       // Replicas must agree on the key, so it comes to them in a command.
+	now := s.m.Now()
+	s.clock.attach(c, now, s.status.RaftTerm)
+	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.
 		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.m.Random()), s.m.Random())
 	}
 	if err := s.group.Propose(codec.Encode(c), rest); err != nil {
 		done(refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "shard %d cannot take a write just now (%v); try again", s.ID, err)))
 		return
 	}
+	s.clock.proposed(c, now)
 	s.pending[c.Id] = done
 }
 
@@ -186,6 +191,7 @@ func (s *Shard) source(from storage.Reader) *source {
 // Changed implements replica.StateMachine.
 func (s *Shard) Changed(status replica.Status) {
 	was := s.status
+	s.followClock()
 	s.status = status
 	s.publish()
 	if was.Leading && (!status.Leading || status.RaftTerm != was.RaftTerm) {

@@ -30,6 +30,7 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 		return refusedBatch("it is not the next piece of the snapshot")
 	}
 	if s.Piece == 0 {
+		state.SeedBeganMs = state.ClockMs
 		rc.banks.releaseOldBank(c, true)
 		rc.banks.dropStaged(c)
 	}

@@ -169,14 +169,15 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	// It goes past all that the takeovers which its records lack may have used, and past as many moves as they may have forgotten.
 	forgotten += rc.missedTerms(c, term) * epochsPerTerm
 	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || forgotten > 0 || a.NeedsEpochBump
+	unguarded := c.doubtKeys(wasDeposed || a.MayBeOld() || a.PresumedCurrent)
 	if !a.ForkOpen() {
 		a.ForkOffset = a.Inbox.End
 	}
 	a.Term, a.Phase, a.Halted, a.NeedsEpochBump = uint64(term), ownership.Phase_PHASE_SOUND, false, false
 	c.state.Alarm, c.state.Loss = "", nil
 	rc.confirm(c)
-	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, KeysThrough: keysInDoubt(c.state), Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}
-	e.ForgottenEpochs = forgotten
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, KeysThrough: keysEndedByTakeover(c.state), Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}
+	e.ForgottenEpochs, e.KeysUnguarded = forgotten, unguarded
 	for _, t := range c.allTenants() {
 		if name := t.name; t.owner != c.here || wasDeposed {
 			used := t.raisedEpoch(a.Outbox.EpochBumps) + forgotten

@@ -24,6 +24,8 @@ type view struct {
 	heldGenerations       *shardpb.HeldGenerations
 	// oldKeys ends the writes whose keys have expired, or are about to.
 	oldKeys *shardpb.LogEnds
+	// doubts names the writes whose keys are answered from only for a tenant that this region owns.
+	doubts  *shardpb.KeyDoubts
 	sending sendersKeys
 	// interruptions rises whenever the records stop being fit to show. A read counts only if there
 	// was none while it ran, so nobody sees a tenant half undone or half replaced.
@@ -75,6 +77,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		v.ShardState, v.takeovers, v.strandedOpen, v.strandedStates = state.ShardState, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.keys, v.dictionaries, v.ready, v.leading = s.keys, s.dictionaries, s.status.Ready, s.status.Leading
 		v.heldGenerations, v.oldKeys = state.HeldGenerations, furthest(furthest(state.KeysExpired, state.KeysExpiring), oldInboxKeys(state))
+		v.doubts = doubtsOfNonOwner(state)
 		v.losses, v.idempotencyGeneration, v.dictionary = state.Losses, state.IdempotencyGeneration, compression.ID(state.Dictionary)
 	} else {
 		v.ShardState = &ownership.ShardState{

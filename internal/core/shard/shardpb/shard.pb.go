@@ -159,7 +159,9 @@ type Command struct {
 	// Of a commit or a decision on the ledger, if a tenant's own token asked for it.
 	Scope *homeportv1.TenantScope `protobuf:"bytes,160,opt,name=scope,proto3" json:"scope,omitempty"`
 	// Of a commit that has no scope: the tenant that had the name when it was proposed. Only a rescue reads it.
-	ProposedFor   *homeportv1.TenantScope `protobuf:"bytes,413,opt,name=proposed_for,json=proposedFor,proto3" json:"proposed_for,omitempty"`
+	ProposedFor *homeportv1.TenantScope `protobuf:"bytes,413,opt,name=proposed_for,json=proposedFor,proto3" json:"proposed_for,omitempty"`
+	// Rides with a leader's first command, and then with one every few seconds.
+	TimePassed    *TimePassed `protobuf:"bytes,300,opt,name=time_passed,json=timePassed,proto3" json:"time_passed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +541,13 @@ func (x *Command) GetProposedFor() *homeportv1.TenantScope {
 	return nil
 }
 
+func (x *Command) GetTimePassed() *TimePassed {
+	if x != nil {
+		return x.TimePassed
+	}
+	return nil
+}
+
 type isCommand_Body interface {
 	isCommand_Body()
 }
@@ -726,6 +735,59 @@ func (*Command_BumpedIncarnation) isCommand_Body() {}
 
 func (*Command_NoteDelivery) isCommand_Body() {}
 
+// TimePassed is the most time that can have passed since the last one. See key_doubts.go.
+type TimePassed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AtMostMs      uint64                 `protobuf:"varint,1,opt,name=at_most_ms,json=atMostMs,proto3" json:"at_most_ms,omitempty"`
+	RaftTerm      uint64                 `protobuf:"varint,2,opt,name=raft_term,json=raftTerm,proto3" json:"raft_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimePassed) Reset() {
+	*x = TimePassed{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimePassed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimePassed) ProtoMessage() {}
+
+func (x *TimePassed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimePassed.ProtoReflect.Descriptor instead.
+func (*TimePassed) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *TimePassed) GetAtMostMs() uint64 {
+	if x != nil {
+		return x.AtMostMs
+	}
+	return 0
+}
+
+func (x *TimePassed) GetRaftTerm() uint64 {
+	if x != nil {
+		return x.RaftTerm
+	}
+	return 0
+}
+
 // LostRecord names a record by the operation that replaces it, and by its checksum.
 type LostRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -740,7 +802,7 @@ type LostRecord struct {
 
 func (x *LostRecord) Reset() {
 	*x = LostRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +814,7 @@ func (x *LostRecord) String() string {
 func (*LostRecord) ProtoMessage() {}
 
 func (x *LostRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[1]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +827,7 @@ func (x *LostRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRecord.ProtoReflect.Descriptor instead.
 func (*LostRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{1}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LostRecord) GetOp() uint32 {
@@ -807,7 +869,7 @@ type Delivery struct {
 
 func (x *Delivery) Reset() {
 	*x = Delivery{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +881,7 @@ func (x *Delivery) String() string {
 func (*Delivery) ProtoMessage() {}
 
 func (x *Delivery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[2]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +894,7 @@ func (x *Delivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
 func (*Delivery) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Delivery) GetTerm() uint64 {
@@ -869,7 +931,7 @@ type Create struct {
 
 func (x *Create) Reset() {
 	*x = Create{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +943,7 @@ func (x *Create) String() string {
 func (*Create) ProtoMessage() {}
 
 func (x *Create) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[3]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +956,7 @@ func (x *Create) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Create.ProtoReflect.Descriptor instead.
 func (*Create) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Create) GetTenant() string {
@@ -964,7 +1026,7 @@ type SetQuota struct {
 
 func (x *SetQuota) Reset() {
 	*x = SetQuota{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1038,7 @@ func (x *SetQuota) String() string {
 func (*SetQuota) ProtoMessage() {}
 
 func (x *SetQuota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[4]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1051,7 @@ func (x *SetQuota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetQuota.ProtoReflect.Descriptor instead.
 func (*SetQuota) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SetQuota) GetRequest() *homeportv1.SetQuotaRequest {
@@ -1031,7 +1093,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1105,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[5]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1118,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Move) GetOrder() uint64 {
@@ -1148,7 +1210,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1222,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[6]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1235,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Resolve) GetRequest() *homeportv1.ResolveRequest {
@@ -1221,7 +1283,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1295,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[7]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1308,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Batch) GetOrigin() homeportv1.Region {
@@ -1323,7 +1385,7 @@ type PeerRestart struct {
 
 func (x *PeerRestart) Reset() {
 	*x = PeerRestart{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1397,7 @@ func (x *PeerRestart) String() string {
 func (*PeerRestart) ProtoMessage() {}
 
 func (x *PeerRestart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[8]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1410,7 @@ func (x *PeerRestart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRestart.ProtoReflect.Descriptor instead.
 func (*PeerRestart) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerRestart) GetIncarnation() uint64 {
@@ -1387,7 +1449,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1399,7 +1461,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1412,7 +1474,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Tick) GetTerm() uint64 {
@@ -1493,7 +1555,7 @@ type Reconcile struct {
 
 func (x *Reconcile) Reset() {
 	*x = Reconcile{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1567,7 @@ func (x *Reconcile) String() string {
 func (*Reconcile) ProtoMessage() {}
 
 func (x *Reconcile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1580,7 @@ func (x *Reconcile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reconcile.ProtoReflect.Descriptor instead.
 func (*Reconcile) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Reconcile) GetPeerShard() *ownership.ShardState {
@@ -1559,7 +1621,7 @@ type Vouch struct {
 
 func (x *Vouch) Reset() {
 	*x = Vouch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1633,7 @@ func (x *Vouch) String() string {
 func (*Vouch) ProtoMessage() {}
 
 func (x *Vouch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1646,7 @@ func (x *Vouch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vouch.ProtoReflect.Descriptor instead.
 func (*Vouch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Vouch) GetIncarnation() uint64 {
@@ -1611,7 +1673,7 @@ type Takeover struct {
 
 func (x *Takeover) Reset() {
 	*x = Takeover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1685,7 @@ func (x *Takeover) String() string {
 func (*Takeover) ProtoMessage() {}
 
 func (x *Takeover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1698,7 @@ func (x *Takeover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeover.ProtoReflect.Descriptor instead.
 func (*Takeover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Takeover) GetTerm() uint64 {
@@ -1694,7 +1756,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1768,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1781,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Step) GetBallast() []byte {
@@ -1759,7 +1821,7 @@ type Salvage struct {
 
 func (x *Salvage) Reset() {
 	*x = Salvage{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1833,7 @@ func (x *Salvage) String() string {
 func (*Salvage) ProtoMessage() {}
 
 func (x *Salvage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1846,7 @@ func (x *Salvage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Salvage.ProtoReflect.Descriptor instead.
 func (*Salvage) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Salvage) GetTerm() uint64 {
@@ -1863,7 +1925,7 @@ type LostEntries struct {
 
 func (x *LostEntries) Reset() {
 	*x = LostEntries{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1937,7 @@ func (x *LostEntries) String() string {
 func (*LostEntries) ProtoMessage() {}
 
 func (x *LostEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1950,7 @@ func (x *LostEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostEntries.ProtoReflect.Descriptor instead.
 func (*LostEntries) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostEntries) GetIncarnation() uint64 {
@@ -1954,7 +2016,7 @@ type Rescue struct {
 
 func (x *Rescue) Reset() {
 	*x = Rescue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2028,7 @@ func (x *Rescue) String() string {
 func (*Rescue) ProtoMessage() {}
 
 func (x *Rescue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2041,7 @@ func (x *Rescue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rescue.ProtoReflect.Descriptor instead.
 func (*Rescue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Rescue) GetItems() []*Item {
@@ -2025,7 +2087,7 @@ type Seed struct {
 
 func (x *Seed) Reset() {
 	*x = Seed{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2099,7 @@ func (x *Seed) String() string {
 func (*Seed) ProtoMessage() {}
 
 func (x *Seed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2112,7 @@ func (x *Seed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seed.ProtoReflect.Descriptor instead.
 func (*Seed) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Seed) GetTerm() uint64 {
@@ -2123,7 +2185,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2197,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[18]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2210,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Restore) GetKeys() [][]byte {
@@ -2182,7 +2244,7 @@ type SetAside struct {
 
 func (x *SetAside) Reset() {
 	*x = SetAside{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2256,7 @@ func (x *SetAside) String() string {
 func (*SetAside) ProtoMessage() {}
 
 func (x *SetAside) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[19]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2269,7 @@ func (x *SetAside) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetAside.ProtoReflect.Descriptor instead.
 func (*SetAside) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetAside) GetItems() []*LostValue {
@@ -2234,7 +2296,7 @@ type Lacking struct {
 
 func (x *Lacking) Reset() {
 	*x = Lacking{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2308,7 @@ func (x *Lacking) String() string {
 func (*Lacking) ProtoMessage() {}
 
 func (x *Lacking) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[20]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2321,7 @@ func (x *Lacking) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lacking.ProtoReflect.Descriptor instead.
 func (*Lacking) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lacking) GetSize() uint32 {
@@ -2316,7 +2378,7 @@ type LostValue struct {
 
 func (x *LostValue) Reset() {
 	*x = LostValue{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2390,7 @@ func (x *LostValue) String() string {
 func (*LostValue) ProtoMessage() {}
 
 func (x *LostValue) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[21]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2403,7 @@ func (x *LostValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostValue.ProtoReflect.Descriptor instead.
 func (*LostValue) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LostValue) GetKey() []byte {
@@ -2413,6 +2475,8 @@ type Entry struct {
 	Incomplete bool `protobuf:"varint,96,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Of an expiry, or of a takeover that is one too: the keys of the writes up to here.
 	KeysThrough *LogEnds `protobuf:"bytes,140,opt,name=keys_through,json=keysThrough,proto3" json:"keys_through,omitempty"`
+	// Of a takeover: the keys up to here may expire in the survivor without the other region's word. See key_doubts.go.
+	KeysUnguarded *LogEnds `protobuf:"bytes,300,opt,name=keys_unguarded,json=keysUnguarded,proto3" json:"keys_unguarded,omitempty"`
 	// Of a write that has an idempotency key: the age of the shard that made it, in seconds.
 	AgeSeconds uint64 `protobuf:"varint,180,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Of a resolution: the names of closed items that give up their documents. See emptying.go.
@@ -2431,7 +2495,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +2507,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[22]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +2520,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Entry) GetKind() Kind {
@@ -2669,6 +2733,13 @@ func (x *Entry) GetKeysThrough() *LogEnds {
 	return nil
 }
 
+func (x *Entry) GetKeysUnguarded() *LogEnds {
+	if x != nil {
+		return x.KeysUnguarded
+	}
+	return nil
+}
+
 func (x *Entry) GetAgeSeconds() uint64 {
 	if x != nil {
 		return x.AgeSeconds
@@ -2726,7 +2797,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2809,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[23]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2822,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Setting) GetTenant() string {
@@ -2804,7 +2875,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2816,7 +2887,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2900,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -2919,7 +2990,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2931,7 +3002,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2944,7 +3015,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -2992,7 +3063,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3075,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3088,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -3052,7 +3123,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3135,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3148,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -3128,7 +3199,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3140,7 +3211,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3153,7 +3224,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Handover) GetTenant() string {
@@ -3237,7 +3308,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3320,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3333,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -3320,7 +3391,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3403,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3416,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -3400,7 +3471,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3412,7 +3483,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3425,7 +3496,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -3584,7 +3655,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3667,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3680,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -3657,7 +3728,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3669,7 +3740,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3682,7 +3753,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -3733,7 +3804,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3816,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3829,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -3792,7 +3863,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3804,7 +3875,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3817,7 +3888,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -3874,9 +3945,18 @@ type State struct {
 	KeysExpired *LogEnds `protobuf:"bytes,145,opt,name=keys_expired,json=keysExpired,proto3" json:"keys_expired,omitempty"`
 	// As in the last Batch that had it.
 	KeysShared uint64 `protobuf:"varint,180,opt,name=keys_shared,json=keysShared,proto3" json:"keys_shared,omitempty"`
-	// Of the writes whose delivery is not known to be acknowledged. See key_ages.go.
+	// See key_ages.go.
 	OutboxKeys *KeyAges `protobuf:"bytes,181,opt,name=outbox_keys,json=outboxKeys,proto3" json:"outbox_keys,omitempty"`
 	InboxKeys  *KeyAges `protobuf:"bytes,182,opt,name=inbox_keys,json=inboxKeys,proto3" json:"inbox_keys,omitempty"`
+	// The sum of all TimePassed, and the Raft term of the last. See key_doubts.go.
+	ClockMs       uint64 `protobuf:"varint,300,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	ClockRaftTerm uint64 `protobuf:"varint,301,opt,name=clock_raft_term,json=clockRaftTerm,proto3" json:"clock_raft_term,omitempty"`
+	// That sum when the snapshot of a re-seed began to arrive.
+	SeedBeganMs uint64 `protobuf:"varint,302,opt,name=seed_began_ms,json=seedBeganMs,proto3" json:"seed_began_ms,omitempty"`
+	// The furthest that any takeover's entry has said.
+	KeysUnguarded *LogEnds `protobuf:"bytes,303,opt,name=keys_unguarded,json=keysUnguarded,proto3" json:"keys_unguarded,omitempty"`
+	// Set from a takeover until the ledger has all that it stranded.
+	KeyDoubts *KeyDoubts `protobuf:"bytes,304,opt,name=key_doubts,json=keyDoubts,proto3" json:"key_doubts,omitempty"`
 	// The age from which closed items wait to be emptied, the name to go on from, and whether any that was passed must be looked at again.
 	EmptyingSinceMs uint64 `protobuf:"varint,183,opt,name=emptying_since_ms,json=emptyingSinceMs,proto3" json:"emptying_since_ms,omitempty"`
 	EmptyFrom       []byte `protobuf:"bytes,184,opt,name=empty_from,json=emptyFrom,proto3" json:"empty_from,omitempty"`
@@ -3925,7 +4005,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3937,7 +4017,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3950,7 +4030,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -4138,6 +4218,41 @@ func (x *State) GetOutboxKeys() *KeyAges {
 func (x *State) GetInboxKeys() *KeyAges {
 	if x != nil {
 		return x.InboxKeys
+	}
+	return nil
+}
+
+func (x *State) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *State) GetClockRaftTerm() uint64 {
+	if x != nil {
+		return x.ClockRaftTerm
+	}
+	return 0
+}
+
+func (x *State) GetSeedBeganMs() uint64 {
+	if x != nil {
+		return x.SeedBeganMs
+	}
+	return 0
+}
+
+func (x *State) GetKeysUnguarded() *LogEnds {
+	if x != nil {
+		return x.KeysUnguarded
+	}
+	return nil
+}
+
+func (x *State) GetKeyDoubts() *KeyDoubts {
+	if x != nil {
+		return x.KeyDoubts
 	}
 	return nil
 }
@@ -4332,7 +4447,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4459,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4472,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -4392,7 +4507,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4404,7 +4519,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4417,7 +4532,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -4437,17 +4552,19 @@ func (x *LogEnds) GetWest() uint64 {
 // KeyAges dates the idempotency keys of a log.
 type KeyAges struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Those up to this offset have had their time.
+	// Those up to this offset have had their time. In an inbox, it does not rise for keys that are shared.
 	OldThrough uint64 `protobuf:"varint,1,opt,name=old_through,json=oldThrough,proto3" json:"old_through,omitempty"`
 	// Of later ones, oldest first.
-	Brackets      []*KeyBracket `protobuf:"bytes,2,rep,name=brackets,proto3" json:"brackets,omitempty"`
+	Brackets []*KeyBracket `protobuf:"bytes,2,rep,name=brackets,proto3" json:"brackets,omitempty"`
+	// Where the last bracket that has had its time ended.
+	EndedThrough  uint64 `protobuf:"varint,3,opt,name=ended_through,json=endedThrough,proto3" json:"ended_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4576,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4589,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -4489,18 +4606,88 @@ func (x *KeyAges) GetBrackets() []*KeyBracket {
 	return nil
 }
 
+func (x *KeyAges) GetEndedThrough() uint64 {
+	if x != nil {
+		return x.EndedThrough
+	}
+	return 0
+}
+
+// KeyDoubts names the writes whose keys the other region may have used again: some at the start of both logs, and a run of the inbox.
+type KeyDoubts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Through       *LogEnds               `protobuf:"bytes,1,opt,name=through,proto3" json:"through,omitempty"`
+	InboxAfter    uint64                 `protobuf:"varint,2,opt,name=inbox_after,json=inboxAfter,proto3" json:"inbox_after,omitempty"`
+	InboxThrough  uint64                 `protobuf:"varint,3,opt,name=inbox_through,json=inboxThrough,proto3" json:"inbox_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyDoubts) Reset() {
+	*x = KeyDoubts{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyDoubts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyDoubts) ProtoMessage() {}
+
+func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
+func (*KeyDoubts) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *KeyDoubts) GetThrough() *LogEnds {
+	if x != nil {
+		return x.Through
+	}
+	return nil
+}
+
+func (x *KeyDoubts) GetInboxAfter() uint64 {
+	if x != nil {
+		return x.InboxAfter
+	}
+	return 0
+}
+
+func (x *KeyDoubts) GetInboxThrough() uint64 {
+	if x != nil {
+		return x.InboxThrough
+	}
+	return 0
+}
+
 // KeyBracket is the writes from an offset up to the next bracket. All were made before the shard reached this age.
 type KeyBracket struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	BeforeSeconds int64                  `protobuf:"zigzag64,2,opt,name=before_seconds,json=beforeSeconds,proto3" json:"before_seconds,omitempty"`
+	// And none before State.clock_ms reached this.
+	SinceSeconds  int64 `protobuf:"zigzag64,3,opt,name=since_seconds,json=sinceSeconds,proto3" json:"since_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4512,7 +4699,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4525,7 +4712,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -4542,6 +4729,13 @@ func (x *KeyBracket) GetBeforeSeconds() int64 {
 	return 0
 }
 
+func (x *KeyBracket) GetSinceSeconds() int64 {
+	if x != nil {
+		return x.SinceSeconds
+	}
+	return 0
+}
+
 // GenerationEnd is where the logs ended when a generation of idempotency records was closed.
 type GenerationEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -4553,7 +4747,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4565,7 +4759,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4578,7 +4772,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -4607,7 +4801,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4619,7 +4813,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4632,7 +4826,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -4671,7 +4865,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4683,7 +4877,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4696,7 +4890,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -4762,7 +4956,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4774,7 +4968,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4787,7 +4981,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -4869,7 +5063,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4881,7 +5075,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4894,7 +5088,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -4950,7 +5144,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4962,7 +5156,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4975,7 +5169,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -5001,7 +5195,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5013,7 +5207,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5026,7 +5220,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -5046,7 +5240,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5058,7 +5252,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5071,7 +5265,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -5092,7 +5286,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xa7\x0f\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe5\x0f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5140,8 +5334,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vmay_recount\x18\x85\x02 \x01(\bR\n" +
 	"mayRecount\x12/\n" +
 	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scope\x12<\n" +
-	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedForB\x06\n" +
-	"\x04body\"i\n" +
+	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedFor\x12<\n" +
+	"\vtime_passed\x18\xac\x02 \x01(\v2\x1a.homeport.shard.TimePassedR\n" +
+	"timePassedB\x06\n" +
+	"\x04body\"G\n" +
+	"\n" +
+	"TimePassed\x12\x1c\n" +
+	"\n" +
+	"at_most_ms\x18\x01 \x01(\x04R\batMostMs\x12\x1b\n" +
+	"\traft_term\x18\x02 \x01(\x04R\braftTerm\"i\n" +
 	"\n" +
 	"LostRecord\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x12\n" +
@@ -5284,8 +5485,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xe4\n" +
-	"\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xa5\v\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -5322,7 +5522,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18` \x01(\bR\n" +
 	"incomplete\x12;\n" +
-	"\fkeys_through\x18\x8c\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysThrough\x12 \n" +
+	"\fkeys_through\x18\x8c\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysThrough\x12?\n" +
+	"\x0ekeys_unguarded\x18\xac\x02 \x01(\v2\x17.homeport.shard.LogEndsR\rkeysUnguarded\x12 \n" +
 	"\vage_seconds\x18\xb4\x01 \x01(\x04R\n" +
 	"ageSeconds\x12\x19\n" +
 	"\aemptied\x18\xb5\x01 \x03(\fR\aemptied\x124\n" +
@@ -5434,7 +5635,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xba\x12\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xa0\x14\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -5470,7 +5671,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\voutbox_keys\x18\xb5\x01 \x01(\v2\x17.homeport.shard.KeyAgesR\n" +
 	"outboxKeys\x127\n" +
 	"\n" +
-	"inbox_keys\x18\xb6\x01 \x01(\v2\x17.homeport.shard.KeyAgesR\tinboxKeys\x12+\n" +
+	"inbox_keys\x18\xb6\x01 \x01(\v2\x17.homeport.shard.KeyAgesR\tinboxKeys\x12\x1a\n" +
+	"\bclock_ms\x18\xac\x02 \x01(\x04R\aclockMs\x12'\n" +
+	"\x0fclock_raft_term\x18\xad\x02 \x01(\x04R\rclockRaftTerm\x12#\n" +
+	"\rseed_began_ms\x18\xae\x02 \x01(\x04R\vseedBeganMs\x12?\n" +
+	"\x0ekeys_unguarded\x18\xaf\x02 \x01(\v2\x17.homeport.shard.LogEndsR\rkeysUnguarded\x129\n" +
+	"\n" +
+	"key_doubts\x18\xb0\x02 \x01(\v2\x19.homeport.shard.KeyDoubtsR\tkeyDoubts\x12+\n" +
 	"\x11emptying_since_ms\x18\xb7\x01 \x01(\x04R\x0femptyingSinceMs\x12\x1e\n" +
 	"\n" +
 	"empty_from\x18\xb8\x01 \x01(\fR\temptyFrom\x12 \n" +
@@ -5516,15 +5723,22 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"state_lost\x18\x03 \x01(\bR\tstateLost\"1\n" +
 	"\aLogEnds\x12\x12\n" +
 	"\x04east\x18\x01 \x01(\x04R\x04east\x12\x12\n" +
-	"\x04west\x18\x02 \x01(\x04R\x04west\"b\n" +
+	"\x04west\x18\x02 \x01(\x04R\x04west\"\x87\x01\n" +
 	"\aKeyAges\x12\x1f\n" +
 	"\vold_through\x18\x01 \x01(\x04R\n" +
 	"oldThrough\x126\n" +
-	"\bbrackets\x18\x02 \x03(\v2\x1a.homeport.shard.KeyBracketR\bbrackets\"I\n" +
+	"\bbrackets\x18\x02 \x03(\v2\x1a.homeport.shard.KeyBracketR\bbrackets\x12#\n" +
+	"\rended_through\x18\x03 \x01(\x04R\fendedThrough\"\x84\x01\n" +
+	"\tKeyDoubts\x121\n" +
+	"\athrough\x18\x01 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\x12\x1f\n" +
+	"\vinbox_after\x18\x02 \x01(\x04R\n" +
+	"inboxAfter\x12#\n" +
+	"\rinbox_through\x18\x03 \x01(\x04R\finboxThrough\"n\n" +
 	"\n" +
 	"KeyBracket\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12%\n" +
-	"\x0ebefore_seconds\x18\x02 \x01(\x12R\rbeforeSeconds\"\\\n" +
+	"\x0ebefore_seconds\x18\x02 \x01(\x12R\rbeforeSeconds\x12#\n" +
+	"\rsince_seconds\x18\x03 \x01(\x12R\fsinceSeconds\"\\\n" +
 	"\rGenerationEnd\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
@@ -5600,175 +5814,182 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
-	(*LostRecord)(nil),                 // 2: homeport.shard.LostRecord
-	(*Delivery)(nil),                   // 3: homeport.shard.Delivery
-	(*Create)(nil),                     // 4: homeport.shard.Create
-	(*SetQuota)(nil),                   // 5: homeport.shard.SetQuota
-	(*Move)(nil),                       // 6: homeport.shard.Move
-	(*Resolve)(nil),                    // 7: homeport.shard.Resolve
-	(*Batch)(nil),                      // 8: homeport.shard.Batch
-	(*PeerRestart)(nil),                // 9: homeport.shard.PeerRestart
-	(*Tick)(nil),                       // 10: homeport.shard.Tick
-	(*Reconcile)(nil),                  // 11: homeport.shard.Reconcile
-	(*Vouch)(nil),                      // 12: homeport.shard.Vouch
-	(*Takeover)(nil),                   // 13: homeport.shard.Takeover
-	(*Step)(nil),                       // 14: homeport.shard.Step
-	(*Salvage)(nil),                    // 15: homeport.shard.Salvage
-	(*LostEntries)(nil),                // 16: homeport.shard.LostEntries
-	(*Rescue)(nil),                     // 17: homeport.shard.Rescue
-	(*Seed)(nil),                       // 18: homeport.shard.Seed
-	(*Restore)(nil),                    // 19: homeport.shard.Restore
-	(*SetAside)(nil),                   // 20: homeport.shard.SetAside
-	(*Lacking)(nil),                    // 21: homeport.shard.Lacking
-	(*LostValue)(nil),                  // 22: homeport.shard.LostValue
-	(*Entry)(nil),                      // 23: homeport.shard.Entry
-	(*Setting)(nil),                    // 24: homeport.shard.Setting
-	(*Decision)(nil),                   // 25: homeport.shard.Decision
-	(*KeyList)(nil),                    // 26: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 27: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 28: homeport.shard.Undo
-	(*Handover)(nil),                   // 29: homeport.shard.Handover
-	(*Resolution)(nil),                 // 30: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 31: homeport.shard.Beneath
-	(*Item)(nil),                       // 32: homeport.shard.Item
-	(*Watch)(nil),                      // 33: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 34: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 35: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 36: homeport.shard.Namesakes
-	(*State)(nil),                      // 37: homeport.shard.State
-	(*Replay)(nil),                     // 38: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 39: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 40: homeport.shard.KeyAges
-	(*KeyBracket)(nil),                 // 41: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 42: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 43: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 44: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 45: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 46: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 47: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 48: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 49: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 50: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 51: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 52: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 53: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 54: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 55: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 56: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 57: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 58: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 59: homeport.v1.Loss
+	(*TimePassed)(nil),                 // 2: homeport.shard.TimePassed
+	(*LostRecord)(nil),                 // 3: homeport.shard.LostRecord
+	(*Delivery)(nil),                   // 4: homeport.shard.Delivery
+	(*Create)(nil),                     // 5: homeport.shard.Create
+	(*SetQuota)(nil),                   // 6: homeport.shard.SetQuota
+	(*Move)(nil),                       // 7: homeport.shard.Move
+	(*Resolve)(nil),                    // 8: homeport.shard.Resolve
+	(*Batch)(nil),                      // 9: homeport.shard.Batch
+	(*PeerRestart)(nil),                // 10: homeport.shard.PeerRestart
+	(*Tick)(nil),                       // 11: homeport.shard.Tick
+	(*Reconcile)(nil),                  // 12: homeport.shard.Reconcile
+	(*Vouch)(nil),                      // 13: homeport.shard.Vouch
+	(*Takeover)(nil),                   // 14: homeport.shard.Takeover
+	(*Step)(nil),                       // 15: homeport.shard.Step
+	(*Salvage)(nil),                    // 16: homeport.shard.Salvage
+	(*LostEntries)(nil),                // 17: homeport.shard.LostEntries
+	(*Rescue)(nil),                     // 18: homeport.shard.Rescue
+	(*Seed)(nil),                       // 19: homeport.shard.Seed
+	(*Restore)(nil),                    // 20: homeport.shard.Restore
+	(*SetAside)(nil),                   // 21: homeport.shard.SetAside
+	(*Lacking)(nil),                    // 22: homeport.shard.Lacking
+	(*LostValue)(nil),                  // 23: homeport.shard.LostValue
+	(*Entry)(nil),                      // 24: homeport.shard.Entry
+	(*Setting)(nil),                    // 25: homeport.shard.Setting
+	(*Decision)(nil),                   // 26: homeport.shard.Decision
+	(*KeyList)(nil),                    // 27: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 28: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 29: homeport.shard.Undo
+	(*Handover)(nil),                   // 30: homeport.shard.Handover
+	(*Resolution)(nil),                 // 31: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 32: homeport.shard.Beneath
+	(*Item)(nil),                       // 33: homeport.shard.Item
+	(*Watch)(nil),                      // 34: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 35: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 36: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 37: homeport.shard.Namesakes
+	(*State)(nil),                      // 38: homeport.shard.State
+	(*Replay)(nil),                     // 39: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 40: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 41: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 42: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 43: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 44: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 45: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 46: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 47: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 48: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 49: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 50: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 51: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 52: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 53: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 54: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 55: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 56: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 57: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 58: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 59: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 60: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 61: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	50,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
-	8,   // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
-	4,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
-	6,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
-	7,   // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
-	10,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
-	11,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
-	12,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
-	13,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
-	14,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
-	15,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
-	18,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	48,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	49,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
-	5,   // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
-	14,  // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
-	14,  // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
-	17,  // 17: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
-	14,  // 18: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
-	16,  // 19: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
-	19,  // 20: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
-	20,  // 21: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
-	9,   // 22: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
-	14,  // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	3,   // 24: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	2,   // 25: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	51,  // 26: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	51,  // 27: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	52,  // 28: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	53,  // 29: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	52,  // 30: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	54,  // 31: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	52,  // 32: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	55,  // 33: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	23,  // 34: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	52,  // 35: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	32,  // 36: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	32,  // 37: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	32,  // 38: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	37,  // 39: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	22,  // 40: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	22,  // 41: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	30,  // 42: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 43: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	56,  // 44: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	28,  // 45: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	29,  // 46: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	30,  // 47: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	57,  // 48: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	32,  // 49: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	39,  // 50: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	24,  // 51: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	32,  // 52: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	45,  // 53: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	32,  // 54: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	0,   // 55: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	25,  // 56: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	25,  // 57: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	52,  // 58: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	25,  // 59: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	52,  // 60: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	52,  // 61: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	27,  // 62: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	52,  // 63: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	52,  // 64: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	52,  // 65: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	52,  // 66: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	52,  // 67: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	58,  // 68: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	31,  // 69: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	23,  // 70: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	52,  // 71: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	58,  // 72: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	31,  // 73: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	55,  // 74: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	26,  // 75: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	52,  // 76: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	34,  // 77: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	35,  // 78: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	55,  // 79: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	44,  // 80: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	45,  // 81: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	45,  // 82: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	47,  // 83: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	46,  // 84: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	43,  // 85: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	42,  // 86: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	39,  // 87: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	39,  // 88: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	39,  // 89: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	40,  // 90: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	40,  // 91: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	57,  // 92: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	38,  // 93: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	16,  // 94: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	41,  // 95: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	39,  // 96: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	57,  // 97: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	59,  // 98: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	47,  // 99: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	100, // [100:100] is the sub-list for method output_type
-	100, // [100:100] is the sub-list for method input_type
-	100, // [100:100] is the sub-list for extension type_name
-	100, // [100:100] is the sub-list for extension extendee
-	0,   // [0:100] is the sub-list for field type_name
+	52,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	9,   // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
+	5,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
+	7,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
+	8,   // 4: homeport.shard.Command.resolve:type_name -> homeport.shard.Resolve
+	11,  // 5: homeport.shard.Command.tick:type_name -> homeport.shard.Tick
+	12,  // 6: homeport.shard.Command.reconcile:type_name -> homeport.shard.Reconcile
+	13,  // 7: homeport.shard.Command.vouch:type_name -> homeport.shard.Vouch
+	14,  // 8: homeport.shard.Command.takeover:type_name -> homeport.shard.Takeover
+	15,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
+	16,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
+	19,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
+	50,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	51,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	6,   // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
+	15,  // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
+	15,  // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
+	18,  // 17: homeport.shard.Command.rescue:type_name -> homeport.shard.Rescue
+	15,  // 18: homeport.shard.Command.preserve_log:type_name -> homeport.shard.Step
+	17,  // 19: homeport.shard.Command.lost_entries:type_name -> homeport.shard.LostEntries
+	20,  // 20: homeport.shard.Command.restore:type_name -> homeport.shard.Restore
+	21,  // 21: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
+	10,  // 22: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
+	15,  // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
+	4,   // 24: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	3,   // 25: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	53,  // 26: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	53,  // 27: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	2,   // 28: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	54,  // 29: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	55,  // 30: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	54,  // 31: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	56,  // 32: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	54,  // 33: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	57,  // 34: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	24,  // 35: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	54,  // 36: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	33,  // 37: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	33,  // 38: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	33,  // 39: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	38,  // 40: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	23,  // 41: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	23,  // 42: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	31,  // 43: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 44: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	58,  // 45: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	29,  // 46: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	30,  // 47: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	31,  // 48: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	59,  // 49: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	33,  // 50: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	40,  // 51: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	40,  // 52: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	25,  // 53: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	33,  // 54: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	47,  // 55: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	33,  // 56: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	0,   // 57: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	26,  // 58: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	26,  // 59: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	54,  // 60: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	26,  // 61: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	54,  // 62: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	54,  // 63: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	28,  // 64: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	54,  // 65: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	54,  // 66: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	54,  // 67: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	54,  // 68: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	54,  // 69: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	60,  // 70: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	32,  // 71: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	24,  // 72: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	54,  // 73: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	60,  // 74: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	32,  // 75: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	57,  // 76: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	27,  // 77: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	54,  // 78: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	35,  // 79: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	36,  // 80: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	57,  // 81: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	46,  // 82: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	47,  // 83: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	47,  // 84: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	49,  // 85: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	48,  // 86: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	45,  // 87: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	44,  // 88: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	40,  // 89: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	40,  // 90: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	40,  // 91: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	41,  // 92: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	41,  // 93: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	40,  // 94: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	42,  // 95: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	59,  // 96: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	39,  // 97: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	17,  // 98: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	43,  // 99: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	40,  // 100: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	40,  // 101: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	59,  // 102: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	61,  // 103: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	49,  // 104: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	105, // [105:105] is the sub-list for method output_type
+	105, // [105:105] is the sub-list for method input_type
+	105, // [105:105] is the sub-list for extension type_name
+	105, // [105:105] is the sub-list for extension extendee
+	0,   // [0:105] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -5807,19 +6028,19 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_BumpedIncarnation)(nil),
 		(*Command_NoteDelivery)(nil),
 	}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[20].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[21].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[31].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[36].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,159 @@
+package shard
+
+import (
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// A survivor may have a key that the other region has let expire, and has used again in a write that is now stranded. A commit under that key
+// is then either a repeat of the first write, which must write nothing, or the retry of the second, which must be written. Nothing here tells
+// which, so it is refused. A key is in doubt only if both of these hold as the shard takes over:
+//
+//   - It may be over an hour old. No region lets a younger one be used again.
+//   - It is unguarded: the other region need not have waited for this one's word. That is so of a key that is not shared (key_ages.go), of
+//     one that an earlier takeover had in doubt, and of all keys if the other region may have taken over unheard, or these disks may be old.
+//
+// The doubt ends when the ledger has all that was stranded, or when the key is surely over an hour old, and so may expire.
+//
+// A shard's age errs toward too little, so the first condition needs a second clock, State.ClockMs, which errs toward too much. Its
+// leaders say how much time has passed. A new one says it also for the time between leaders, or says that it may have been hours.
+const (
+	// survivorTrustsKey is receiverKeepsKey, less the ticks by which the two regions may date a key wrongly.
+	survivorTrustsKey = receiverKeepsKey - 2*clockPeriod
+	// nonOwnerTrustsKey leaves out the other region's takeover, after which this one has no lease to answer under.
+	nonOwnerTrustsKey = liveGenerationsAge - 2*clockPeriod
+
+	liveGenerationsAge = (liveGenerations - 1) * generationAge
+	clockPeriod        = 10 * time.Second
+	// unknownTime is enough to put every key in doubt.
+	unknownTime = 2 * time.Hour
+)
+
+func clockSeconds(state *shardpb.State) int64 { return int64(state.ClockMs / 1000) }
+
+// clockKeeper is what a replica knows of how far State.ClockMs has counted. Each instant is zero if it is unknown.
+type clockKeeper struct {
+	// applied is an instant up to which the state has counted.
+	applied machine.Instant
+	// told is the instant up to which this replica has proposed to count, as the leader of raftTerm.
+	told     machine.Instant
+	raftTerm uint64
+}
+
+// attach has a command carry the time that has passed, if that is due.
+func (k *clockKeeper) attach(c *shardpb.Command, now machine.Instant, raftTerm uint64) {
+	passed := unknownTime
+	switch {
+	case k.raftTerm == raftTerm:
+		if passed = now.Sub(k.told); passed < clockPeriod && c.GetTick() == nil && c.GetTakeover() == nil {
+			c.TimePassed = nil
+			return
+		}
+	case k.applied != 0:
+		passed = now.Sub(k.applied) + clockPeriod + limits.StaleAfter
+	}
+	c.TimePassed = &shardpb.TimePassed{AtMostMs: uint64(passed.Milliseconds()) + 1, RaftTerm: raftTerm}
+}
+
+func (k *clockKeeper) proposed(c *shardpb.Command, now machine.Instant) {
+	if c.TimePassed != nil {
+		k.told, k.raftTerm = now, c.TimePassed.RaftTerm
+	}
+}
+
+// followClock notes that the state has counted up to now, give or take a tick. That is so while the replica is current under a leader who has
+// counted the time before its own, since a readable shard ticks for as long as it has a key whose age matters.
+func (s *Shard) followClock() {
+	if now := s.m.Now(); s.state.ClockRaftTerm == s.status.RaftTerm && s.ShardState().Readable() && s.Current(now) {
+		s.clock.applied = now
+	}
+}
+
+// keysThrough returns where the keys of both logs end that are old, by some measure.
+func keysThrough(state *shardpb.State, old func(*shardpb.KeyBracket) bool) (outbox, inbox uint64) {
+	outbox, _ = bracketsThrough(state.OutboxKeys, state.ShardState.Outbox.End, old)
+	inbox, _ = bracketsThrough(state.InboxKeys, state.ShardState.Inbox.End, old)
+	return outbox, inbox
+}
+
+// endsOf returns nil if both are zero.
+func endsOf(here pb.Region, outbox, inbox uint64) *shardpb.LogEnds {
+	switch {
+	case outbox == 0 && inbox == 0:
+		return nil
+	case here == pb.East:
+		return &shardpb.LogEnds{East: outbox, West: inbox}
+	default:
+		return &shardpb.LogEnds{East: inbox, West: outbox}
+	}
+}
+
+func endOf(ends *shardpb.LogEnds, origin pb.Region) uint64 {
+	if origin == pb.East {
+		return ends.GetEast()
+	}
+	return ends.GetWest()
+}
+
+func surelyOldKeys(state *shardpb.State) *shardpb.LogEnds {
+	outbox, inbox := keysThrough(state, surelyOlder(state, receiverKeepsKey))
+	return furthest(endsOf(state.ShardState.Region, outbox, inbox), state.KeysDue)
+}
+
+// findDoubts returns the unguarded keys that may be older than trusted, or nil if there are none.
+func findDoubts(state *shardpb.State, trusted time.Duration, unguarded *shardpb.LogEnds) *shardpb.KeyDoubts {
+	here, older := state.ShardState.Region, surelyOlder(state, trusted)
+	outbox, inbox := keysThrough(state, func(b *shardpb.KeyBracket) bool {
+		return b.SinceSeconds+int64(trusted.Seconds()) <= clockSeconds(state) || older(b)
+	})
+	doubts := &shardpb.KeyDoubts{Through: endsOf(here, min(outbox, endOf(unguarded, here)), min(inbox, endOf(unguarded, here.Other())))}
+	if inbox > max(state.KeysShared, state.InboxKeys.GetOldThrough()) {
+		doubts.InboxAfter, doubts.InboxThrough = state.KeysShared, inbox
+	} else if doubts.Through == nil {
+		return nil
+	}
+	return doubts
+}
+
+// doubtsOfNonOwner names the keys whose repeats are left to the tenant's owner, if that is the other region.
+func doubtsOfNonOwner(state *shardpb.State) *shardpb.KeyDoubts {
+	return findDoubts(state, nonOwnerTrustsKey, state.KeysUnguarded)
+}
+
+func (r *idempotencyRecord) inDoubt(d *shardpb.KeyDoubts, here pb.Region) bool {
+	return d != nil && (r.within(d.Through) || r.origin != here && r.offset > d.InboxAfter && r.offset <= d.InboxThrough)
+}
+
+// doubtKeys is for a takeover, whose entry must tell the other region what it returns: these keys may now expire here unannounced.
+func (c *change) doubtKeys(allUnguarded bool) *shardpb.LogEnds {
+	unguarded := c.state.KeysUnguarded
+	if allUnguarded {
+		unguarded = c.logEnds()
+	}
+	doubts := findDoubts(c.state, survivorTrustsKey, unguarded)
+	c.state.KeyDoubts = doubts
+	return furthest(doubts.GetThrough(), endsOf(c.here, 0, doubts.GetInboxThrough()))
+}
+
+// adoptKeyAges is for the end of a re-seed. The survivor's brackets are those of the other log here, and are set to this shard's clocks.
+func (c *change) adoptKeyAges(survivor *shardpb.State) {
+	state := c.state
+	adopt := func(ages *shardpb.KeyAges) *shardpb.KeyAges {
+		for _, b := range ages.GetBrackets() {
+			b.BeforeSeconds += int64(ageSeconds(state)) - int64(ageSeconds(survivor)) + 1
+			b.SinceSeconds += int64(state.SeedBeganMs/1000) - clockSeconds(survivor) - int64(clockPeriod.Seconds())
+		}
+		return &shardpb.KeyAges{Brackets: ages.GetBrackets(), EndedThrough: ages.GetEndedThrough()}
+	}
+	state.OutboxKeys, state.InboxKeys, state.KeysUnguarded = adopt(survivor.InboxKeys), adopt(survivor.OutboxKeys), survivor.KeysUnguarded
+}
+
+func errKeyInDoubt(here pb.Region) *pb.Error {
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but may be over an hour old, and %s may have made another with it "+
+		"before %s took over. Read the records, and use a new key if you still want the write; or try again once %[1]s has rejoined, or in an hour, when the key will have expired",
+		here.Other().Name(), here.Name())
+}
