@@ -235,3 +235,20 @@ func TestARescuedCreationHoldsUpNoWriteOfAnotherTenantOfItsName(t *testing.T) {
 	equal(c, "the items that Bob sees", len(items), 1)
 	c.must(east, bob(resolve(items[0].Id, false)))
 }
+
+// East has been taken over unheard, and still shows Alice's tenant. Bob, who has the name in West, asks East for his secret.
+func TestARegionThatMayHaveBeenTakenOverGivesNoNewSecretForTheTenantThatItShows(t *testing.T) {
+	c := newCluster(t, withOneLog)
+	c.create("acme", east)
+	c.cut()
+	c.must(east, creationUnder("alice", "shop", east))
+	c.tokenOf(east, "alice", "shop")
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	c.must(west, creationUnder("bob", "shop", west))
+	c.expect(pb.Code_CODE_FENCED, east, tenantCredential("bob", "shop"))
+
+	rotation := tenantCredential("her second", "shop")
+	rotation.GetPutCredential().Credential.Name = "alice"
+	c.must(east, rotation)
+}
