@@ -95,7 +95,7 @@ func (l *line) decode(text []byte) error {
 	if first, _ := decoder.Token(); first != json.Delim('{') {
 		return errors.New("it is not a JSON object")
 	}
-	for decoder.More() {
+	for seen := make([]json.Token, 0, 4); decoder.More(); {
 		name, err := decoder.Token()
 		if err != nil {
 			return err
@@ -104,6 +104,10 @@ func (l *line) decode(text []byte) error {
 		if into == nil {
 			return fmt.Errorf("it has the unknown member %.50q", name)
 		}
+		if slices.Contains(seen, name) {
+			return fmt.Errorf("it has %q twice", name)
+		}
+		seen = append(seen, name)
 		if err := decoder.Decode(into); err != nil {
 			return fmt.Errorf("%q: %w", name, err)
 		}
@@ -129,6 +133,8 @@ func parseLine(text []byte) (*line, error) {
 		err = errors.New(`it needs either a "home", or a "key" and a "value"`)
 	case l.Key == "":
 		l.home, err = pb.ParseRegion(l.Home)
+	case l.Home != "" || l.Epoch != 0 || l.Seq != 0:
+		err = errors.New(`a record takes no "home", "epoch" or "seq"; give its tenant a line of its own`)
 	case (l.Value == nil) == (l.Text == ""):
 		err = errors.New(`a record needs one of "value" and "text"`)
 	case l.Value == nil:

@@ -1,0 +1,16 @@
+package archive
+
+import "testing"
+
+func TestALineThatCannotBeObeyedInFullIsRefused(t *testing.T) {
+	for _, text := range []string{
+		`{"tenant": "acme", "home": "east", "epoch": 500, "epoch": 1}`,
+		`{"tenant": "acme", "key": "a", "value": 1, "key": "b", "value": 2}`,
+		`{"tenant": "acme", "home": "west", "key": "a", "value": 1}`,
+		`{"tenant": "acme", "epoch": 7, "key": "a", "value": 1}`,
+	} {
+		if _, err := parseLine([]byte(text)); err == nil {
+			t.Errorf("%s was accepted", text)
+		}
+	}
+}
