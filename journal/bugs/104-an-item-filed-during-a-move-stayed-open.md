@@ -7,6 +7,9 @@ A replay looks for the retry first, so it would have written nothing. But the it
 
 **Fix.** When a move brings a tenant that has open items, the new owner matches them with their retries (`matchArrivals`). It uses the steps that follow a rejoin, which now look at the items of every term.
 
-**Test.** `TestARetryClosesAnItemThatIsFiledWhileItsTenantMoves`, in `internal/core`.
+**A hole in the fix.** The same happened if the tenant came by a takeover. After the rejoin a survivor matched older items only if an earlier takeover had stranded something, and a returning disk's items belong to none.
+It now does so whenever it had open items as it took over.
+
+**Tests.** `TestARetryClosesAnItemThatIsFiledWhileItsTenantMoves`, in `internal/core`, and `TestARetryClosesAnItemThatIsRescuedJustBeforeATakeover`, in `internal/core/shard`.
 
 **Cost.** After such a move, a failback included, the shard reads its ledger once from that tenant on, in steps. Its idempotency records do not expire meanwhile.

@@ -225,7 +225,8 @@ func (l *ledger) noteIfDecided(c *change, f *filing, item *shardpb.Item) {
 func (l *ledger) matchEarlierTerms(c *change) {
 	a := c.shardState
 	earlier := func(s *ownership.Stranding) bool { return s.Term < a.Term }
-	if c.state.StrandedOpen > 0 && slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) {
+	hasOlder := c.state.OpenAtTakeover || slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) // a rescued item is in no stranding
+	if c.state.StrandedOpen > 0 && hasOlder {
 		c.state.MatchFrom, c.restated = []byte{}, true
 	}
 }

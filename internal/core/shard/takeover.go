@@ -175,6 +175,7 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	}
 	a.Term, a.Phase, a.Halted, a.NeedsEpochBump = uint64(term), ownership.Phase_PHASE_SOUND, false, false
 	c.state.Alarm, c.state.Loss = "", nil
+	c.state.OpenAtTakeover = c.state.StrandedOpen > 0
 	rc.confirm(c)
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, KeysThrough: keysEndedByTakeover(c.state), Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}
 	e.ForgottenEpochs, e.KeysUnguarded = forgotten, unguarded

@@ -345,3 +345,20 @@ func TestALaterBranchFollowsReplaysThatWereForcedOutOfOrder(t *testing.T) {
 		bothSay(t, east, west, noConflict, noConflict, want)
 	}
 }
+
+// West is not the owner as it files the item, and East, which is, never hears of it.
+func TestARetryClosesAnItemThatIsRescuedJustBeforeATakeover(t *testing.T) {
+	east, west := peerShards(t)
+	east.write("once")
+	east.deliver(west, east.ShardState().Outbox.End)
+	ops := []*pb.Op{{Key: "a", Value: []byte("1")}}
+	rescued := &shardpb.Item{Origin: pb.West, Offset: 1, Write: &shardpb.Entry{Tenant: "acme", IdempotencyKey: "once", Ops: ops, Fingerprint: fingerprint(ops)}}
+	west.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{rescued}}}})
+	west.takeOver()
+	for east.rejoin(west); west.State().MatchFrom != nil; {
+		west.do(MatchStep(0))
+	}
+	if state := west.ledger()[0].State; state != superseded {
+		t.Fatalf("the retry is in force, and the item is %s", state.Name())
+	}
+}

@@ -3913,8 +3913,10 @@ type State struct {
 	// Some watches may be ended, once the other region has the outbox up to here.
 	ReviewWatchesAt *uint64 `protobuf:"varint,74,opt,name=review_watches_at,json=reviewWatchesAt,proto3,oneof" json:"review_watches_at,omitempty"`
 	// Set while the ledger's older items are being matched with their retries: the name to go on from.
-	MatchFrom []byte            `protobuf:"bytes,62,opt,name=match_from,json=matchFrom,proto3,oneof" json:"match_from,omitempty"`
-	Takeovers []*TakeoverRecord `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
+	MatchFrom []byte `protobuf:"bytes,62,opt,name=match_from,json=matchFrom,proto3,oneof" json:"match_from,omitempty"`
+	// The ledger had open items when this shard last took over.
+	OpenAtTakeover bool              `protobuf:"varint,305,opt,name=open_at_takeover,json=openAtTakeover,proto3" json:"open_at_takeover,omitempty"`
+	Takeovers      []*TakeoverRecord `protobuf:"bytes,3,rep,name=takeovers,proto3" json:"takeovers,omitempty"`
 	// The latest orders that were carried out or cancelled, here and by the peer shard.
 	Orders     []*OrderRecord `protobuf:"bytes,4,rep,name=orders,proto3" json:"orders,omitempty"`
 	PeerOrders []*OrderRecord `protobuf:"bytes,277,rep,name=peer_orders,json=peerOrders,proto3" json:"peer_orders,omitempty"`
@@ -4080,6 +4082,13 @@ func (x *State) GetMatchFrom() []byte {
 		return x.MatchFrom
 	}
 	return nil
+}
+
+func (x *State) GetOpenAtTakeover() bool {
+	if x != nil {
+		return x.OpenAtTakeover
+	}
+	return false
 }
 
 func (x *State) GetTakeovers() []*TakeoverRecord {
@@ -5635,7 +5644,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xa0\x14\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xcb\x14\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -5645,7 +5654,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bwatching\x18I \x01(\bR\bwatching\x12/\n" +
 	"\x11review_watches_at\x18J \x01(\x04H\x00R\x0freviewWatchesAt\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"match_from\x18> \x01(\fH\x01R\tmatchFrom\x88\x01\x01\x12<\n" +
+	"match_from\x18> \x01(\fH\x01R\tmatchFrom\x88\x01\x01\x12)\n" +
+	"\x10open_at_takeover\x18\xb1\x02 \x01(\bR\x0eopenAtTakeover\x12<\n" +
 	"\ttakeovers\x18\x03 \x03(\v2\x1e.homeport.shard.TakeoverRecordR\ttakeovers\x123\n" +
 	"\x06orders\x18\x04 \x03(\v2\x1b.homeport.shard.OrderRecordR\x06orders\x12=\n" +
 	"\vpeer_orders\x18\x95\x02 \x03(\v2\x1b.homeport.shard.OrderRecordR\n" +

@@ -1446,6 +1446,7 @@ func (m *State) CloneVT() *State {
 	r.CreationsOpen = m.CreationsOpen
 	r.StrandedStates = m.StrandedStates
 	r.Watching = m.Watching
+	r.OpenAtTakeover = m.OpenAtTakeover
 	r.Alarm = m.Alarm
 	r.AgeMs = m.AgeMs
 	r.IdempotencyGeneration = m.IdempotencyGeneration
@@ -5655,6 +5656,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpenAtTakeover {
+		i--
+		if m.OpenAtTakeover {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.KeyDoubts != nil {
 		size, err := m.KeyDoubts.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -8803,6 +8816,9 @@ func (m *State) SizeVT() (n int) {
 	if m.KeyDoubts != nil {
 		l = m.KeyDoubts.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OpenAtTakeover {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -19025,6 +19041,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 305:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenAtTakeover", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OpenAtTakeover = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30665,6 +30701,26 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 305:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenAtTakeover", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OpenAtTakeover = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
