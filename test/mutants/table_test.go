@@ -1222,7 +1222,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a retry in a later term for an older use of its key",
-		[]edit{{"shard/namesakes.go", " && uint64(now.logs().Position(r.origin, r.offset).Term) <= w.Term", ""}},
+		[]edit{{"shard/namesakes.go", "if term > w.Term {", "if false {"}},
 		catcher{"internal/core", "TestARetryUnderALowerEpochIsNotMadeTwice"},
 	},
 	{
