@@ -64,7 +64,7 @@ func TestARegionThatWasDownLeavesAKeyThatItCannotJudgeToTheOwner(t *testing.T) {
 	c := useAKeyAgainWhileWestIsDown(t)
 	c.start(west)
 	c.Run(30 * time.Second)
-	c.must(west, vouch("disks"))
+	c.must(west, vouch("region"))
 	c.Run(10 * time.Second)
 	c.expect(pb.Code_CODE_OWNER_UNREACHABLE, west, hourlyJob())
 	c.heal()
