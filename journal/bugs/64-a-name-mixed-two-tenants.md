@@ -13,7 +13,7 @@ So only a retry under the same key, or a replay, makes the same tenant again.
 
 **An attempt that fell short.** At first the home alone told two tenants apart, so that a creation could be retried without a key. Two clients who chose the same home were then still one tenant.
 
-**Four holes in the fix.**
+**Five holes in the fix.**
 
 | What went wrong | Now |
 |---|---|

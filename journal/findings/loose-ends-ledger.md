@@ -28,3 +28,8 @@ The page of bug 8 lists what they found. To run fresh stories:
   It still allows that conflict when such a replay replaced a client's later write, to any of its records. Without it, a replay could undo a write that nobody has looked at ([bug 47](../bugs/47-the-ledger-misjudged-replays.md)).
 - It had come to accept an `incomplete` item as any part of a request. It cannot demand the whole, since a disk whose logs are trimmed has only records, and files each as an item.
   It now demands that the ledger has every other put of that request too, unless another write may have replaced it or the write may be in force.
+
+## Large epochs in a backup or an import
+
+On real processes, an import above epoch 2⁶³ − 1 or 2⁶³ was obeyed, and that tenant was fenced, taken over and replayed exactly. Larger numbers, negative ones, fractions and strings were refused.
+Such a tenant's own backup has an epoch above 2⁶³. A restore into an empty cluster names it and fails for it, until the tenant is created first, under a lower epoch. `restore --dry-run` does not warn of that.
