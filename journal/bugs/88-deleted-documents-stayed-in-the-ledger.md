@@ -9,8 +9,10 @@ The owner waits until the tenant has no open item, since one may refer to a clos
 The entry cannot be undone, so both regions carry it out even if it is stranded.
 
 An item that was [set aside](60-damage-to-one-thing-stopped-a-shard.md) at that moment, or that [a re-seed had gone without](17-a-reseed-deleted-what-its-snapshot-lacked.md), at first came back whole and stayed so, in one region or in both.
-Its note now says that it was emptied, and an item that comes back begins the wait again (`TestAnItemThatWasMissingWhenItsTimeCameIsEmptiedInBothRegions`). It is still sought by the checksum that it had while whole,
-so the other region's emptied copy does not end its alarm.
+Its note now says that it was emptied, and an item that comes back begins the wait again (`TestAnItemThatWasMissingWhenItsTimeCameIsEmptiedInBothRegions`).
+
+If only one region lacked it and the other emptied it, the whole item was nowhere to be found, so the alarm never ended and the ledger was never complete. The entry now carries what is left of each item,
+and that takes the place of the note (`TestAnItemThatOneRegionLacksComesBackWhenTheOtherEmptiesIt`). It adds about 100 bytes to the log for each item.
 
 **The test.** `TestClosedItemsGiveUpTheirDocumentsOnceNothingCanNeedThem`, in `internal/core/shard`.
 

@@ -33,6 +33,16 @@ var repairMutants = []mutant{
 		catcher{"internal/core/storage/segments", "TestTheSegmentsAloneGiveNoVersionThatLeavesOneOfThemOut"},
 	},
 	{
+		"repair: answer a retry from an older use of its key while its item is missing",
+		[]edit{{"shard/lostitems.go", "(len(names) > 1 || first.epoch <= epochOf(name))", "len(names) > 1"}},
+		catcher{"internal/core/shard", "TestARetryIsNotAnsweredFromAnOlderUseOfItsKeyWhileItsItemIsMissing"},
+	},
+	{
+		"repair: close a namesake on the word of a missing item",
+		[]edit{{"shard/namesakes.go", "c.surelySame(item, of)", "!c.different(item, of)"}},
+		catcher{"internal/core/shard", "TestADecisionClosesNoOtherUseOfItsKeyWhileAnItemIsMissing"},
+	},
+	{
 		"repair: forget the retry of an item that is set aside",
 		[]edit{{"shard/namesakes.go", " || l.mayRepeatHidden(c, e.Tenant, e.IdempotencyKey)", ""}},
 		catcher{"internal/core/shard", "TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileItsItemWasSetAside"},

@@ -28,6 +28,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if first != nil && c.hasExpired(r.Tenant, first) {
 		first = nil
 	}
+	if first != nil && cm.ledger.mayHaveOutlived(c, r, first) {
+		return refused(errRetryOfHidden())
+	}
 	if first != nil && !cm.ledger.outlived(c, r, fingerprint, first) {
 		if first.inDoubt(c.state.KeyDoubts, c.here) {
 			return refused(errKeyInDoubt(c.here))

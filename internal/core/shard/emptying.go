@@ -40,7 +40,7 @@ func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
 	if !emptyingDue(state) {
 		return
 	}
-	var names [][]byte
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION}
 	start, room := c.item(state.EmptyFrom), roomOf(step)
 	_, end := c.table(tableLedger)
 	state.EmptyFrom, c.restated = nil, true
@@ -58,12 +58,12 @@ func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
 		case c.authority(tenant).owner != c.here || c.get(c.named(tableWatches, tenant)) != nil:
 			state.EmptyAgain = true
 		default:
-			names = append(names, bytes.Clone(c.rest(key)))
+			e.Emptied, e.EmptiedItems = append(e.Emptied, bytes.Clone(c.rest(key))), append(e.EmptiedItems, withoutDocuments(&item))
 		}
 		return c.err == nil
 	})
-	if len(names) > 0 {
-		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Emptied: names})
+	if len(e.Emptied) > 0 {
+		rs.outbox.append(c, e)
 	}
 	if state.AllEmptied = len(state.EmptyFrom) == 0; state.AllEmptied && state.EmptyAgain {
 		c.emptyLater()
@@ -71,10 +71,18 @@ func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
 }
 
 // empty cannot be undone, so an entry has this effect in both regions even if it is stranded.
-func (l *ledger) empty(c *change, e *shardpb.Entry) {
-	for _, name := range e.Emptied {
-		l.emptyItem(c, name)
+func (l *ledger) empty(c *change, e *shardpb.Entry, stranded bool) {
+	for i, name := range e.Emptied {
+		if l.emptyItem(c, name); i < len(e.EmptiedItems) {
+			l.restoreEmptied(c, name, e.EmptiedItems[i], stranded)
+		}
 	}
+}
+
+// withoutDocuments empties an item, and encodes it.
+func withoutDocuments(item *shardpb.Item) []byte {
+	item.Write.Ops, item.Write.Undo, item.Emptied = nil, nil, true
+	return codec.Encode(item)
 }
 
 func (l *ledger) emptyItem(c *change, name []byte) {
@@ -86,8 +94,7 @@ func (l *ledger) emptyItem(c *change, name []byte) {
 		if len(item.Write.Ops) == 0 {
 			c.deleteParts(name)
 		}
-		item.Write.Ops, item.Write.Undo, item.Emptied = nil, nil, true
-		c.set(c.item(name), codec.Encode(item))
+		c.set(c.item(name), withoutDocuments(item))
 	}
 }
 

@@ -93,7 +93,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 	case shardpb.Kind_KIND_RESCUE:
 		ef.ledger.enactRescue(c, e)
 	case shardpb.Kind_KIND_RESOLUTION:
-		ef.ledger.empty(c, e)
+		ef.ledger.empty(c, e, false)
 	case shardpb.Kind_KIND_EXPIRY:
 		c.enactExpiry(origin, offset, e)
 	case shardpb.Kind_KIND_REJOIN:

@@ -88,8 +88,35 @@ func (bs *banks) restoreLacking(c *change, portable, value []byte) {
 }
 
 // deferResolution keeps what has been decided about an item that the shard lacks, for when it comes.
-func (l *ledger) deferResolution(c *change, name []byte, r *shardpb.Resolution, unixMs int64) {
-	l.editNote(c, name, func(note *shardpb.Lacking) { note.Decided, note.UnixMs = r, unixMs })
+// It reports whether the shard does.
+func (l *ledger) deferResolution(c *change, name []byte, r *shardpb.Resolution, unixMs int64) bool {
+	return l.editNote(c, name, func(note *shardpb.Lacking) {
+		if note.Decided == nil {
+			note.CountedOpen = new(r.State != open)
+		}
+		note.Decided, note.UnixMs = r, unixMs
+	})
+}
+
+// restoreEmptied stores what the tenant's owner has left of an item in place of its note. The whole item is no longer anywhere to be found.
+//
+// The note must agree that the item is closed. A stranded entry may reach old disks, which never had the decision.
+func (l *ledger) restoreEmptied(c *change, name, emptied []byte, stranded bool) {
+	key, note, item := c.noteOf(c.item(name)), &shardpb.Lacking{}, &shardpb.Item{}
+	if !c.state.MayHaveStandIns || !c.load(key, note) || item.UnmarshalVT(emptied) != nil {
+		return
+	}
+	if d := note.Decided; d == nil && stranded && c.watchOf(item.Write.Tenant).Open > 0 || d != nil && (d.State != item.State || note.CountedOpen == nil) {
+		return
+	}
+	if note.GetCountedOpen() {
+		l.countOpen(c, item, -1)
+		l.editWatch(c, item.Write.Tenant, func(w *shardpb.Watch) { w.Open-- })
+	}
+	c.set(c.item(name), emptied)
+	c.delete(key)
+	c.state.StrandedStates |= 1 << item.State
+	c.state.ItemsSetAside, c.restated = c.lacksItems(""), true
 }
 
 // editNote reports whether the item has a note. Whatever changes an item must do this too, or the regions will differ once it comes.

@@ -124,7 +124,7 @@ func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, 
 		in.SettingsOf = firstNames(in.SettingsOf, settingsOf(e))
 	case shardpb.Kind_KIND_RESOLUTION:
 		l.noteStrandedDiscards(c, e)
-		l.empty(c, e)
+		l.empty(c, e, true)
 	case shardpb.Kind_KIND_WRITE:
 		in.Writes++
 		return l.addItem(c, strandedItem(in, p, e))
@@ -299,9 +299,11 @@ func (rs *resolver) actOn(c *change, f *filing) {
 }
 
 func (l *ledger) enactResolution(c *change, r *shardpb.Resolution, unixMs int64) {
-	l.deferResolution(c, r.Item, r, unixMs)
-	if item := l.restate(c, r, unixMs); item != nil && r.RemadeBy != 0 {
-		c.set(c.remake(item.Write.Tenant, r.RemadeBy, r.Item), nil)
+	// The remake of a missing item is listed too, or its write would pass for the retry of a namesake.
+	deferred := l.deferResolution(c, r.Item, r, unixMs)
+	if item := l.restate(c, r, unixMs); (item != nil || deferred) && r.RemadeBy != 0 {
+		tenant, _, _ := bytes.Cut(r.Item, []byte{0})
+		c.set(c.remake(string(tenant), r.RemadeBy, r.Item), nil)
 	}
 }
 

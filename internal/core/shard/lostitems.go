@@ -110,6 +110,32 @@ func (s *source) scanUnhidden(start, end []byte, visit func(key, value []byte) b
 	}
 }
 
+// surelySame reports whether two namesakes stand for one write, whatever the items that have notes may say.
+func (s *source) surelySame(a, b *shardpb.Item) bool {
+	metBefore := s.metHidden
+	s.metHidden = false
+	same := !s.different(a, b) && (!s.metHidden || bytes.Equal(nameOf(a), nameOf(b)))
+	s.metHidden = s.metHidden || metBefore
+	return same
+}
+
+// mayHaveOutlived reports whether an item that has a note could change what outlived says. One that is alone under its key
+// can only if the write that has the key came before it, and so under no later epoch.
+func (l *ledger) mayHaveOutlived(c *change, r *pb.CommitRequest, first *idempotencyRecord) bool {
+	if !c.state.ItemsSetAside {
+		return false
+	}
+	names := l.findNamesakes(c, hashKey(r.Tenant, r.IdempotencyKey))
+	return slices.ContainsFunc(names, func(name []byte) bool {
+		return c.hides(c.item(name)) && (len(names) > 1 || first.epoch <= epochOf(name))
+	})
+}
+
+func errRetryOfHidden() *pb.Error {
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a stranded write with this idempotency key was lost to damage, and only that can show whether this one "+
+		"has been made; try again once the alarm has ended, or read the records and write under a new key")
+}
+
 // mayRepeatHidden reports whether a write has the idempotency key of an item that has a note.
 func (l *ledger) mayRepeatHidden(c *change, tenant, key string) bool {
 	if c.state.ItemsSetAside {

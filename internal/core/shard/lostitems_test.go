@@ -20,9 +20,11 @@ func withAStrandedWrite(t *testing.T) (east, west *lone) {
 }
 
 // setItemAside does that for the ledger's first item, and returns what would bring it back.
-func (l *lone) setItemAside() *shardpb.Restore {
+func (l *lone) setItemAside() *shardpb.Restore { return l.setItemAsideAt(0) }
+
+func (l *lone) setItemAsideAt(i int) *shardpb.Restore {
 	listed, _ := l.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: pb.KindAny}}})
-	name, _, _ := parseItemID(listed.GetListStranded().GetItems()[0].Id)
+	name, _, _ := parseItemID(listed.GetListStranded().GetItems()[i].Id)
 	key, value := l.keys.portable(l.keys.item(name)), bytes.Clone(l.source(l.group.Store()).get(l.keys.item(name)))
 	l.do(&shardpb.Command{Body: &shardpb.Command_SetAside{SetAside: &shardpb.SetAside{Items: []*shardpb.LostValue{lostValue(key, engine.ChecksumOf(value))}}}})
 	return &shardpb.Restore{Keys: [][]byte{key}, Values: [][]byte{value}}

@@ -58,7 +58,7 @@ func siftNamesakes(s *bloomFilter, key []byte) {
 func (l *ledger) openRepeats(c *change, e *shardpb.Entry, key string, of *shardpb.Item) (names [][]byte) {
 	var candidates [][]byte
 	same := func(item *shardpb.Item) bool {
-		return item.Write.Fingerprint == e.Fingerprint && (of == nil || !c.different(item, of))
+		return item.Write.Fingerprint == e.Fingerprint && (of == nil || c.surelySame(item, of))
 	}
 	if e.Kind == shardpb.Kind_KIND_CREATION {
 		candidates, same = c.watchOf(e.Handovers[0].Tenant).Creations, func(item *shardpb.Item) bool { return identityOf(item.Write) == identityOf(e) }

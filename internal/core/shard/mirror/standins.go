@@ -92,14 +92,15 @@ func (s *stream) restoreStandIns() {
 
 // endRestoreStep proposes what a step has found. Only a whole pass that met no stand-in ends the passes, so a proposal may fail.
 func (s *stream) endRestoreStep(restore *shardpb.Restore) {
+	noneLeft := s.pass.cursor == nil && !s.pass.anyLeft // which an empty proposal says, if the shard was never re-seeded
 	if pass := s.pass; pass.cursor == nil {
-		if !pass.anyLeft {
+		if noneLeft {
 			restore.NoneLeftOf = pass.snapshot
 		}
 		s.oldBankSpent, s.hasAllItems = !pass.inDoubt && s.needsSeed(), !pass.mayLackItems
 		s.unrestored, s.passEndedAt, s.pass = pass.unrestored, s.m.Now(), standInPass{snapshot: pass.snapshot}
 	}
-	if s.restoring = !s.ended && restore.SizeVT() > 0; s.restoring {
+	if s.restoring = !s.ended && (noneLeft || restore.SizeVT() > 0); s.restoring {
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Restore{Restore: restore}}, func(shard.Result) { s.restoring = false })
 	}
 }

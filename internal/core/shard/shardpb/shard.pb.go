@@ -2290,8 +2290,10 @@ type Lacking struct {
 	// As in Item, if that has happened since.
 	StrandedDiscardBy *string `protobuf:"bytes,5,opt,name=stranded_discard_by,json=strandedDiscardBy,proto3,oneof" json:"stranded_discard_by,omitempty"`
 	Emptied           bool    `protobuf:"varint,6,opt,name=emptied,proto3" json:"emptied,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Whether the shard counts the item as open. Only the first decision that is noted shows that.
+	CountedOpen   *bool `protobuf:"varint,7,opt,name=counted_open,json=countedOpen,proto3,oneof" json:"counted_open,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lacking) Reset() {
@@ -2362,6 +2364,13 @@ func (x *Lacking) GetStrandedDiscardBy() string {
 func (x *Lacking) GetEmptied() bool {
 	if x != nil {
 		return x.Emptied
+	}
+	return false
+}
+
+func (x *Lacking) GetCountedOpen() bool {
+	if x != nil && x.CountedOpen != nil {
+		return *x.CountedOpen
 	}
 	return false
 }
@@ -2481,6 +2490,8 @@ type Entry struct {
 	AgeSeconds uint64 `protobuf:"varint,180,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	// Of a resolution: the names of closed items that give up their documents. See emptying.go.
 	Emptied [][]byte `protobuf:"bytes,181,rep,name=emptied,proto3" json:"emptied,omitempty"`
+	// What is left of each of those, for a region that lacks the item.
+	EmptiedItems [][]byte `protobuf:"bytes,182,rep,name=emptied_items,json=emptiedItems,proto3" json:"emptied_items,omitempty"`
 	// The quota or the homes that it changes.
 	Settings []*Setting `protobuf:"bytes,210,rep,name=settings,proto3" json:"settings,omitempty"`
 	// Of a rescue: what the tenants' owner is to decide again.
@@ -2750,6 +2761,13 @@ func (x *Entry) GetAgeSeconds() uint64 {
 func (x *Entry) GetEmptied() [][]byte {
 	if x != nil {
 		return x.Emptied
+	}
+	return nil
+}
+
+func (x *Entry) GetEmptiedItems() [][]byte {
+	if x != nil {
+		return x.EmptiedItems
 	}
 	return nil
 }
@@ -5482,19 +5500,21 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fnone_left_of\x18\x03 \x01(\x06R\n" +
 	"noneLeftOf\";\n" +
 	"\bSetAside\x12/\n" +
-	"\x05items\x18\x01 \x03(\v2\x19.homeport.shard.LostValueR\x05items\"\xe5\x01\n" +
+	"\x05items\x18\x01 \x03(\v2\x19.homeport.shard.LostValueR\x05items\"\x9e\x02\n" +
 	"\aLacking\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\rR\x04size\x12\x10\n" +
 	"\x03crc\x18\x02 \x01(\aR\x03crc\x124\n" +
 	"\adecided\x18\x03 \x01(\v2\x1a.homeport.shard.ResolutionR\adecided\x12\x17\n" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x123\n" +
 	"\x13stranded_discard_by\x18\x05 \x01(\tH\x00R\x11strandedDiscardBy\x88\x01\x01\x12\x18\n" +
-	"\aemptied\x18\x06 \x01(\bR\aemptiedB\x16\n" +
-	"\x14_stranded_discard_by\"C\n" +
+	"\aemptied\x18\x06 \x01(\bR\aemptied\x12&\n" +
+	"\fcounted_open\x18\a \x01(\bH\x01R\vcountedOpen\x88\x01\x01B\x16\n" +
+	"\x14_stranded_discard_byB\x0f\n" +
+	"\r_counted_open\"C\n" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xa5\v\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xcb\v\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -5535,7 +5555,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0ekeys_unguarded\x18\xac\x02 \x01(\v2\x17.homeport.shard.LogEndsR\rkeysUnguarded\x12 \n" +
 	"\vage_seconds\x18\xb4\x01 \x01(\x04R\n" +
 	"ageSeconds\x12\x19\n" +
-	"\aemptied\x18\xb5\x01 \x03(\fR\aemptied\x124\n" +
+	"\aemptied\x18\xb5\x01 \x03(\fR\aemptied\x12$\n" +
+	"\remptied_items\x18\xb6\x01 \x03(\fR\femptiedItems\x124\n" +
 	"\bsettings\x18\xd2\x01 \x03(\v2\x17.homeport.shard.SettingR\bsettings\x123\n" +
 	"\tdecisions\x18\xd3\x01 \x03(\v2\x14.homeport.shard.ItemR\tdecisions\x122\n" +
 	"\x05order\x18\x95\x02 \x01(\v2\x1b.homeport.shard.OrderRecordR\x05order\x121\n" +

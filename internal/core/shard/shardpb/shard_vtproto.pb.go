@@ -904,6 +904,10 @@ func (m *Lacking) CloneVT() *Lacking {
 		tmpVal := *rhs
 		r.StrandedDiscardBy = &tmpVal
 	}
+	if rhs := m.CountedOpen; rhs != nil {
+		tmpVal := *rhs
+		r.CountedOpen = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1036,6 +1040,15 @@ func (m *Entry) CloneVT() *Entry {
 			tmpContainer[k] = tmpBytes
 		}
 		r.Emptied = tmpContainer
+	}
+	if rhs := m.EmptiedItems; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.EmptiedItems = tmpContainer
 	}
 	if rhs := m.Settings; rhs != nil {
 		tmpContainer := make([]*Setting, len(rhs))
@@ -4174,6 +4187,16 @@ func (m *Lacking) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CountedOpen != nil {
+		i--
+		if *m.CountedOpen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Emptied {
 		i--
 		if m.Emptied {
@@ -4365,6 +4388,17 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xd
 			i--
 			dAtA[i] = 0x92
+		}
+	}
+	if len(m.EmptiedItems) > 0 {
+		for iNdEx := len(m.EmptiedItems) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.EmptiedItems[iNdEx])
+			copy(dAtA[i:], m.EmptiedItems[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EmptiedItems[iNdEx])))
+			i--
+			dAtA[i] = 0xb
+			i--
+			dAtA[i] = 0xb2
 		}
 	}
 	if len(m.Emptied) > 0 {
@@ -8001,6 +8035,9 @@ func (m *Lacking) SizeVT() (n int) {
 	if m.Emptied {
 		n += 2
 	}
+	if m.CountedOpen != nil {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8160,6 +8197,12 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if len(m.Emptied) > 0 {
 		for _, b := range m.Emptied {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.EmptiedItems) > 0 {
+		for _, b := range m.EmptiedItems {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -13885,6 +13928,27 @@ func (m *Lacking) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Emptied = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedOpen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.CountedOpen = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14855,6 +14919,38 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Emptied = append(m.Emptied, make([]byte, postIndex-iNdEx))
 			copy(m.Emptied[len(m.Emptied)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 182:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedItems", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EmptiedItems = append(m.EmptiedItems, make([]byte, postIndex-iNdEx))
+			copy(m.EmptiedItems[len(m.EmptiedItems)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 210:
 			if wireType != 2 {
@@ -25540,6 +25636,27 @@ func (m *Lacking) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Emptied = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedOpen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.CountedOpen = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26514,6 +26631,37 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Emptied = append(m.Emptied, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 182:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptiedItems", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EmptiedItems = append(m.EmptiedItems, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 210:
 			if wireType != 2 {
