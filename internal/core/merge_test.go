@@ -145,3 +145,19 @@ func TestReplicasMergeIndexesThatAreDamagedInAdjacentPages(t *testing.T) {
 		})
 	}
 }
+
+// The shard still serves, so its replicas keep coming to new checkpoints, at none of which they can be merged.
+func TestAShardThatHasLostOnePageOnEveryReplicaStopsMergingAndGivesWay(t *testing.T) {
+	c := stocked(t)
+	c.cut()
+	c.putSmall(0, smallWrites)
+	c.checkpoint()
+	c.kill(east)
+	for _, n := range c.nodes[east] {
+		c.spoilText(n, smallDocument(749))
+	}
+	c.start(east)
+	c.heal()
+	c.awaitSurrender()
+	c.converge()
+}

@@ -24,6 +24,8 @@ const (
 	// mergeAfter leaves time for a sound replica to offer a snapshot.
 	mergeAfter         = 2 * second
 	rememberedAttempts = 16
+	// mostFutileMerges is how many may fail in a row, each without some replica, before the replica pauses.
+	mostFutileMerges = 4
 )
 
 // merge is a replica's replica in the making.
@@ -56,7 +58,7 @@ func (round *repairRound) mergeOrAdvance() bool {
 		return true
 	}
 	if !r.indexDamaged || g.holder.stateless || own == nil || own.Marker != nil || g.repairer.reassembly != nil || g.holder.boundByPromise() ||
-		g.repairer.troubledSince == 0 || g.host.now-g.repairer.troubledSince < mergeAfter {
+		g.host.now < r.mergeAt || g.repairer.troubledSince == 0 || g.host.now-g.repairer.troubledSince < mergeAfter {
 		return false
 	}
 	var level []string
@@ -215,9 +217,20 @@ func (m *merge) install() {
 func (m *merge) abort(cause error) {
 	g := m.group
 	g.logger().Warn("gave up merging checkpoints, for now", "error", cause)
-	g.repairer.merge = nil
+	if g.repairer.merge = nil; errors.Is(cause, errLostEverywhere) {
+		m.noteFutile()
+	}
 	for attempt := range g.repairer.repair.tried {
 		g.repairer.repair.tried[attempt] = g.host.now // A replica may take longer than the pause, and no reassembly begins during one.
 	}
 	g.host.discard(m.builder)
+}
+
+// noteFutile pauses the merges at any index, since a lost page stays lost in later checkpoints. Otherwise replicas that still
+// serve would meet at one new index after another, and would never all be stuck at once, as a reassembly needs.
+func (m *merge) noteFutile() {
+	g, r := m.group, &m.group.repairer.repair
+	if r.futileMerges++; r.futileMerges >= mostFutileMerges || len(m.donors) > len(g.repairer.fellows()) {
+		r.futileMerges, r.mergeAt = 0, g.host.now+copyAgainAfter
+	}
 }

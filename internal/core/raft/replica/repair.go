@@ -67,7 +67,9 @@ type repair struct {
 	searchAt   ticks // when the logs are next searched for values that are known to be lost
 
 	tried        map[string]ticks // see mayTry
-	reassembleAt ticks            // at the earliest
+	futileMerges int              // see noteFutile
+	// mergeAt and reassembleAt are the earliest times for those.
+	mergeAt, reassembleAt ticks
 }
 
 type lostValue struct {
