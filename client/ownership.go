@@ -90,8 +90,8 @@ func (c *Client) Operations(ctx context.Context) ([]*pb.Operation, error) {
 	return response.GetListOperations().GetItems(), err
 }
 
-// Vouch lets a waiting "region" or waiting "disks" go on, or says that "replaced" machines are stopped. The caller accepts
-// the risk: if the word is false, writes may be stranded or lost, or a revoked secret honoured.
+// Vouch lets a waiting "region" or waiting "disks" go on, says that "replaced" machines are stopped, or gives up shards whose "damage"
+// will last. The caller accepts the risk: if the word is false, writes may be stranded or lost, or a revoked secret honoured.
 func (c *Client) Vouch(ctx context.Context, what string) error {
 	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: what, AcceptRisk: true}}})
 	return err

@@ -15,11 +15,15 @@ will go on with what they had before, and report a loss window. If %[1]s restart
 with %[2]s, it may then take over without what only %[2]s has, even writes that were acknowledged as both.`,
 	"replaced": `You are saying that every machine on which %[1]s or %[2]s ran before it was founded or restored elsewhere
 is stopped, or has joined the new ones. If one still runs, it will go on honouring secrets that you revoke.`,
+	"damage": `You are saying that neither region has sounder disks for the shards that %[1]s's status names as damaged
+on all their replicas. Those shards will go on with %[2]s's older records, and report a loss window. The
+writes that only %[1]s has, even those that were acknowledged as both, will be out of force. What can be
+read of them goes to the ledger, record by record.`,
 }
 
 func vouchCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "vouch region|disks|replaced --region REGION",
+		Use:   "vouch region|disks|replaced|damage --region REGION",
 		Short: "Let a waiting region or waiting shards go on, on your word",
 		Long: `A last resort, for when what is awaited will not come. It says what is risked, and asks first.
 
@@ -29,9 +33,10 @@ func vouchCommand() *cobra.Command {
            re-seeded, or catching up after a power loss, from a region that is gone for good,
            or a region that lost power must take over before the other has confirmed it
   replaced a region was started again on other machines, and no change of credentials is acknowledged
-           while its former ones may run`,
+           while its former ones may run
+  damage   a shard is damaged on all three replicas, and the other region lacks some of its writes`,
 		Example:   "  homeport vouch region --region east\n  homeport vouch disks --region west",
-		ValidArgs: []string{"region", "disks", "replaced"},
+		ValidArgs: []string{"region", "disks", "replaced", "damage"},
 		Args:      cobra.MatchAll(cobra.ExactArgs(1), cobra.OnlyValidArgs),
 	}
 	yes := yesFlag(command)

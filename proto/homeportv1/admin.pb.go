@@ -2754,7 +2754,7 @@ func (x *FailbackRequest) GetTo() Region {
 
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "region", "disks" or "replaced".
+	// "region", "disks", "replaced" or "damage".
 	For           string `protobuf:"bytes,1,opt,name=for,proto3" json:"for,omitempty"`
 	AcceptRisk    bool   `protobuf:"varint,2,opt,name=accept_risk,json=acceptRisk,proto3" json:"accept_risk,omitempty"`
 	unknownFields protoimpl.UnknownFields

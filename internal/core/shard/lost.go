@@ -185,6 +185,10 @@ func (s *Shard) Seek(lost []*shardpb.LostValue, done func(found [][]byte, conclu
 	s.group.Seek(values, done)
 }
 
+// StuckWith and GiveUp are the replica's. See replica/giveup.go.
+func (s *Shard) StuckWith() [][]byte { return s.group.StuckWith() }
+func (s *Shard) GiveUp()             { s.group.GiveUp() }
+
 // Repaired changes whenever this node repairs a value, and so may have one that a search has missed.
 func (s *Shard) Repaired() uint64 { return s.group.Repaired() }
 

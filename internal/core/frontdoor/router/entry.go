@@ -160,7 +160,7 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 	case *pb.Request_Digest:
 		r.gatherer.digest(actor, request, reply)
 	default:
-		if request.GetVouch().GetFor() == "disks" {
+		if what := request.GetVouch().GetFor(); what == "disks" || what == "damage" {
 			r.gatherer.vouchDisks(actor, request, reply)
 		} else {
 			r.jobs.askGroup(directoryGroup, actor, request, reply)
@@ -249,8 +249,13 @@ func (r *Router) hearVouch(q *routerpb.Question, answer func(*routerpb.Answer)) 
 	if r.peers.refuseIfLate(q, answer) {
 		return
 	}
-	r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
-	r.host.VouchDisks()
-	r.Mirror.VouchDisks()
+	if q.GetVouchDisks().Damage {
+		r.m.Log().Warn("an operator vouched that this region's damage will last", "actor", q.Actor)
+		r.Mirror.VouchDamage()
+	} else {
+		r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
+		r.host.VouchDisks()
+		r.Mirror.VouchDisks()
+	}
 	answer(&routerpb.Answer{})
 }

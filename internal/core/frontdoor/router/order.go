@@ -62,8 +62,8 @@ func (o *orderRunner) carryOut(j *job) {
 	case *pb.Request_SetQuota:
 		o.directory.AuditAndAnswer(j.Actor, "set_quota", describeQuota(request.GetSetQuota()), reply)
 	case *pb.Request_Vouch:
-		if request.GetVouch().For == "disks" {
-			o.directory.AuditAndAnswer(j.Actor, "vouch", "for the disks of "+o.region.Name(), reply)
+		if what := request.GetVouch().For; what == "disks" || what == "damage" {
+			o.directory.AuditAndAnswer(j.Actor, "vouch", "for the "+what+" of "+o.region.Name(), reply)
 		} else {
 			o.orders.Do(j.Actor, request, reply)
 		}

@@ -171,6 +171,9 @@ func (v *surveys) damageAlarms(c replica.ReplicaReport) (alarms []string) {
 	if c.Held {
 		alarms = append(alarms, fmt.Sprintf("damage on %s keeps its replica of %s from applying writes", v.m.Self().Name, group))
 	}
+	for _, node := range c.Awaited {
+		alarms = append(alarms, fmt.Sprintf("%s waits for %s, which may have what its other replicas have lost; start that node, on an empty disk if need be", group, node))
+	}
 	if c.Stuck != nil {
 		alarms = append(alarms, fmt.Sprintf("%s may have the only copy of writes to %s, and its disk keeps it from handing them to the ledger. "+
 			"Do not empty it; see its log", v.m.Self().Name, group))

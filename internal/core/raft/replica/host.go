@@ -202,6 +202,8 @@ type ReplicaReport struct {
 	// Damaged counts the values that cannot be read, and one for a damaged index. Held says that they stop it applying.
 	Damaged int
 	Held    bool
+	// Awaited are the nodes that are down, and without which it stays held.
+	Awaited []string
 	// Lost are the values that no replica within reach has supplied.
 	Lost []*engine.Damage
 	// Unfiled says that the node has set aside writes of the group which are not yet known to be in force or in the ledger.
@@ -219,7 +221,7 @@ func (h *Host) Replicas() []ReplicaReport {
 			voters := slices.Clone(membership.GetVoters())
 			reports = append(reports, ReplicaReport{
 				ID: g.id, Status: g.status, Behind: g.Behind(), Voters: voters, Settled: g.replicator.settled(),
-				Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned(), Lost: g.LostValues(),
+				Damaged: g.repairer.repair.damaged, Held: g.holder.held != nil && !g.eraser.abandoned(), Awaited: g.repairer.awaited(), Lost: g.LostValues(),
 				Unfiled: len(h.unfiled[g.id]) > 0, Stuck: cmp.Or(g.eraser.failure, g.logMender.filing.failure),
 			})
 		}

@@ -137,7 +137,7 @@ func (rr *repairer) logSummary() {
 // noteTrouble keeps the time since which the replica has been of no use as the source of a snapshot.
 func (rr *repairer) noteTrouble() {
 	if rr.status.Ready && !rr.repair.indexDamaged || rr.applied.Marker != nil && rr.holder.held == nil {
-		rr.troubledSince = 0
+		rr.troubledSince, rr.repair.stuckWith = 0, nil
 	} else if rr.troubledSince == 0 {
 		rr.troubledSince = rr.host.now
 	} else if rr.stuck() {
@@ -191,13 +191,17 @@ type stretch struct {
 // allStuck reports whether no member can go on, and the other region can re-seed the group.
 func (round *repairRound) allStuck() bool {
 	g, h := round.group, round.group.host
+	holdsMore := func(d donor) bool { return h.config.CanReseed == nil || !h.config.CanReseed(g.id, d.summary()) }
+	return g.repairer.reassembly == nil && h.now >= g.repairer.repair.reassembleAt && round.noneCanGoOn() && !slices.ContainsFunc(round.donors(), holdsMore)
+}
+
+func (round *repairRound) noneCanGoOn() bool {
+	g := round.group
 	mayGoOn := func(node string) bool {
 		r := round.replies[node]
 		return !r.GetStuck() && !(r.GetAbandoned() && g.id == DirectoryGroup) || !r.Held && !r.IndexDamaged && r.AppliedIndex >= g.log.head.BaseIndex
 	}
-	holdsMore := func(d donor) bool { return h.config.CanReseed == nil || !h.config.CanReseed(g.id, d.summary()) }
-	return g.repairer.reassembly == nil && h.now >= g.repairer.repair.reassembleAt && g.repairer.stuck() && (g.holder.held != nil || g.repairer.repair.indexDamaged) &&
-		!slices.ContainsFunc(g.repairer.fellows(), mayGoOn) && !slices.ContainsFunc(round.donors(), holdsMore)
+	return g.repairer.stuck() && (g.holder.held != nil || g.repairer.repair.indexDamaged) && !slices.ContainsFunc(g.repairer.fellows(), mayGoOn)
 }
 
 func (round *repairRound) reassemble(left []*engine.Damage) {

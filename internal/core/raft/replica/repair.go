@@ -68,6 +68,7 @@ type repair struct {
 
 	tried        map[string]ticks // see mayTry
 	futileMerges int              // see noteFutile
+	stuckWith    [][]byte         // see StuckWith
 	// mergeAt and reassembleAt are the earliest times for those.
 	mergeAt, reassembleAt ticks
 }
@@ -437,7 +438,7 @@ func (round *repairRound) finish(left []*engine.Damage) {
 	if r.indexDamaged = len(left) > 0 && left[0].Key == nil; repaired > 0 {
 		g.logger().Info("repaired damage", "repaired", repaired, "left", len(left))
 		h.repaired += uint64(repaired)
-		r.pause, r.stuckSince, g.repairer.troubledSince = 0, 0, 0
+		r.pause, r.stuckSince, r.stuckWith, g.repairer.troubledSince = 0, 0, nil, 0
 	} else if r.stuckSince == 0 {
 		r.stuckSince = h.now
 	}
@@ -446,6 +447,7 @@ func (round *repairRound) finish(left []*engine.Damage) {
 		return
 	}
 	round.proposeVoid()
+	round.noteStuck()
 	if r.source = round.chooseSource(g.holder.stateless || r.indexDamaged); r.source != "" && g.holder.held == nil {
 		g.holder.hold(left[0])
 	} else if r.source == "" && g.eraser.hasWholeLog() {

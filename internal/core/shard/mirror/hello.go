@@ -14,10 +14,11 @@ import (
 const helloPeriod = 200 * time.Millisecond
 
 // greet sends the shard's state to its peer shard or, if that is quiet, to every replica that might now lead.
+// So it does if that is damaged, since each replica judges for itself whether it may be given up (giveup.go).
 func (s *stream) greet() {
 	s.greeted = s.m.Now()
 	hello := s.hello(false)
-	if s.heardWithin(searchAfter) {
+	if s.heardWithin(searchAfter) && !s.peerShardDamaged {
 		s.peer.greet(hello)
 		return
 	}
@@ -48,6 +49,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	}
 	news := peerShard.Incarnation != s.peerShardIncarnation
 	s.heard, s.peerShardRaftTerm, s.peerShardIncarnation, s.peerShardEnd = s.m.Now(), h.RaftTerm, peerShard.Incarnation, peerShard.Outbox.End
+	s.peerShardDamaged = h.CannotSeed || peerShard.Damaged && (a.Hollow || peerShard.LetDownBy(a))
 	if s.metFounding = 0; peerShard.Term == a.Term || peerShard.Phase >= ownership.Phase_PHASE_SURRENDERED {
 		s.metFounding = h.Founding
 	}

@@ -129,8 +129,8 @@ func (mr *Mirror) Handicap(id replica.GroupID) uint32 {
 
 // Alarms names the stalled shards that this node leads, and the remote node that each cannot exchange entries with.
 // It also names the records for which those that it leads have only stand-ins.
-func (mr *Mirror) Alarms() (alarms []string) {
-	stalled := map[string][]uint32{}
+func (mr *Mirror) Alarms() []string {
+	alarms, stalled := mr.damageAlarms(), map[string][]uint32{}
 	for _, s := range mr.streams {
 		alarms = append(alarms, s.standInAlarms()...)
 		alarms = append(alarms, s.takeoverAlarms()...)

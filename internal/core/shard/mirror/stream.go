@@ -31,6 +31,7 @@ type stream struct {
 	peerShardIncarnation uint64
 	peerShardEnd         uint64
 	peerShardInboxKey    uint64
+	peerShardDamaged     bool
 	// introduced says that a hello has gone by the lane that data takes. A peer shard ignores a stranger's data.
 	introduced bool
 	// agreed says that the peer shard's last word was that it is open, in this term, with an inbox that this outbox can continue.

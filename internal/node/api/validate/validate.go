@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"math"
 	"net"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -77,7 +78,7 @@ func validOrder(request *pb.Request) *pb.Error {
 	case *pb.Request_Failback:
 		return Region("to", body.Failback.To)
 	case *pb.Request_Vouch:
-		return cmp.Or(That(body.Vouch.For == "region" || body.Vouch.For == "disks" || body.Vouch.For == "replaced", `"for" must be "region", "disks" or "replaced"`),
+		return cmp.Or(That(slices.Contains([]string{"region", "disks", "replaced", "damage"}, body.Vouch.For), `"for" must be "region", "disks", "replaced" or "damage"`),
 			That(body.Vouch.AcceptRisk, "a false word can strand or lose acknowledged writes; if you are sure, set accept_risk"))
 	case *pb.Request_ClearLosses:
 		return validLossIDs(body.ClearLosses.GetIds())

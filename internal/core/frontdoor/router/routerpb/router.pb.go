@@ -299,7 +299,9 @@ func (x *Survey) GetOnlyRescuing() bool {
 }
 
 type VouchDisks struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In place of all else: no sounder ones will come for the shards that are damaged on every replica.
+	Damage        bool `protobuf:"varint,1,opt,name=damage,proto3" json:"damage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (x *VouchDisks) ProtoReflect() protoreflect.Message {
 // Deprecated: Use VouchDisks.ProtoReflect.Descriptor instead.
 func (*VouchDisks) Descriptor() ([]byte, []int) {
 	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VouchDisks) GetDamage() bool {
+	if x != nil {
+		return x.Damage
+	}
+	return false
 }
 
 type Answer struct {
@@ -563,9 +572,10 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
-	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\f\n" +
+	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"$\n" +
 	"\n" +
-	"VouchDisks\"\xe9\x04\n" +
+	"VouchDisks\x12\x16\n" +
+	"\x06damage\x18\x01 \x01(\bR\x06damage\"\xe9\x04\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +

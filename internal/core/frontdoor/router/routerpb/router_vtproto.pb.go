@@ -131,6 +131,7 @@ func (m *VouchDisks) CloneVT() *VouchDisks {
 		return (*VouchDisks)(nil)
 	}
 	r := new(VouchDisks)
+	r.Damage = m.Damage
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -534,6 +535,16 @@ func (m *VouchDisks) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Damage {
+		i--
+		if m.Damage {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -922,6 +933,9 @@ func (m *VouchDisks) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Damage {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1619,6 +1633,26 @@ func (m *VouchDisks) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: VouchDisks: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damage = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
