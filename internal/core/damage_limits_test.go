@@ -10,10 +10,9 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
-// These stories go to the edge of what repair can do. Those that are marked go beyond it.
+// These stories go to the edge of what repair can do.
 
 // East loses its manifests and every file of its later checkpoints, so its footers describe an older version that is whole.
 func TestAnOlderVersionFromTheFootersDoesNotPassForTheCurrentOne(t *testing.T) {
@@ -86,64 +85,54 @@ func TestAHaltedShardThatIsBehindGivesWayOverALiveLinkAndKeepsItsUnsentWrite(t *
 	c.wantInForceOrFiled(east, "zenith", "x")
 }
 
-// heldByADiscard has West's discard of an item reach East while one of its nodes is down. No replica has the item, and none has yet read it.
-func heldByADiscard(t *testing.T) (c *cluster, down *node) {
+// West's discard of an item reaches East while one of its nodes is down. No replica has the item, and none has yet read it.
+func TestTheDiscardOfALostItemDoesNotStopAShardWhoseThirdNodeIsDown(t *testing.T) {
 	c, id := withAnItem(t)
 	c.cut()
 	c.do(west, resolve(id, true))
 	c.putFiller(west, 100)
 	c.checkpoint()
 	c.spoilEverywhere("x", east, west)
-	down = c.nodes[east][0]
+	down := c.nodes[east][0]
 	down.kill()
 	c.Run(5 * time.Second)
 	c.heal()
 	c.Run(3 * time.Minute)
-	return c, down
-}
-
-func TestTheDiscardOfALostItemDoesNotStopAShardWhoseThirdNodeIsDown(t *testing.T) {
-	knownissue.Expect(t, 60, "West's backlog")
-	c, _ := heldByADiscard(t)
 	equal(c, "West's backlog", c.status(west).Link.BacklogEvents, 0)
-}
 
-func TestAShardThatALostItemHasStoppedGoesOnOnceItsThirdNodeStartsOnAnEmptyDisk(t *testing.T) {
-	c, down := heldByADiscard(t)
 	c.startNode(east, down, memfs.NewCrashable())
 	c.Run(3 * time.Minute)
 	equal(c, "West's backlog", c.status(west).Link.BacklogEvents, 0)
 	c.readsEverywhere(east, "b", scrambled("b"))
 }
 
-// East's files have the record whole, and West's right disks never return.
-func TestAShardThatHasGivenWayServesAgainThoughTheOtherRegionForgetsForGood(t *testing.T) {
-	knownissue.Expect(t, 60, "the record that only East has")
-	c := stockedWithBadIndexes(t)
-	c.forgetsAfterTheSurrender(unloadable["without its state"], c.awaitSurrender)
+// Nobody has read the item before the discard is in the log. For all that the others know, the node that is down has applied that.
+func TestAShardThatALostItemHasStoppedNamesItsThirdNodeAndGoesOnOnceThatStarts(t *testing.T) {
+	c, id := withAnItem(t)
+	c.spoilEverywhere("x", east, west)
+	down := c.nodes[west][0]
+	down.kill()
+	c.Run(5 * time.Second)
+	c.do(west, resolve(id, true))
+	c.Run(time.Minute)
+	equal(c, "that the status names the node", c.hasAlarm(west, "shard 0 waits for "+down.name), true)
+	c.startNode(west, down, memfs.NewCrashable())
 	c.Run(3 * time.Minute)
-	equal(c, "the record that only East has", string(c.do(east, get("acme", "f", "")).GetGet().GetValue()), scrambled("new f"))
+	c.insist(west, put("acme", "after", "1", ""), "")
+	c.readsEverywhere(west, "b", scrambled("b"))
 }
 
-// West is too far behind to re-seed East. Every page is sound on some replica, but the older one needs its lost page to reach the other's checkpoint.
-func TestReplicasAreMergedThoughTheOlderCannotApplyItsLog(t *testing.T) {
-	knownissue.Expect(t, 60, "never: both regions at rest")
-	c := survivorOfALongAbsence(t)
-	older, newer := c.nodes[east][0], c.nodes[east][1]
-	older.kill()
-	c.Run(3 * time.Second)
-	c.must(east, put("acme", "k0", "1", ""))
-	c.checkpoint()
-	c.startNode(east, older, older.disk) // Its log catches up, and it makes no checkpoint.
-	c.Run(3 * time.Second)
-	c.kill(east)
-	c.spoilText(older, smallDocument(0))
-	c.spoilText(newer, smallDocument(749))
-	c.spoilShardZero(c.nodes[east][2], func(_ string, data []byte) { clear(data) })
-	c.start(east)
-	c.start(west)
-	c.Run(time.Minute)
-	c.converge()
+func TestTheDiscardOfAnItemThatIsKnownToBeLostDoesNotStopItsOwnerWhileANodeIsDown(t *testing.T) {
+	c, id := withAnItem(t)
+	c.spoilEverywhere("x", east, west)
+	c.nodes[west][0].kill()
+	c.Run(5 * time.Second)
+	for _, n := range c.nodes[west][1:] {
+		c.doAt(n, &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{}}})
+	}
+	c.Run(5 * time.Second)
+	c.expect(pb.Code_CODE_UNAVAILABLE, west, resolve(id, true))
+	c.must(west, put("acme", "after", "1", ""))
 }
 
 // A node of East has the last copy of a record, which the others had overwritten before they were re-seeded with its stand-in.

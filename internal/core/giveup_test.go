@@ -2,7 +2,6 @@ package core_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -73,10 +72,8 @@ func TestAShardThatHasGivenWayGoesOnAtAWordIfTheOtherRegionForgetsForGood(t *tes
 					}
 				}
 				c.givesUpOnAWord(tenant)
-				c.wantKept("acme", map[string]string{"f": scrambled("new f"), "a": "", "e": scrambled("e")})
-				if !emptied {
-					t.Log(len(wholeLedger(c, west)))
-				}
+				c.wantKept("acme", map[string]string{"f": scrambled("new f"), "e": scrambled("e")})
+				equal(c, "that the files, which alone show the delete, are kept", c.hasAlarm(east, "has kept the files of a replica"), true)
 			})
 		}
 	}
@@ -117,8 +114,6 @@ func TestReplicasThatCannotBeMergedGiveEveryRecordToTheLedgerAtAWord(t *testing.
 	c.wantKept("acme", records)
 	c.wantKept("newco", map[string]string{"k": "1"})
 	equal(c, "that the files are kept", c.hasAlarm(east, "has kept the files of a replica"), true)
-	t.Log(len(wholeLedger(c, west)), slices.ContainsFunc(wholeLedger(c, west), func(w *pb.StrandedWrite) bool { return len(w.Ops)==0 }))
-	c.dump(t)
 }
 
 func TestReplicasThatCannotBeMergedLoseNothingIfSounderDisksCome(t *testing.T) {

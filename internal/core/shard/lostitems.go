@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -38,6 +40,52 @@ func (s *Shard) AwaitsItem() bool {
 	return s.group.HasLostValues() && slices.ContainsFunc(s.group.LostValues(), func(d *engine.Damage) bool {
 		_, writtenOff := s.group.LostValue(d.Key)
 		return bytes.HasPrefix(d.Key, s.keys.item(nil)) && (!writtenOff || !d.Lasting())
+	})
+}
+
+// decidesOnLostItem refuses a replay or a discard that would hold every replica, since its item is lost and may not be set aside yet. It runs on the loop.
+func (s *Shard) decidesOnLostItem(r *shardpb.Resolve) *pb.Error {
+	if r == nil || !s.group.HasLostValues() {
+		return nil
+	}
+	name, _, _ := parseItemID(r.Request.Id)
+	if d, _ := s.group.LostValue(s.keys.item(name)); d == nil {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write is damaged on disk, and no replica within reach has supplied it; try again once the alarm has ended")
+}
+
+// MayStopOn reports whether a batch decides on items, and could not be made void if one were lost. It runs on the loop.
+func (s *Shard) MayStopOn(b *shardpb.Batch) bool {
+	return s.state.StrandedOpen+uint64(s.state.StrandedStates) > 0 && s.group.LacksAReplica() && slices.ContainsFunc(b.Entries, namesItems)
+}
+
+// namesItems looks at an entry's fields, and does not decode them.
+func namesItems(entry []byte) bool {
+	const resolutions, emptied = 10, 181
+	for len(entry) > 0 {
+		field, _, size := protowire.ConsumeField(entry)
+		if size < 0 || field == resolutions || field == emptied {
+			return size >= 0
+		}
+		entry = entry[size:]
+	}
+	return false
+}
+
+// CanReadItemsOf reports whether each item that a batch names can be read, or has a note. It blocks, and is safe from any goroutine.
+func (s *Shard) CanReadItemsOf(b *shardpb.Batch) bool {
+	return s.look(func(r *reading) {
+		r.judgingListed = true
+		for _, raw := range b.Entries {
+			e := looseEntry(raw)
+			for _, resolution := range e.Resolutions {
+				r.get(r.item(resolution.Item))
+			}
+			for _, name := range e.Emptied {
+				r.get(r.item(name))
+			}
+		}
 	})
 }
 

@@ -128,6 +128,7 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 		a.partial = true
 		clear(a.orders)
 		a.openCheckpoint(s, old.Summary)
+		a.own.Damaged = a.own.Damaged || old.Reassembled
 	}
 	a.decompress = a.decompressor(a.storedDictionary)
 	trimmed := false
@@ -151,6 +152,9 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 	}
 	if a.auditHiddenValues(lacksEntries); lacksEntries {
 		a.auditKeys()
+	}
+	if lacksEntries && a.own.Damaged { // A record that reassembled keys lack may have been deleted, or have lain in a hole.
+		old.KeepFiles()
 	}
 	return !a.partial, a.failure
 }

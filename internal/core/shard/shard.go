@@ -160,7 +160,13 @@ func (s *Shard) TooNew() bool { return s.group.TooNew() }
 func (s *Shard) Requests() uint64 { return s.requests.Load() }
 
 // Propose replicates a command and calls done once with what came of it.
-func (s *Shard) Propose(c *shardpb.Command, done func(Result)) { s.propose(c, nil, done) }
+func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
+	if e := s.decidesOnLostItem(c.GetResolve()); e != nil {
+		done(refused(e))
+		return
+	}
+	s.propose(c, nil, done)
+}
 
 // propose takes a command in two parts, of which the second is encoded already. Protobuf reads two messages in a row as one.
 func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {

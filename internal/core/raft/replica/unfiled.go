@@ -68,6 +68,9 @@ type OldKeys struct {
 	// Unindexed reports whether the index has been found damaged. SearchLabels yields the values that have labels, in force or not.
 	Unindexed    func() bool
 	SearchLabels func(yield func(key, value []byte)) error
+	// Reassembled says that the checkpoint has holes (reassemble.go). KeepFiles has the files copied though their index is sound.
+	Reassembled bool
+	KeepFiles   func()
 }
 
 func (er *eraser) holdings() []byte {
@@ -122,6 +125,8 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			var sources map[uint64]*replicapb.Source
 			old.Entries, sources = er.entriesAfterCheckpoint(fragments, last)
 			old.Batch = er.keys.Batch()
+			keep := false
+			old.Reassembled, old.KeepFiles = savedIn(er.id, er.repairer.savedKeys()).GetMarker() != nil, func() { keep = true }
 			for _, e := range entriesOf(fragments) {
 				order := e.GetIndex() << placeBits
 				yieldProposals(e, func(data []byte) bool {
@@ -132,8 +137,8 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			whole, err = er.state.(Auditor).Owed(old, holdings, func(order uint64, write []byte) {
 				file.addChecked(withSource(write, sources[order>>placeBits]))
 			})
-			if err == nil && !whole {
-				unindexed, err = er.copyIfUnindexed()
+			if err == nil && (keep || !whole && er.repairer.savedKeys().Damaged(nil)) {
+				unindexed, err = er.copyFiles()
 			}
 			return file.finish(err)
 		}, func(err error) {

@@ -27,13 +27,9 @@ func (er *eraser) searchLabels(yield func(key, value []byte)) error {
 	return er.repairer.savedKeys().SearchLabels(yield)
 }
 
-// copyIfUnindexed returns the copy's folder, or nothing if none is needed. It blocks.
-func (er *eraser) copyIfUnindexed() (string, error) {
-	keys := er.repairer.savedKeys()
-	if !keys.Damaged(nil) {
-		return "", nil
-	}
-	return keys.CopyFiles(er.host.folder.path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id, unindexedInfix)))
+// copyFiles returns the copy's folder, or nothing if there are no files. It blocks.
+func (er *eraser) copyFiles() (string, error) {
+	return er.repairer.savedKeys().CopyFiles(er.host.folder.path(fmt.Sprintf("%s/%d%s", unfiledFolder, er.id, unindexedInfix)))
 }
 
 func (h *Host) noteUnindexed(dir string) {

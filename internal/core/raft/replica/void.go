@@ -107,6 +107,11 @@ func (hd *holder) boundByPromise() bool {
 	return position{term, hd.log.head.Commit}.before(hd.promised)
 }
 
+// LacksAReplica reports whether some node of the group is out of reach, so that nothing could be made void.
+func (g *Group) LacksAReplica() bool {
+	return slices.ContainsFunc(g.repairer.fellows(), func(node string) bool { return !g.host.Up(node) })
+}
+
 // nextEntry returns where a leader's void would go, or zero if it has none to propose.
 func (hd *holder) nextEntry() position {
 	if hd.lead == nil || hd.voidable() == (proposalID{}) || findVoid(hd.log.voids, hd.failedOn) >= 0 || hd.node.HasReady() {

@@ -26,6 +26,7 @@ const (
 // is spare, a backlog shrinks.
 type receiver struct {
 	held     []*shardpb.Batch
+	unread   []*shardpb.Batch // come after those; see unread.go
 	heldSize int
 	awaiting bool // a turn in the live lane
 	// accepted is the last offset of the batches that are held or proposed, if any are.
@@ -63,7 +64,7 @@ func (s *stream) missing() uint64 {
 
 // expected returns the offset at which the next batch must start.
 func (s *stream) expected() uint64 {
-	if s.proposals+len(s.held) > 0 {
+	if s.proposals > 0 || s.holding() {
 		return s.accepted + 1
 	}
 	return s.shard.ShardState().Inbox.End + 1
@@ -91,12 +92,12 @@ func (s *stream) accept(b *mirrorpb.Beat) {
 			s.fedAt = s.m.Now() // the path is not at fault
 			return
 		}
-		if s.proposals+len(s.held) == 0 {
+		if s.proposals == 0 && !s.holding() {
 			s.advancedAt = s.m.Now()
 		}
 		s.accepted = expected + uint64(len(batch.Entries)) - 1
-		s.held, s.heldSize, s.largeHeld = append(s.held, batch), s.heldSize+size, s.largeHeld+ifLarge(size)
-		s.feed()
+		s.heldSize, s.largeHeld = s.heldSize+size, s.largeHeld+ifLarge(size)
+		s.hold(batch)
 	}
 }
 
@@ -162,7 +163,7 @@ func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	})
 }
 
-func (s *stream) dropHeld() { s.held, s.heldSize, s.largeHeld = nil, 0, 0 }
+func (s *stream) dropHeld() { s.held, s.unread, s.heldSize, s.largeHeld = nil, nil, 0, 0 }
 
 // proposeSpare proposes a command once the node has capacity to spare for it.
 func (s *stream) proposeSpare(cost admission.Cost, c *shardpb.Command, done func(shard.Result)) {

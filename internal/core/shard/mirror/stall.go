@@ -82,7 +82,7 @@ func (s *stream) stalled() bool {
 // watchStall runs at every heartbeat.
 func (s *stream) watchStall(linkUp bool) {
 	now, a := s.m.Now(), s.shard.ShardState()
-	if !s.flowing() || a.Halted || s.missing() == 0 || s.peerQueued || s.proposals+len(s.held) > 0 || a.Inbox.End != s.fedTo {
+	if !s.flowing() || a.Halted || s.missing() == 0 || s.peerQueued || s.proposals > 0 || s.holding() || a.Inbox.End != s.fedTo {
 		s.fedAt, s.fedTo = now, a.Inbox.End
 	}
 	if !linkUp || !s.stalled() {
