@@ -284,6 +284,7 @@ what that cost and which test shows it.
 - [115. A rival had forgotten the write that an item repeats](bugs/115-a-rival-had-forgotten-the-write-that-an-item-repeats.md)
 - [121. An import ignored part of a line](bugs/121-an-import-ignored-part-of-a-line.md)
 - [108. While an item was missing, two uses of an idempotency key passed for one write](bugs/108-a-missing-item-made-two-uses-of-a-key-one.md)
+- [113. Merges that could not succeed were retried for minutes](bugs/113-merges-were-retried-for-minutes.md)
 
 ## Old words and new
 

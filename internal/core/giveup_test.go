@@ -138,3 +138,17 @@ func TestAWordOnDamageGivesUpNoShardThatDoesNotWaitForIt(t *testing.T) {
 	c.converge()
 	c.wantInForceOrFiled(west, "acme", "x")
 }
+
+// The replica that missed the word has all the shard's state, so the others take it from there, and the shard waits as before.
+func TestAWordOnDamageThatOneNodeMissedCanBeGivenAgain(t *testing.T) {
+	c := stockedWithBadIndexes(t)
+	c.forgetsAfterTheSurrender(unloadable["without its state"], c.awaitSurrender)
+	away := c.nodes[east][0]
+	away.crash()
+	c.doAt(c.nodes[east][1], vouchForDamage())
+	c.Run(5 * time.Second)
+	c.startNode(east, away, away.disk)
+	c.Run(time.Minute)
+	c.givesUpOnAWord("acme")
+	c.wantKept("acme", map[string]string{"f": scrambled("new f")})
+}

@@ -1,6 +1,6 @@
 # 60. Damage to one thing stopped a whole shard, or a rejoin, for ever
 
-Still open, in three forms, which the end of this page lists. Each stops a shard in one region, and none gives a wrong answer.
+Still open, for a change of quota that only a label locates. Two waits stay on purpose, and the end of this page says why.
 
 | How it showed | The cause | The fix | The test |
 |---|---|---|---|
@@ -61,12 +61,23 @@ Runs from before labels are found only through the index, so their files are kep
 `TestAShardDoesNotGiveWayWhileAnUnsentWriteIsOutOfReach` demanded the stop, and the tests above have taken its place. The labels gave the seed another course, in which no shard is reassembled.
 With no value labelled it keeps its course up to the stop, gives way there, and passes.
 
-**What is open.** The tests of three forms are expected to fail:
+**A lost item while a node is down.** A command that reads a lost value holds every replica until it is made void. That takes the word of all three, since one that is silent may have applied the command and shown its result.
+So with a node down, the other region's discard of a lost item stopped the shard. The leader now reads the items that a batch names before it proposes the batch, whenever a node is out of reach (`mirror/unread.go`).
+If one is lost, only the link waits, for the minute that it takes to set the item aside (`TestTheDiscardOfALostItemDoesNotStopAShardWhoseThirdNodeIsDown`). A replay or a discard of an item that is known to be lost is refused before it is proposed.
 
-- While a node is down, a batch that reads a lost item before it is set aside holds the shard, since that node may have applied the batch (`TestTheDiscardOfALostItemDoesNotStopAShardWhoseThirdNodeIsDown`).
-  The wait ends when the node starts, on an empty disk if need be. The shard may then be re-seeded, with a possible loss.
-- [Replicas that cannot be merged](../findings/loose-ends-repair.md#replicas-that-cannot-be-merged-and-cannot-give-way) stay stopped if the other region cannot re-seed them (`TestReplicasAreMergedThoughTheOlderCannotApplyItsLog`).
-- [A shard that has given way](../findings/loose-ends-repair.md#a-shard-that-has-given-way-stops-if-the-other-region-then-loses-its-disks) stays stopped if the other region then loses its disks (`TestAShardThatHasGivenWayServesAgainThoughTheOtherRegionForgetsForGood`).
+The wait stays for any other command that is the first to meet damage on both running replicas, such as a client's write or discard, and for a batch that was proposed before the node was missed. To skip such a command on two replicas' word
+could take back an answer that the third has given. The status names the node, and starting it ends the wait, on an empty disk if need be (`TestAShardThatALostItemHasStoppedNamesItsThirdNodeAndGoesOnOnceThatStarts`).
+
+**A shard that the other region cannot re-seed.** It stays stopped if its replicas cannot be merged while the other region lacks entries that they have trimmed, or if that region loses its disks just after the shard has given way.
+[Neither can end by itself](../findings/loose-ends-repair.md#a-damaged-shard-waits-if-the-other-region-lacks-its-writes). The only way out used to be to move the shard's files aside by hand, which left its writes in files that nothing reads, and the status did not name it.
+
+The status now names `homeport vouch damage`, which says that no sounder disks will come. Each replica of such a shard is then erased like any other that its group has left behind (`replica/giveup.go`), so what the other region lacks goes to the ledger,
+and the shard is re-seeded. It is a word of its own, because an operator who gives `vouch disks` for a missing machine does not mean to put a shard's newer records out of force.
+
+Reassembled keys cannot tell a deleted record from one that lay in a hole. So they give the ledger a delete only if its entry or its command is left, and their files are kept, with an alarm. A loss window is listed.
+
+Two tests had demanded that these shards go on by themselves, with every record. Those of `internal/core/giveup_test.go` have taken their place. They demand that the shard waits and names the word, that no other word ends the wait,
+that sounder disks end it with nothing lost, and that after the word every record is in force or in the ledger.
 
 If the node that has reassembled a shard dies just after its marker, the shard waits for it, with an alarm that names it. That needs two faults, and ends when the node starts, on an empty disk if need be:
 `TestAShardIsReassembledAgainIfTheNodeThatDidSoLosesItsDisk`.

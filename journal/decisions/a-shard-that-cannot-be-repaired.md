@@ -195,9 +195,9 @@ Any change gives a seed another course, so we put each mend on the commit at whi
 
 - **A shard still stops, and keeps all that it has, if it cannot be merged and cannot safely give way.** A merge fails if some key is lost at every replica, even one value. It also fails if the checkpoints differ and each
   older replica's lost page is needed by an entry between them, which is likely for a page that is written often. Replicas that all still serve under steady writes rarely have checkpoints at one index.
+  `homeport vouch damage` then gives its writes to the ledger.
 - It no longer stops for an unsent write that no index locates: see [bug 60](../bugs/60-damage-to-one-thing-stopped-a-shard.md).
-- If the other region loses its disks between the surrender and the snapshot, or returns on older ones, the shard stops and keeps all that it has. The reassembled state is inexact, so it may not be served, and no command reads it.
-  A shard whose Raft log has never been trimmed cannot then be emptied by moving its files aside, since it applies that log again and stops at the marker. Its nodes must start on empty folders, which a story with one shard tests.
+- If the other region loses its disks between the surrender and the snapshot, or returns on older ones, the shard stops and keeps all that it has. The reassembled state is inexact, so it may not be served. The same word ends that wait.
 - The summary is synced beside its checkpoint, and not before it. A power loss between the two leaves the log's copy one checkpoint old until the replica next starts.
 - It stops if no index locates a dictionary that no entry has carried yet, whether or not a write needs that dictionary. With both manifests gone, a leader that does give way keeps its segments in a folder that nothing reads.
 - A write that is made up from its records lacks its deletes, its idempotency key and any put that was overwritten since, unless the leader's Raft log still has its command. Its item is marked `incomplete`, and the simulator's

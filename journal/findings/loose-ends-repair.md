@@ -8,16 +8,23 @@ It did, if the shard's state was lost too, since only the state says that the sp
 snapshot, so the re-seed found it on those. But the leader had deleted its copy, and [such a snapshot is now taken more readily](../bugs/91-a-replica-with-a-lost-record-denied-its-shard-a-quorum.md). So the bank is now kept until it has been searched, as any other is
 (`keepSpare` in `shard/reassembled.go`). The test is `TestAReassemblyThatHasLostItsStateSearchesTheKeptBank`.
 
-## A shard that has given way stops if the other region then loses its disks
+## A damaged shard waits if the other region lacks its writes
 
-That wait stays. The reassembled keys have holes, in which a record may be missing or be of another age than the rest, and the other region has nothing to check them by. To serve them could answer `not_found` for a record that exists.
-To be re-seeded would destroy the only trace of writes. The other region's right disks end the wait with nothing lost, and [an operator's choice](../../docs/runbooks/damaged-data.md#a-shard-is-stopped-on-all-three-nodes) ends it otherwise.
-A command that exported those keys would make that choice cheaper. We have not written one.
+That wait stays, in two forms, until sounder disks come or an operator says that none will ([bug 60](../bugs/60-damage-to-one-thing-stopped-a-shard.md)). In both, to be re-seeded unasked would put acknowledged writes out of force, even those that both regions had,
+while a disk that has them may still return.
 
-## Replicas that cannot be merged, and cannot give way
+**The shard has given way, and the other region then loses its disks.** The reassembled keys have holes, in which a record may be missing or be of another age than the rest, and the other region has nothing to check them by.
+To serve them could answer `not_found` for a record that exists. If the hole took the shard's state, they do not even say which term or epochs it had reached.
 
-Three replicas that have each lost a different page may be beyond an exact merge. In a cut the shard then stops until the link heals, when it gives way. An exact state could be had by rolling an older page forward from the logs,
-but that needs a rule for each table, and each could give a wrong answer. We have not tried it. The stop outlasts the cut if the other region lacks entries that have been trimmed. That is part of [what is left of bug 60](../bugs/60-damage-to-one-thing-stopped-a-shard.md).
+**The replicas cannot be merged.** Each page may be sound on some replica, but in checkpoints of different ages, and the older replica needs its lost page to apply the entries between. We looked at three ways to make an exact state all the same:
+
+| Way | Why not |
+|---|---|
+| Take the lost page from the newer checkpoint, and apply the entries | A condition or a quota would be judged by a later record, so a write could be refused that was acknowledged |
+| Take the newer checkpoint, and fill its hole from the older | The entries between may have written or deleted keys in the hole, and only applying them shows which |
+| Check such a page by the checksum of the one that was lost | A page has the places of its values in one replica's files, so no other replica can make its bytes |
+
+What is left is to roll a page forward with a rule for each table. A slip in any of those would give a wrong answer that nothing detects, so we have not built it. In a cut such a shard waits only until the link heals, if the other region has all that it has trimmed.
 
 A dictionary that no index locates also stopped a shard. No node makes dictionaries any more, and folders that have them are refused, so that cannot happen.
 

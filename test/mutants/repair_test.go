@@ -284,8 +284,18 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: destroy keys that have lost their index, and keep no copy",
-		[]edit{{"raft/replica/unindexed.go", "if !keys.Damaged(nil) {", "if true {"}},
+		[]edit{{"raft/replica/unfiled.go", "keep || !whole &&", "keep || false &&"}},
 		catcher{"internal/core", "TestAReturningDiskThatHasLostItsIndexKeepsItsFiles"},
+	},
+	{
+		"repair: destroy reassembled keys that alone show a delete, and keep no copy",
+		[]edit{{"shard/owed.go", "old.KeepFiles()", ""}},
+		catcher{"internal/core", "TestAShardThatHasGivenWayGoesOnAtAWordIfTheOtherRegionForgetsForGood"},
+	},
+	{
+		"repair: give up a damaged shard on a word that was meant for a missing machine",
+		[]edit{{"frontdoor/router/entry.go", "r.Mirror.VouchDisks()", "r.Mirror.VouchDisks()\nr.Mirror.VouchDamage()"}},
+		catcher{"internal/core", "TestReplicasThatCannotBeMergedGiveEveryRecordToTheLedgerAtAWord"},
 	},
 	{
 		"repair: give way to a region that cannot send a snapshot",
