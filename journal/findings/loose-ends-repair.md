@@ -36,3 +36,8 @@ A dictionary that no index locates also stopped a shard. No node makes dictionar
 
 Two allowances remain, and no design could do without them. Damage is taken back if no file in either region has a sound copy. And a node is made to read or to restart when only a log has one. However often a node checked its store,
 damage could come between the last check and the write over the log's file, and a log that is never written over fills the disk.
+
+## Can a merge across adjacent lost pages drop a key?
+
+We found no way. A stretch is skipped only where some replica has read that it has no key, and replicas differ only in how they cut their logs into runs, which `shard.Adjoins` checks. We also spoiled thirteen pairs of pages, near and far,
+in two replicas with different runs. Eleven were merged, with every record right in both regions. In the other two the spoiled records were within 17 writes of each other, and the replicas were not merged.
