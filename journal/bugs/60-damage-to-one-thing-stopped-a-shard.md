@@ -1,6 +1,6 @@
 # 60. Damage to one thing stopped a whole shard, or a rejoin, for ever
 
-Still open, for a change of quota that only a label locates. Two waits stay on purpose, and the end of this page says why.
+It showed in many forms. Two waits stay on purpose, and the end of this page says why.
 
 | How it showed | The cause | The fix | The test |
 |---|---|---|---|
