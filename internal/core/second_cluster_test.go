@@ -122,10 +122,33 @@ func TestTheWitnessServesNoMoveThatItFirstHearsOfWhileWestWaits(t *testing.T) {
 func TestASecondClusterWaitsOutTheLeasesOfAWitnessThatHasRestarted(t *testing.T) {
 	c := prepareSecondCluster(newCluster(t, manualFailover), false)
 	c.start()
+	c.isolate(c.isSecond)
 	c.demandOneLease(15 * time.Second)
+	equal(c.cluster, "that the first East holds a lease", holdsLease(c.later), true)
 	c.bootWitnessAgain()
+	c.isolate(c.isFirst)
 	c.demandOneLease(15 * time.Second)
 	equal(c.cluster, "that the second East holds a lease", holdsLease(c.founders), true)
+}
+
+// A restarted witness cannot register, and so grants nothing. But it hears where the survivor sits.
+func TestASecondClusterWaitsForASurvivorThatARestartedWitnessHears(t *testing.T) {
+	c := prepareSecondCluster(newCluster(t, manualFailover), false)
+	c.must(east, failover(west))
+	c.Run(10 * time.Second)
+	c.bootWitnessAgain()
+	c.start()
+	c.demandOneLease(30 * time.Second)
+	equal(c.cluster, "that the first East holds a lease", holdsLease(c.later), true)
+}
+
+// West cannot tell the witness of the copies, so it goes on serving the first East.
+func TestCopiesWaitForAsLongAsTheWitnessServesTheFirstEast(t *testing.T) {
+	first, founders, later := copiedAfterAnUnseenMove(t, (*cluster).moveOnAWord)
+	c := secondCluster{cluster: first, founders: founders, later: later}
+	c.isolate(func(p machine.Peer) bool { return p.Site == machine.West })
+	var epoch uint64
+	equal(c.cluster, "the last writer", c.writeThrough(30*time.Second, &epoch, later[0], founders[0]), later[0])
 }
 
 func TestABlackoutWithoutTheWitnessEndsOnItsReturnOrAWord(t *testing.T) {

@@ -75,12 +75,12 @@ var identityMutants = []mutant{
 	{
 		"identity: end the wait while another founding of the region has a lease",
 		[]edit{{"region/lease/amend.go", " || k.namesakeWrites(now)", ""}},
-		catcher{"internal/core", "TestCopiesOfARegionsDisksWaitOutTheLeaseOfItsMovedSelf"},
+		catcher{"internal/core", "TestCopiesWaitForAsLongAsTheWitnessServesTheFirstEast"},
 	},
 	{
 		"identity: overlook a survivor that was replaced and still runs",
 		[]edit{{"region/witness/boot.go", "!ask.GetWaiting() && t.IsSurvivor(r)", "false && t.IsSurvivor(r)"}},
-		catcher{"internal/core", "TestASecondClusterWaitsWhileTheWitnessHearsTheFirstEast"},
+		catcher{"internal/core", "TestASecondClusterWaitsForASurvivorThatARestartedWitnessHears"},
 	},
 	{
 		"identity: propose a parcel's batch as often as it comes",
