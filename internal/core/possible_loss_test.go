@@ -144,10 +144,9 @@ func TestDisksThatAreProvedCurrentRaiseNoAlarm(t *testing.T) {
 	c.heal()
 	c.converge()
 
-	// One disk of three cannot lose a write.
-	disks := c.disks(east)
-	disks[0] = memfs.NewCrashable()
-	c.crashWith(east, disks)
+	// One disk of three cannot lose a write, if the other two have stayed up.
+	c.nodes[east][0].kill()
+	c.startNode(east, c.nodes[east][0], memfs.NewCrashable())
 	c.converge()
 	for _, region := range []pb.Region{east, west} {
 		equal(c, "the losses", len(c.losses(region)), 0)

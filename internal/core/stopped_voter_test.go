@@ -7,7 +7,6 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // A node runs on another machine while a voter is paused, and is then started on its former one as that voter wakes.
@@ -53,6 +52,5 @@ func sleepThroughASuccessor(t *testing.T, clockStops bool) {
 func TestAVoterThatWasPausedDoesNotCountItselfInTouch(t *testing.T) { sleepThroughASuccessor(t, false) }
 
 func TestAVoterWhoseClockStoppedDoesNotVouchForAFormerMachine(t *testing.T) {
-	knownissue.Expect(t, 3, "without it")
 	sleepThroughASuccessor(t, true)
 }

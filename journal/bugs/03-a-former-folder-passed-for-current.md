@@ -22,20 +22,23 @@ An ID starts from the calendar. If that has gone back, and a voter that was left
 On one machine this is closed: a node that starts frees the memory that it left for any other folder (`TestANodeThatMovesLeavesNoMemoryWithItsFormerFolder`, in `internal/system/shm`).
 
 **On another machine** nothing can free that memory. In a cut, after a true `vouch disks` and a true `vouch region`, the two gave out an epoch and a `seq` again. They are, to the last byte, as after
-a restart of two processes beside a dead machine, so they cannot know. But they need not: they now act in both cases as if writes had been lost (`noSuccessor` in `replica/absent.go`). They go on with no operator,
+a restart of two processes beside a dead machine, so they cannot know. But they need not: they now act in both cases as if writes had been lost (`mayHaveHadSuccessor` in `replica/absent.go`). They go on with no operator,
 list a possible loss, and write only under an epoch bump. The earlier write goes to the ledger when its holder returns.
 
-That is needless if one of the two stayed up and was current less than 6 s ago, as when one process restarts beside a dead machine. To make that a proof, a shard that does without a voter takes no write until each of its disks has had its ID for those 6 s (`TooNew`).
-The directory does not wait, since its region would be taken over meanwhile.
-`TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` shows both rules, and `model/successors.pml` has them.
-At first a new disk that failed again held back the two that had stayed up. The silent voter must now be another than the new one (`TestANewDiskThatFailsAgainHoldsNoWriteBack`).
+The same goes if the third voter answers from a disk that is not proved, since only its own disk could have told of the move. So the rule is one: a replica that has just opened suspects a loss unless every other voter is proved.
+`TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor` and `TestAnEmptyDiskDoesNotSpeakForAFormerMachine` show it, and `model/successors.pml` has it.
 
-**What is still open.** The 6 s are measured by the voter's own clock. An ordinary pause is safe (`TestAVoterThatWasPausedDoesNotCountItselfInTouch`). But if a hypervisor stops that clock for all the time that the node runs elsewhere,
-the voter wakes and counts itself in touch. `TestAVoterWhoseClockStoppedDoesNotVouchForAFormerMachine` is expected to fail. Doing without the rule would close this, at the price of an alarm and an epoch bump for every restart beside a dead machine.
-And since the directory does not wait, the rule proves nothing of what it records in those 6 s. To lose that, a node must be moved, vouched for and moved back within them; no test shows it.
+At first there was a shortcut, for one process that restarts beside a dead machine. A voter that had been current less than 6 s ago ruled a move out, and a shard with a new disk took no write for so long.
+That rested on the voter's own clock, which a hypervisor can stop (`TestAVoterWhoseClockStoppedDoesNotVouchForAFormerMachine`). And the directory did not wait those 6 s, so it proved nothing of what the directory recorded.
+Asking the former machine's clock too would not do: a pause of their common host is a likely reason for the move. The shortcut is gone, for the shards and the directory alike, and no clock has a part in the proof.
 
-**What that costs.** While one machine of a shard is missing, a restart of both other processes, or of one that takes over 6 s, counts as a power loss of the shard: an alarm, an epoch bump, and in a cut a `vouch region`.
-They wait 3 s for the third and not one, so that nodes which are started together do not pay this. After `vouch disks` or `vouch-after`, writes begin no sooner than 6 s after a rebooted node has started. With 10 s, the audit found a region that had been vouched for too slow to go on. Reports have two new fields, `in_touch` and `new_for`.
+**What that costs.** While one machine of a shard is missing, or is back on an unproved disk and has yet to catch up, a restart of another process counts as a power loss of the shard: an alarm, an epoch bump, and in a cut a `vouch region`.
+With the link up it needs no operator (`TestARestartBesideADeadMachineNeedsNoOperator`). The process waits 3 s for the third and not one, so that nodes which are started together do not pay this.
+One machine's failure, and restarts in turn on `/readyz`, cost nothing. Writes no longer wait 6 s after `vouch disks`.
+
+**What is still open.** Two voters can both be moved, be vouched for in a cut while the third is down, write, and both be started on their former machines, which have not rebooted. All three disks are then proved, and none knows of the write.
+They are, to the last byte, as after a restart of the three processes, and so are the other region and the witness. The only way to tell the operator would be to list a loss at every such restart, and in a cut to wait for a word.
+We did not do that: the watermark exists to spare just that alarm, which would soon be cleared unread. `TestTwoFormerMachinesDoNotPassForCurrent` is expected to fail. Rebooting a former machine before its node runs there again avoids it.
 
 **What the word must cover.** The former *process* must have stopped. If it still runs, and reaches the absent voter, those two are a majority that never stopped. The two that are vouched for see the same as if both were dead,
 so no design can keep one pair from writing without stopping the other. The runbook and the command now say so.

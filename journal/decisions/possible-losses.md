@@ -31,7 +31,7 @@ is ready and that is synced. And a current log beside an older store drops entri
 third on reading the finished code, and a test then showed it losing writes in silence.
 There were two more: [a node that has run elsewhere meanwhile](../bugs/03-a-former-folder-passed-for-current.md), and [containers that share a path](../bugs/04-containers-shared-a-watermark.md).
 
-The proof assumes that the data was not meanwhile run on other machines. Going back to all the old machines after that, without a reboot, is caught only if the
+The proof assumes that the data was not meanwhile run on other machines. Going back to two or all of the old machines after that, without a reboot, is caught only if the
 other region heard from the new ones, which it has unless they were vouched for in a cut. Going back to one of them is always caught.
 
 ## Where the list lives

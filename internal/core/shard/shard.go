@@ -153,9 +153,6 @@ func (s *Shard) State() *shardpb.State { return s.state }
 // ShardState is short for State().ShardState.
 func (s *Shard) ShardState() *ownership.ShardState { return s.state.ShardState }
 
-// TooNew reports whether the shard must take no write yet. See replica.Group.TooNew.
-func (s *Shard) TooNew() bool { return s.group.TooNew() }
-
 // Requests counts the reads and proposals that the replica has served. Safe from any goroutine.
 func (s *Shard) Requests() uint64 { return s.requests.Load() }
 

@@ -45,7 +45,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
 	}
 	switch noRoom, passing := w.lackOfRoom(j, s); {
-	case !w.fence.leaseCovers(s, standing) || s.ShardState().Outbox.EpochBumps < standing.EpochBumps || s.ShardState().NeedsEpochBump || s.TooNew():
+	case !w.fence.leaseCovers(s, standing) || s.ShardState().Outbox.EpochBumps < standing.EpochBumps || s.ShardState().NeedsEpochBump:
 		w.hesitate(j, w.fence.errFenced(), standing.Deposed != w.region)
 	case (noRoom != nil || needsLink && !w.mirror.Linked(s.ID)) && !j.lookedForRepeat && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		// A repeat writes nothing, and both regions may have the first already.

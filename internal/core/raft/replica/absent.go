@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
-	"tidewell.dev/homeport/internal/machine"
 )
 
 // A replica that has restarted compares logs with every other voter, because a majority is not enough:
@@ -31,51 +30,13 @@ import (
 //  2. Both die. b is started on its former machine, whose watermark still proves its folder, and c returns.
 //  3. Nothing that b or c has tells of the write.
 //
-// They see the same if b never moved, so they go on. But their Restart is Lossy, and the shard raises its epochs, unless c can rule
-// that story out. It can if it was current less than successorWait ago, since a shard with a new disk takes no write for so long without that voter.
+// They see the same if b never moved, so they go on. But their Restart is Lossy, and the shard raises its epochs. It does not help
+// that c has stayed up, and heard b a moment ago: c may have been paused, with its clock stopped. Nor does it help that a answers,
+// if it is on an empty or an old disk, since only its own could have told of the move.
 
-// successorWait is longer than a process takes to restart, which beside a dead machine must not count as a possible loss.
-// It is no longer than it takes to see that a rebooted node waits and to vouch for it, or the word would be slow to take effect.
-const successorWait = 6 * time.Second
-
-// inTouch reports whether the replica would know of any disk that has gone on under another voter's name.
-func (vf *verifier) inTouch() bool {
-	const drift = successorWait / 50 // between two machines' clocks, over that time
-	last := vf.prover.lastCurrent
-	return vf.sound && last != 0 && vf.host.m.Now().Sub(last) < successorWait-drift
-}
-
-// newFor returns what is left of successorWait, unless every voter has been told of this disk.
-func (vf *verifier) newFor() time.Duration {
-	if h := vf.host; !vf.compared || len(vf.unheard) > 0 {
-		return max(h.disks.newUntil.Sub(h.m.Now()), 0)
-	}
-	return 0
-}
-
-// hearOfDisks takes both from another replica's report. No replica goes on with one whose report it has not had.
-func (vf *verifier) hearOfDisks(node string, r *replicapb.Report) {
-	vf.noSuccessor = vf.noSuccessor || r.InTouch && r.Echo == vf.nonce
-	if delete(vf.newUntil, node); r.NewFor == 0 {
-		return
-	}
-	if vf.newUntil == nil {
-		vf.newUntil = map[string]machine.Instant{}
-	}
-	vf.newUntil[node] = vf.host.m.Now().Add(time.Duration(min(r.NewFor, uint64(successorWait))))
-}
-
-// TooNew reports whether a voter is on a new disk, and another, which is silent, may still count itself in touch. No write may be acknowledged meanwhile.
-func (g *Group) TooNew() bool {
-	vf, voters := &g.verifier, g.membership().GetVoters()
-	isNew := func(node string) bool {
-		until, told := vf.newUntil[node]
-		return told && g.host.m.Now() < until
-	}
-	return slices.ContainsFunc(voters, func(silent string) bool {
-		otherIsNew := func(node string) bool { return node != silent && isNew(node) }
-		return !g.host.Up(silent) && (vf.newFor() > 0 || slices.ContainsFunc(voters, otherIsNew))
-	})
+// mayHaveHadSuccessor reports whether this replica, which has just opened, may have gone on from another machine unknown to all that answer.
+func (vf *verifier) mayHaveHadSuccessor(voters []string) bool {
+	return !vf.compared && len(vf.lacking(proved, without(voters, vf.host.name))) > 0
 }
 
 // latecomersWait is how long even proved replicas wait for a silent voter. Without its report they could
@@ -124,8 +85,7 @@ func (vf *verifier) mayHaveLost(voters []string) bool {
 // canSpare reports whether the group needs no operator to go on without this voter.
 func (vf *verifier) canSpare(node string, voters []string) bool {
 	others, waited := without(voters, node), vf.host.now-vf.suspectSince
-	inTouch := vf.compared || vf.noSuccessor
-	if (waited >= lossyLatecomersWait || waited >= latecomersWait && inTouch) && len(vf.lacking(proved, others)) == 0 {
+	if (waited >= lossyLatecomersWait || waited >= latecomersWait && vf.compared) && len(vf.lacking(proved, others)) == 0 {
 		return true
 	}
 	after := vf.host.config.VouchAfter

@@ -34,7 +34,8 @@ func TestAProvedReplicaRestartsWhileAVoterIsGone(t *testing.T) {
 	c.killProcess(b)
 	c.start(b)
 	c.write(3)
-	c.wantRestarts(true)
+	c.wantRestarts(true, true)
+	c.wantLossy(1) // the third may have slept through a run of b's on another machine
 }
 
 // b is gone for good, and a, which group 0 now depends on, is given its replica of group 1.
@@ -102,18 +103,19 @@ func TestALatecomerToARestartOfAllCostsNoPossibleLoss(t *testing.T) {
 	c.wantLossy(0)
 }
 
-func TestAReplicaThatStayedInTouchRulesALossOut(t *testing.T) {
+func TestALatecomerToARestartOfTwoCostsNoPossibleLoss(t *testing.T) {
 	c, a, b, _ := armed(t, 0)
 	c.killProcess(a, b)
 	c.Run(5 * time.Second)
 	c.start(b)
-	c.write(3)
-	c.wantLossy(0)
+	c.Run(2 * time.Second)
 
 	// Nothing was forgotten, so the latecomer is only behind, and keeps what it has.
 	c.start(a)
 	kept := a.lists[0]
+	c.write(3)
 	c.settle()
+	c.wantLossy(0)
 	if a.lists[0] != kept {
 		t.Fatal("the replica that came late was erased")
 	}
@@ -226,10 +228,12 @@ func TestAVoterThatStayedUpYieldsToThoseThatWentOnWithoutIt(t *testing.T) {
 			for range 5 {
 				if story.rebooted {
 					c.kill(a, b)
-					c.start(b)
+					c.start(b, a)
+				} else { // an election, and no Restart
+					c.isolate(a)
+					c.Run(5 * time.Second)
+					c.heal()
 				}
-				c.killProcess(a)
-				c.start(a)
 				c.write(story.before)
 				c.Run(2 * time.Second)
 			}
@@ -314,13 +318,18 @@ func TestAStandingWordDoesNotCoverALogThatOnceHadAGap(t *testing.T) {
 }
 
 // withRivals has a and b go on without c, and then b, on an old disk, go on with c. One of the two histories has to go.
-func withRivals(t *testing.T) (c *cluster, a *node) {
+func withRivals(t *testing.T) (c *cluster, a *node) { return withRivalsAfter(t, (*cluster).kill) }
+
+// withRivalsAfter says how a is stopped.
+func withRivalsAfter(t *testing.T, stop func(*cluster, ...*node)) (c *cluster, a *node) {
 	c, a, b, third := armed(t, 2*time.Second)
 	old := b.copyOfDisk()
 	c.kill(c.nodes...)
 	c.start(a, b)
 	c.write(3)
-	c.kill(a, b)
+	c.Run(time.Second)
+	stop(c, a)
+	c.kill(b)
 	b.disk, c.mayForget = old, true
 	c.start(b, third)
 	c.await("b and c to go on", 10*time.Second, func() bool { return c.leader(0) != nil })
@@ -459,7 +468,7 @@ func TestARivalHistoryThatAVouchLeftOutIsReported(t *testing.T) {
 
 // b and c restart on proved disks as the rival returns, and commit a Restart that reports no loss before they hear of its suspected loss.
 func TestAnotherRestartDoesNotStandInForTheReportOfARivalHistory(t *testing.T) {
-	c, a := withRivals(t)
+	c, a := withRivalsAfter(t, (*cluster).killProcess)
 	_ = c.leader(0).propose()
 	c.Run(time.Second)
 	c.killProcess(c.nodes[1:]...)
@@ -541,19 +550,5 @@ func TestAVoterThatMissedManyRestartsDoesNotReplaceThoseThatDidNot(t *testing.T)
 		c.start(b)
 		c.write(1)
 		c.settle()
-	}
-}
-
-// The two that stayed up are a majority, and neither is new.
-func TestANewDiskThatFailsAgainHoldsNoWriteBack(t *testing.T) {
-	c, a, b, third := armed(t, 0)
-	c.killProcess(third)
-	c.Run(3 * time.Second)
-	for _, n := range []*node{a, b} {
-		g := n.lists[0].group
-		g.verifier.hearOfDisks(third.name, &replicapb.Report{NewFor: uint64(successorWait)})
-		if g.TooNew() {
-			t.Fatalf("%s holds writes back", n.name)
-		}
 	}
 }

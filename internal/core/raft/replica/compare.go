@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
-	"tidewell.dev/homeport/internal/machine"
 )
 
 // comparison is how far a replica has come in proving that its disk can be trusted.
@@ -21,7 +20,6 @@ type comparison struct {
 	vouched       bool          // another replica has gone on with it, on an operator's word
 	renamed       bool          // it had compared logs, and does so again only because its disk has a new ID (namesake.go)
 	unheard       []string      // the voters that it went on without
-	noSuccessor   bool          // a voter that was in touch has answered, so this node has not gone on elsewhere (absent.go)
 	bestLog       position      // the best log that any voter reported
 	suspectedLoss suspectedLoss // its own
 	sound         bool
@@ -49,8 +47,6 @@ type verifier struct {
 	intact bool // the watermark proved, as it opened, that it had forgotten nothing
 	// forkedSince is what the replica's reports say of its fork, if it has moved away. See rival.go.
 	forkedSince *uint32
-	// newUntil is when the other replicas' disks cease to be new. See TooNew.
-	newUntil map[string]machine.Instant
 }
 
 // suspect takes the replica out of Raft until it has compared logs.
@@ -142,7 +138,7 @@ func (vf *verifier) conclude(p picture, others []string) {
 		}
 	}
 	vf.bestLog, vf.unheard = bestLog, without(without(p.voters, vf.host.name), others...)
-	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked || !vf.compared && len(vf.unheard) > 0 && !vf.noSuccessor
+	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked || vf.mayHaveHadSuccessor(p.voters)
 	suspectsLoss := vf.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
 	// The best log may have gone with its disk since the last comparison, which still ruled a loss out.
 	suspectsLoss = suspectsLoss || lossy && !vf.suspectedLoss.lossy

@@ -27,8 +27,6 @@ import (
 type currency struct {
 	// currentUntil is an Instant, and zero while the replica is not Ready.
 	currentUntil atomic.Int64
-	// lastCurrent is the latest instant by which the replica is known to have applied all that was committed, or zero.
-	lastCurrent machine.Instant
 	// unapplied has the recent commits that the replica has yet to reach, oldest first.
 	unapplied []commitProof
 	// linkedUntil is limits.StaleAfter past the last time that the replica was current and had no broken link.
@@ -244,7 +242,6 @@ func (pv *prover) proveCurrent() {
 		}
 		if proof.index <= pv.applied.Index {
 			pv.currentUntil.Store(max(pv.currentUntil.Load(), int64(until)))
-			pv.lastCurrent = max(pv.lastCurrent, proof.by)
 		}
 		return proof.index <= pv.applied.Index
 	})

@@ -54,8 +54,6 @@ type diskRecords struct {
 	// silentUntil is the sync which records that its own disk was outdated.
 	silentUntil uint64
 	warnAt      ticks
-	// newUntil is successorWait after its own disk last took an ID.
-	newUntil machine.Instant
 }
 
 type diskRecord struct {
@@ -125,7 +123,6 @@ func (h *Host) ownDisk() diskID { return h.disks.latest[h.name].diskID }
 // a peer that did, and came back later, would have this node compare all its logs again.
 func (h *Host) renameDisk(above diskID) {
 	h.watermark.disarm()
-	h.disks.newUntil = h.m.Now().Add(successorWait)
 	h.watermark.name = h.m.Random() | 1
 	h.disks.set(h.name, diskID{max(above.generation+1, uint64(max(h.m.Wall().UnixMilli(), 0))), h.watermark.name})
 }

@@ -22,7 +22,7 @@ func (vf *verifier) report() *replicapb.Report {
 		Suspect: !vf.compared, Sound: vf.sound, Leading: vf.status.Leading, Intact: vf.intact && !vf.eraser.erasing,
 		PresumedIntact: vf.host.config.VouchAfter > 0 && vf.log.head.CaughtUp,
 		Elected:        vf.lead != nil, MembershipAnnounced: vf.memberKeeper.membershipAnnounced(), Damaged: vf.repairer.lacksValues(),
-		Renamed: vf.renamed, InTouch: vf.inTouch(), NewFor: uint64(vf.newFor()), ForkedSince: vf.forkedSince,
+		Renamed: vf.renamed, ForkedSince: vf.forkedSince,
 		Forked: vf.log.head.Forked && vf.unplaced(),
 	}
 }
@@ -91,7 +91,6 @@ func (h *Host) reportNoReplica(to *peer, question envelope) {
 
 func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 	vf.historian.followRecoveryGeneration(r.RecoveryGeneration)
-	vf.hearOfDisks(from.name, r)
 	known := vf.reports[from.name]
 	if r.Echo == vf.nonce || known.GetEcho() != vf.nonce || known.GetNonce() != r.Nonce {
 		vf.reports[from.name] = r

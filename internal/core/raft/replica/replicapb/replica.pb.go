@@ -756,10 +756,6 @@ type Report struct {
 	PresumedIntact bool `protobuf:"varint,31,opt,name=presumed_intact,json=presumedIntact,proto3" json:"presumed_intact,omitempty"`
 	// It is suspect, but was running until its disk took a new ID. See namesake.go.
 	Renamed bool `protobuf:"varint,35,opt,name=renamed,proto3" json:"renamed,omitempty"`
-	// It is sound, and was current too lately for two other voters to have gone on without it. See absent.go.
-	InTouch bool `protobuf:"varint,173,opt,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"`
-	// For how many more nanoseconds its disk is too new for its group to take writes without some voter.
-	NewFor uint64 `protobuf:"varint,174,opt,name=new_for,json=newFor,proto3" json:"new_for,omitempty"`
 	// It has values that it cannot read, or stand-ins, so a replica that the group has left is still needed.
 	Damaged bool `protobuf:"varint,40,opt,name=damaged,proto3" json:"damaged,omitempty"`
 	// From a leader to a node that is no member: what its state has. See Auditor.
@@ -932,20 +928,6 @@ func (x *Report) GetRenamed() bool {
 		return x.Renamed
 	}
 	return false
-}
-
-func (x *Report) GetInTouch() bool {
-	if x != nil {
-		return x.InTouch
-	}
-	return false
-}
-
-func (x *Report) GetNewFor() uint64 {
-	if x != nil {
-		return x.NewFor
-	}
-	return 0
 }
 
 func (x *Report) GetDamaged() bool {
@@ -2816,7 +2798,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05heirs\x18\x02 \x03(\tR\x05heirs\x12\x1f\n" +
 	"\vheir_nonces\x18\x03 \x03(\x06R\n" +
-	"heirNonces\"\xa1\a\n" +
+	"heirNonces\"\xfb\x06\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x10\n" +
@@ -2839,9 +2821,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
 	"\x06intact\x18\x1e \x01(\bR\x06intact\x12'\n" +
 	"\x0fpresumed_intact\x18\x1f \x01(\bR\x0epresumedIntact\x12\x18\n" +
-	"\arenamed\x18# \x01(\bR\arenamed\x12\x1a\n" +
-	"\bin_touch\x18\xad\x01 \x01(\bR\ainTouch\x12\x18\n" +
-	"\anew_for\x18\xae\x01 \x01(\x04R\x06newFor\x12\x18\n" +
+	"\arenamed\x18# \x01(\bR\arenamed\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x12\x1a\n" +
 	"\bholdings\x18F \x01(\fR\bholdings\x12&\n" +
 	"\fforked_since\x18G \x01(\aH\x00R\vforkedSince\x88\x01\x01\x12\x17\n" +
@@ -2849,7 +2829,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x0fmay_be_replaced\x18\x8f\x02 \x01(\bR\rmayBeReplaced\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
 	"\x14membership_announced\x18\x11 \x01(\bR\x13membershipAnnouncedB\x0f\n" +
-	"\r_forked_sinceJ\x04\b)\x10*\"\x87\x04\n" +
+	"\r_forked_sinceJ\x06\b\xad\x01\x10\xae\x01J\x06\b\xae\x01\x10\xaf\x01J\x04\b)\x10*\"\x87\x04\n" +
 	"\rNodeHeartbeat\x12\x14\n" +
 	"\x05hears\x18\x01 \x01(\x06R\x05hears\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\bR\x06wanted\x12\x18\n" +

@@ -247,8 +247,6 @@ func (m *Report) CloneVT() *Report {
 	r.Intact = m.Intact
 	r.PresumedIntact = m.PresumedIntact
 	r.Renamed = m.Renamed
-	r.InTouch = m.InTouch
-	r.NewFor = m.NewFor
 	r.Damaged = m.Damaged
 	r.Forked = m.Forked
 	r.MayBeReplaced = m.MayBeReplaced
@@ -1523,25 +1521,6 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xf0
-	}
-	if m.NewFor != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewFor))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xf0
-	}
-	if m.InTouch {
-		i--
-		if m.InTouch {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xe8
 	}
 	if m.ForkedSince != nil {
 		i -= 4
@@ -3715,12 +3694,6 @@ func (m *Report) SizeVT() (n int) {
 	}
 	if m.ForkedSince != nil {
 		n += 6
-	}
-	if m.InTouch {
-		n += 3
-	}
-	if m.NewFor != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewFor))
 	}
 	if m.Forked {
 		n += 3
@@ -6430,45 +6403,6 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.ForkedSince = &v
-		case 173:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field InTouch", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.InTouch = bool(v != 0)
-		case 174:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NewFor", wireType)
-			}
-			m.NewFor = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.NewFor |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 270:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forked", wireType)

@@ -1,0 +1,81 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
+)
+
+// moveAway starts a node on a copy of its disk on another machine, and returns a function that starts it on its former one.
+func (c *cluster) moveAway(region pb.Region, n *node) (moveBack func()) {
+	n.crash()
+	disk, memory := n.synced(), n.watermark
+	c.restartNode(region, n)
+	return func() {
+		n.watermark = memory
+		c.startNode(region, n, disk)
+	}
+}
+
+// writeOnAFormerMachine has two voters acknowledge a write in a cut, one of them on a new machine, while the third is down. Both die.
+// Then all three start together, and none on a disk that has the write. moveOther says what becomes of the second voter.
+func writeOnAFormerMachine(t *testing.T, moveOther func(*cluster, *node) (start func())) {
+	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
+	c.create("acme", east)
+	other, moved, third := c.nodes[east][0], c.nodes[east][1], c.nodes[east][2]
+	c.cut()
+	third.crash()
+	moveBack, startOther := c.moveAway(east, moved), moveOther(c, other)
+	for _, what := range []string{"disks", "region"} {
+		c.Run(10 * time.Second)
+		c.eventually("the word is taken", func() bool { return c.doAt(other, vouch(what)).GetError() == nil })
+	}
+	var first *pb.CommitResponse
+	c.eventually("a write is acknowledged", func() bool {
+		first = c.doAt(other, put("acme", "x", "1", "once")).GetCommit()
+		return first != nil
+	})
+
+	other.kill()
+	moved.kill()
+	moveBack()
+	startOther()
+	c.startNode(east, third, third.disk)
+	c.Run(20 * time.Second)
+	c.heal()
+	if epoch := c.epochOfAWrite(east, "acme"); epoch <= first.Epoch {
+		t.Fatalf("epoch %d, seq %d was acknowledged, and then a write under epoch %d without it", first.Epoch, first.Seq, epoch)
+	}
+	c.eventually("a possible loss is listed", func() bool { return len(c.losses(west)) > 0 })
+}
+
+func TestAnEmptyDiskDoesNotSpeakForAFormerMachine(t *testing.T) {
+	writeOnAFormerMachine(t, func(c *cluster, n *node) func() {
+		return func() { c.startNode(east, n, memfs.NewCrashable()) }
+	})
+}
+
+func TestTwoFormerMachinesDoNotPassForCurrent(t *testing.T) {
+	knownissue.Expect(t, 3, "without it")
+	writeOnAFormerMachine(t, func(c *cluster, n *node) func() { return c.moveAway(east, n) })
+}
+
+// That counts as a possible loss, but with the link up it costs no more than an alarm and an epoch bump.
+func TestARestartBesideADeadMachineNeedsNoOperator(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.nodes[east][0].kill()
+	c.Run(10 * time.Second)
+	before := c.epochOfAWrite(east, "acme")
+	restarted := c.nodes[east][1]
+	restarted.crash()
+	c.Run(time.Second)
+	c.startNode(east, restarted, restarted.disk)
+	c.Run(10 * time.Second)
+	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), before+epochsPerBump)
+	equal(c, "the takeovers", len(c.takeovers(west)), 0)
+}
