@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
 )
 
@@ -28,6 +29,12 @@ func forgetATakeoverTwice(t *testing.T, failOverAgain bool) {
 			c.Run(10 * time.Second)
 		}
 		c.must(east, vouch("disks"))
+		if c.Run(20 * time.Second); !failOverAgain && c.hasAlarm(east, "repeat `homeport failover`") {
+			c.expect(pb.Code_CODE_FENCED, east, put(tenant, "a", "1", ""))
+			c.must(east, confirmDown(west))
+			c.Run(10 * time.Second)
+			c.must(east, vouch("disks"))
+		}
 		next := c.epochOfAWrite(east, tenant)
 		if next <= last {
 			t.Fatalf("the tenant was written under epoch %d, and without that write under %d", last, next)
@@ -41,7 +48,6 @@ func TestARepeatedFailoverGivesANewTermToAShardThatForgotTheTakeover(t *testing.
 }
 
 func TestNoEpochIsUsedAgainThoughAShardForgetsATakeoverTwice(t *testing.T) {
-	knownissue.Expect(t, 97, "and without that write under")
 	forgetATakeoverTwice(t, false)
 }
 
@@ -73,6 +79,63 @@ func TestARegionPassesItsOwnForgottenTakeoverOrSaysThatItMayNot(t *testing.T) {
 			c.demandHigherEpochs(west, forgotten)
 		})
 	}
+}
+
+// forgetADatedTakeover has West take over in 2030, lose that with its disks, and take over again on an order of another date. Its own calendars say 2031.
+func forgetADatedTakeover(t *testing.T, year int) {
+	c := twoSitesWithATenantEach(t)
+	old := c.disks(west)
+	c.kill(east)
+	forgotten := c.takeOverOnADate(west, newYear(2030), nil)
+	c.restartWith(west, old)
+	c.Run(10 * time.Second)
+	for _, n := range c.nodes[west] {
+		n.machine.WallError += newYear(2031).Sub(n.machine.Wall())
+	}
+	c.must(west, vouch("disks"))
+	order := confirmDown(east)
+	order.GetFailover().UnixMs = newYear(year).UnixMilli()
+	c.must(west, order)
+	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(west, "some shards do not take over") })
+	c.must(west, vouch("disks"))
+	if epoch := c.epochOfAWrite(west, "acme"); epoch <= forgotten["acme"] {
+		t.Fatalf("acme was written under epoch %d, and after the takeover under %d", forgotten["acme"], epoch)
+	}
+}
+
+func TestAnImpossibleDateGivesWayToTheNodesCalendar(t *testing.T) {
+	t.Parallel()
+	for _, year := range []int{2000, 2106} {
+		t.Run(strconv.Itoa(year), func(t *testing.T) { forgetADatedTakeover(t, year) })
+	}
+}
+
+func TestARegionPassesItsOwnForgottenTakeoverThoughTheOrdersDateIsEarlier(t *testing.T) {
+	knownissue.Expect(t, 33, "and after the takeover under")
+	forgetADatedTakeover(t, 2029)
+}
+
+// East's disks are older than an epoch bump, and West is dead. The operator is told for as long as epochs may be lower, and afterwards.
+func TestATakeoverFromBeforeAnEpochBumpSaysThatEpochsMayHaveFallen(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	old := c.disks(east)
+	c.restartWith(west, c.disks(west))
+	c.converge()
+	before := c.epochOfAWrite(east, "acme")
+	c.kill(west)
+	c.restartWith(east, old)
+	c.Run(10 * time.Second)
+	c.must(east, vouch("disks"))
+	c.must(east, confirmDown(west))
+	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(east, "some shards do not take over") })
+	equal(c, "that the operator is told before any write", c.hasAlarm(east, "older than the last epoch bump"), true)
+	c.must(east, vouch("disks"))
+	c.epochOfAWrite(east, "acme")
+
+	c.start(west)
+	c.converge()
+	equal(c, "that the epoch has risen, now that the regions have met", c.epochOfAWrite(east, "acme") > before, true)
+	equal(c, "that the operator is still told", c.hasAlarm(east, "epochs may have fallen or been used again"), true)
 }
 
 // Both regions go back to disks from before three epoch bumps. There is no takeover, and the same bumps are counted again.

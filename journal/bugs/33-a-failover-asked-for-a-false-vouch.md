@@ -16,17 +16,28 @@ as in [bug 31](31-an-order-to-take-over-stood-in-for-a-vouch.md). `confirm_down`
 **A hole in that fix.** If only a shard of a survivor went back, to disks that had the takeover, no takeover was due, and again only `vouch region` ended its wait. A repeated `failover --confirm-down` now
 begins another term when such a shard waits (`failover/takeover.go`), and the shard then asks for `vouch disks`. An alarm says so. `TestASurvivorsShardOnOldDisksGoesOnByTrueWords` shows it.
 
-**What is still open.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. The alarm of a region that had been down says that epochs may be lower.
-`TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump` shows it, and is expected to fail. Nothing that is left bounds the number of bumps, so no margin would be a proof.
-It needs no takeover: if both regions return on such disks, they count the same bumps again. The alarm of the possible loss says so, and outlasts the other region's return (`TestTheAlarmOfALossSaysThatEpochsMayHaveBeenUsed`).
+**A bump that only the shards remembered.** If both directories went back, and the shards did not, the directories counted the old bumps again, and those raised nothing. A shard that then lost a write used its epoch and `seq` again.
+A shard's leader now passes its count on (`ShardRaisedFor` in `lease/epoch_bump.go`). `TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain` shows it.
 
-**No design closes this** without opening its mirror image. Take two runs that begin from the same disks:
+**What is still open.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. `TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump` shows it, and is expected to fail.
+Nothing that is left bounds the number of bumps, so no margin would be a proof. It needs no takeover: if both regions return on such disks, they count the same bumps again.
+And a region that has lost its own takeover with its disks passes it only if the next order's date is later, [which no design avoids either](32-a-reseed-was-given-up-under-old-epochs.md)
+(`TestARegionPassesItsOwnForgottenTakeoverThoughTheOrdersDateIsEarlier`, also expected to fail).
 
-1. West loses power, and the regions agree a bump. West dies. East goes back to the first disks, and takes over.
-2. West dies. East restarts on the first disks, and takes over. East goes back to them again, West returns, and the regions agree a bump.
+**The operator is told.** A directory that has forgotten a bump has restarted, with every node that knew of it. If it takes over, it has been down, and its alarm says that epochs may be lower before any write is taken.
+If it goes on with the other region, a lower epoch needs a shard on old or empty disks. That lists a possible loss, whose alarm says the same and lasts until it is cleared.
+`TestATakeoverFromBeforeAnEpochBumpSaysThatEpochsMayHaveFallen` and `TestTheAlarmOfALossSaysThatEpochsMayHaveBeenUsed` show both.
 
-The takeover sees the same in both, and so does the bump. Yet the takeover must be the higher in the first run, and the bump in the second. Only calendars could order them, as they do [two rivals](32-a-reseed-was-given-up-under-old-epochs.md),
-and a bump has no operator to date it. So the second run, which now holds whatever the clocks say, would rest on every node's calendar. We keep the second.
+**No design closes this** without opening its mirror image. Take two runs between two sites, which begin from the same disks:
+
+1. Both regions lose power, return, and agree a bump. West dies. East goes back to the first disks, and takes over.
+2. Both lose power, and only East returns, and takes over. East goes back to the first disks, West returns, and the regions agree a bump.
+
+The takeover has the same disks and the same words in both. So has the bump, which nobody orders. Yet the takeover must be the higher in the first run, and the bump in the second. Only calendars differ, so only they could order the two.
+
+Nor can calendars be used only where they are right. Say that a design passes the first run with right calendars: a bump at noon, and a higher takeover at one. Give the second run those readings, so that its takeover is at one
+and the calendars then go back to noon. Every machine sees what it saw in the first run, picks the same epochs, and the bump is the lower. Today that run holds whatever the clocks say.
+So any such fix is worse than today for some wrong calendar, and just after a power loss is when calendars are wrong. It would also put a date in every bump, each of which must outweigh all dated takeovers before it. We keep the second run.
 
 A date from the operator does not help. It could lift the takeover above every earlier bump, but the bump of the second run must then pass that date without knowing it, or wait for an operator after every power loss.
 An *epoch* from the operator would tell the runs apart, if somebody outside has kept the highest that any tenant reached. Nothing can check that word, and one that is too high is the failed attempt below. There is no such option.

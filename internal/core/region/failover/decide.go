@@ -84,7 +84,15 @@ func (f Facts) peerGone() bool { return f.PeerSilent && !f.Standing.LinkUp }
 func (f Facts) HeldBack() bool { return f.takeoverDue() && f.Shard.MayBeOld() && f.PeerSilent }
 
 // allThatIsLeft reports whether an operator has given up whatever only the peer shard has.
-func (f Facts) allThatIsLeft() bool { return f.PeerSilent && f.DisksVouchedIn == f.Standing.Term }
+func (f Facts) allThatIsLeft() bool {
+	return f.PeerSilent && f.DisksVouchedIn == f.Standing.Term && f.Standing.DisksVouchedAt > f.Opened
+}
+
+// NeedsNewTerm reports whether a takeover waits because the shard may have carried it out from the same old records, and forgotten that.
+func (f Facts) NeedsNewTerm() bool {
+	mayHaveUsedWord := f.Standing.DisksVouched && f.Standing.DisksVouchedAt <= f.Opened
+	return mayHaveUsedWord && f.takeoverDue() && f.PeerSilent && (f.Shard.MayBeOld() || f.Shard.AwaitsSeed())
+}
 
 // mayGoOnAlone reports whether an operator's word stands in for the peer shard's.
 //

@@ -11,21 +11,24 @@ import (
 // A circumstance changes the facts of a healthy shard in West, which has a lease and hears its peer shard.
 type circumstance func(*Facts)
 
-func peerSilent(f *Facts)    { f.PeerSilent = true }
-func cut(f *Facts)           { f.PeerSilent, f.Standing.LinkUp = true, false }
-func noLease(f *Facts)       { f.HoldsLease = false }
-func noWitness(f *Facts)     { f.Standing.Witness = "none" }
-func deposed(f *Facts)       { f.Standing.Deposed = pb.West }
-func restarted(f *Facts)     { f.Shard.Waiting = true }
-func proved(f *Facts)        { f.Shard.Proved = true }
-func empty(f *Facts)         { f.Shard.Hollow = true }
-func undoing(f *Facts)       { f.Shard.Phase = ownership.Phase_PHASE_UNDOING }
-func undoLost(f *Facts)      { f.UndoLost = true }
-func surrendered(f *Facts)   { f.Shard.Phase = ownership.Phase_PHASE_SURRENDERED }
-func seeding(f *Facts)       { f.Shard.Phase = ownership.Phase_PHASE_SEEDING }
-func vouched(f *Facts)       { f.Standing.Vouched, f.Standing.VouchedAt = true, f.Opened+1 }
-func reopened(f *Facts)      { f.Opened = f.Standing.VouchedAt + 1 }
-func disksVouched(f *Facts)  { f.DisksVouchedIn = f.Standing.Term }
+func peerSilent(f *Facts)  { f.PeerSilent = true }
+func cut(f *Facts)         { f.PeerSilent, f.Standing.LinkUp = true, false }
+func noLease(f *Facts)     { f.HoldsLease = false }
+func noWitness(f *Facts)   { f.Standing.Witness = "none" }
+func deposed(f *Facts)     { f.Standing.Deposed = pb.West }
+func restarted(f *Facts)   { f.Shard.Waiting = true }
+func proved(f *Facts)      { f.Shard.Proved = true }
+func empty(f *Facts)       { f.Shard.Hollow = true }
+func undoing(f *Facts)     { f.Shard.Phase = ownership.Phase_PHASE_UNDOING }
+func undoLost(f *Facts)    { f.UndoLost = true }
+func surrendered(f *Facts) { f.Shard.Phase = ownership.Phase_PHASE_SURRENDERED }
+func seeding(f *Facts)     { f.Shard.Phase = ownership.Phase_PHASE_SEEDING }
+func vouched(f *Facts)     { f.Standing.Vouched, f.Standing.VouchedAt = true, f.Opened+1 }
+func reopened(f *Facts)    { f.Opened = f.Standing.VouchedAt + 1 }
+func disksVouched(f *Facts) {
+	f.DisksVouchedIn, f.Standing.DisksVouchedAt = f.Standing.Term, f.Opened+1
+}
+func openedSince(f *Facts)   { f.Opened = f.Standing.DisksVouchedAt + 1 }
 func nextTerm(f *Facts)      { f.Standing.Term++ }
 func oldLeaseOn(f *Facts)    { f.Standing.OldLeaseExpired = false }
 func onAnOrder(f *Facts)     { f.Standing.Elected = false }
@@ -78,6 +81,7 @@ func TestDecide(t *testing.T) {
 		{"an order to take over does not end the wait of a shard that was rejoining", given{cut, restarted, wasRejoining, westWon, onAnOrder}, CarryOn},
 		{"nor does the witness's vote", given{cut, restarted, wasRejoining, westWon}, CarryOn},
 		{"it takes over if its disks are all that is left", given{cut, restarted, westWon, disksVouched}, TakeOverWithWhatIsLeft},
+		{"not if it opened after the first such word of the term", given{cut, restarted, westWon, disksVouched, openedSince}, CarryOn},
 		{"that word is not used while the peer shard answers", given{restarted, westWon, disksVouched}, CarryOn},
 		{"that word does not cover empty disks", given{cut, restarted, empty, westWon, disksVouched}, CarryOn},
 

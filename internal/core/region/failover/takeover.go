@@ -66,7 +66,8 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 				reply(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the order was held up, and may no longer be meant; send it again").Response())
 				return
 			}
-			if standing := l.lease.Standing(); l.gaveTenantsBack(standing, shards) || word != lease.NoWord && l.mayHaveForgottenItsWrites(standing, shards) {
+			standing := l.lease.Standing()
+			if l.gaveTenantsBack(standing, shards) || word != lease.NoWord && l.mayHaveForgottenItsWrites(standing, shards) || l.vouchIsSpent(standing, word, shards) {
 				l.lease.Miscounted(standing.Term)
 			}
 			l.lease.TakeOver(reason, word, time.UnixMilli(r.GetUnixMs()), func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
@@ -90,6 +91,15 @@ func (l *leadership) mayHaveForgottenItsWrites(standing lease.Standing, shards [
 	allTookOver := l.takeover != nil && l.takeover.record.GetTerm() == standing.Term && !l.takeover.running()
 	return standing.Deposed == l.region.Other() && !standing.RemoteDirectoryUp && slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
 		return (allTookOver || s.GetTerm() >= standing.Term) && s.GetState() == "waiting"
+	})
+}
+
+// vouchIsSpent reports whether some shard lacks a takeover that shards have been vouched for in, and so may need a new term: see Facts.NeedsNewTerm.
+// No rival can be outranked by that if the other region is down, or its directory answers.
+func (l *leadership) vouchIsSpent(standing lease.Standing, word lease.Word, shards []*pb.ShardStatus) bool {
+	noRival := word != lease.NoWord || standing.RemoteDirectoryUp
+	return standing.Deposed == l.region.Other() && standing.DisksVouched && noRival && slices.ContainsFunc(shards, func(s *pb.ShardStatus) bool {
+		return s != nil && ownership.TermOf(s.GetTerm(), s.GetRuler()) < ownership.TermOf(standing.Term, l.region)
 	})
 }
 

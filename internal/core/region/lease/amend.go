@@ -14,6 +14,8 @@ type wishes struct {
 	vouch bool
 	// disksVouched says that an operator has spoken for the region's disks. See unconfirmed.go.
 	disksVouched bool
+	// disksVouchedIn is the term in which that word last came to a survivor. See vouched_disks.go.
+	disksVouchedIn uint64
 	// settled is a term under which every shard has settled, except those that had no leader, if leaderless is set.
 	settled    uint64
 	leaderless bool
@@ -44,6 +46,8 @@ type amendment struct {
 	what string
 	// vouch says that it carries out a vouch.
 	vouch bool
+	// notesDisksVouch says that it records the first word of its term for the disks.
+	notesDisksVouch bool
 	// word says that it rests on an operator's word, which makes the region present.
 	word bool
 	// proposes says that it proposes an epoch bump for this region's restart.
@@ -118,6 +122,9 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		k.supposeDeposed(now, c)
 		c.Voted, c.Alone = false, true
 		return &amendment{leaseRecord: c, what: "took over, on an operator's word", word: true, decides: k.order}
+	case k.mustNoteDisksVouch(c):
+		c.DisksVouchedIn = k.disksVouchedIn
+		return &amendment{leaseRecord: c, what: "an operator vouched for the survivor's disks", notesDisksVouch: true}
 	default:
 		return k.tidy(now, c)
 	}
@@ -218,6 +225,9 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 	if a.vouch {
 		k.vouch, k.vouched, k.share.vouchedAt = false, now, proposed
+	}
+	if a.notesDisksVouch {
+		k.share.learnDisksVouch(disksVouch{a.leaseRecord.GetDisksVouchedIn(), proposed})
 	}
 	if a.rehearses != nil {
 		a.rehearses.rehearsed = true

@@ -88,6 +88,15 @@ func (s *Service) EpochBumpSince(at machine.Instant) (count uint64, proposed boo
 	return count, proposed
 }
 
+// ShardRaisedFor reports the count of epoch bumps that a shard allows for. Both directories may have forgotten it, and a bump that they counted
+// again would raise nothing. The count was agreed once, so the node passes it on as it does any failover term. Call it on the loop.
+func (s *Service) ShardRaisedFor(epochBumps uint64) {
+	if share := &s.view.share; share.failoverTerm != nil && epochBumps > share.failoverTerm.GetEpochBumps() {
+		share.learn(share.failoverTerm.WithEpochBumps(epochBumps))
+		s.publish()
+	}
+}
+
 // epochBumpAgreed reports whether the other region has been heard, and has agreed an epoch bump if one is needed.
 func (k *keeper) epochBumpAgreed() bool {
 	return k.remoteHeard != 0 && !k.mustPropose() && k.remoteReservation.GetAgreed() >= k.proposedEpochBumps

@@ -263,6 +263,7 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		Absent:          !k.share.present(now),
 		LinkCut:         k.linkCut(now),
 		EpochBumpOwed:   k.leaseRecord.GetEpochBumpOwed(),
+		DisksVouchedIn:  k.leaseRecord.GetDisksVouchedIn(),
 		Settings:        k.leaseRecord.GetSettings(),
 		Overlapped:      now < k.share.overlapUntil,
 		WordHeldUp:      k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,

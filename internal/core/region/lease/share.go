@@ -27,6 +27,8 @@ type share struct {
 	continuousUptime machine.Instant
 	// vouchedAt is no later than the last vouch for the region, or zero if none is known.
 	vouchedAt machine.Instant
+	// disksVouch is the latest that is known.
+	disksVouch disksVouch
 	// wantedEpochBumps is the highest count that any shard is known to have asked for. See EpochBumpSince.
 	wantedEpochBumps uint64
 	// proposal is the last that the region is known to have made.
@@ -84,6 +86,9 @@ func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share
 	if s.proposal.count != 0 {
 		offer.ProposedEpochBumps, offer.ProposalAge = s.proposal.count, int64(now.Sub(s.proposal.at))
 	}
+	if s.disksVouch.term != 0 {
+		offer.DisksVouchedIn, offer.DisksVouchAge = s.disksVouch.term, int64(now.Sub(s.disksVouch.at))
+	}
 	if s.vouchedAt != 0 {
 		offer.VouchAge = new(int64(now.Sub(s.vouchedAt)))
 	}
@@ -103,6 +108,7 @@ func (s *share) accept(offer *leasepb.Share) {
 	if left := time.Duration(offer.GetOverlapShownFor()); left > 0 {
 		s.overlapUntil = max(s.overlapUntil, asked.Add(discount(min(left, overlapShown))))
 	}
+	s.learnDisksVouch(disksVouch{offer.GetDisksVouchedIn(), asked.Add(-stretch(max(time.Duration(offer.GetDisksVouchAge()), 0)))})
 	if offer.VouchAge != nil {
 		s.vouchedAt = max(s.vouchedAt, asked.Add(-stretch(max(time.Duration(offer.GetVouchAge()), 0))))
 	}

@@ -37,6 +37,10 @@ type Standing struct {
 	Vouched bool
 	// VouchedAt is no later than the operator last did so, or zero. The word covers only the replicas that were open by then.
 	VouchedAt machine.Instant
+	// DisksVouched says that shards may have taken over in this term on an operator's word for their disks.
+	DisksVouched bool
+	// DisksVouchedAt is before any did, or zero. Only a replica that was open by then may do so. See vouched_disks.go.
+	DisksVouchedAt machine.Instant
 	// Absent says that the region was down for some seconds, and has not since learned whether it was taken over meanwhile.
 	Absent bool
 	// LinkUp says that the other region answered a probe that this node sent in the last 1.6 seconds.

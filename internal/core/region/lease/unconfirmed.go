@@ -15,14 +15,6 @@ import (
 // from the wait straight to a takeover, on two words that can be true: that its disks are current or are all that is left, and
 // that West is down. The witness believes nothing that a waiting directory says, so it cannot record the order, and must be stopped.
 
-// VouchDisks is an operator's word that this region's disks are current, or all that is left. It does nothing except at the
-// directory's leader, and ends with that leadership, as any restart of the directory ends that.
-func (s *Service) VouchDisks() {
-	if l := s.leadership(); l != nil {
-		l.keeper.disksVouched = true
-	}
-}
-
 // refusesUnconfirmed returns why a directory that waits cannot take over on that word, or nil. If the other region has been founded
 // again on empty disks, the word lets that confirm this directory (see confirmedDown), so nobody need vouch for the disks.
 func (k *keeper) refusesUnconfirmed(now machine.Instant, word Word) *pb.Error {

@@ -154,6 +154,7 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	s.postMove()
 	s.feed()
 	s.mirror.lease.ShardAt(ownership.Term(s.shard.ShardState().Term).Number())
+	s.mirror.lease.ShardRaisedFor(s.shard.ShardState().Outbox.EpochBumps)
 	s.tend(standing)
 	s.reseed()
 	s.restoreStandIns()

@@ -276,6 +276,8 @@ type LeaseRecord struct {
 	AfterBlackout bool `protobuf:"varint,72,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
 	// A directory of either region was replaced on machines that nobody has seen stop. See credentials.go.
 	NamesakeMayRun bool `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
+	// The last term in which this region, as the survivor, was given an operator's word for its disks. See vouched_disks.go.
+	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -476,6 +478,13 @@ func (x *LeaseRecord) GetNamesakeMayRun() bool {
 		return x.NamesakeMayRun
 	}
 	return false
+}
+
+func (x *LeaseRecord) GetDisksVouchedIn() uint64 {
+	if x != nil {
+		return x.DisksVouchedIn
+	}
+	return 0
 }
 
 // Founding tells one directory of a region from any other that has the region's name.
@@ -1533,8 +1542,11 @@ type Share struct {
 	ProposalAge        int64  `protobuf:"varint,141,opt,name=proposal_age,json=proposalAge,proto3" json:"proposal_age,omitempty"`
 	// Nanoseconds for which the status is still to tell that the region held a lease too late.
 	OverlapShownFor int64 `protobuf:"varint,280,opt,name=overlap_shown_for,json=overlapShownFor,proto3" json:"overlap_shown_for,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last term in which the sender knows when the region's disks were first vouched for, or zero, and the nanoseconds since then, or more.
+	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
+	DisksVouchAge  int64  `protobuf:"varint,211,opt,name=disks_vouch_age,json=disksVouchAge,proto3" json:"disks_vouch_age,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
@@ -1630,6 +1642,20 @@ func (x *Share) GetOverlapShownFor() int64 {
 	return 0
 }
 
+func (x *Share) GetDisksVouchedIn() uint64 {
+	if x != nil {
+		return x.DisksVouchedIn
+	}
+	return 0
+}
+
+func (x *Share) GetDisksVouchAge() int64 {
+	if x != nil {
+		return x.DisksVouchAge
+	}
+	return 0
+}
+
 // Bulletin is the part of a standing that only the directory's leader knows.
 type Bulletin struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1662,8 +1688,10 @@ type Bulletin struct {
 	AwaitsWitness bool `protobuf:"varint,70,opt,name=awaits_witness,json=awaitsWitness,proto3" json:"awaits_witness,omitempty"`
 	AfterBlackout bool `protobuf:"varint,71,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
 	HasMoved      bool `protobuf:"varint,72,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From the lease record.
+	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
@@ -1843,6 +1871,13 @@ func (x *Bulletin) GetHasMoved() bool {
 	return false
 }
 
+func (x *Bulletin) GetDisksVouchedIn() uint64 {
+	if x != nil {
+		return x.DisksVouchedIn
+	}
+	return 0
+}
+
 // Parcel goes from a node to one of the other region, by way of the witness. See mirror/parcel.go.
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1920,7 +1955,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xb6\a\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xe1\a\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1952,7 +1987,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
 	"seats_left\x18G \x01(\x04R\tseatsLeft\x12%\n" +
 	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\x12(\n" +
-	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\"\x8b\x01\n" +
+	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12)\n" +
+	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\"\x8b\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
@@ -2047,7 +2083,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"shardsTerm\x12-\n" +
 	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xac\x03\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\x80\x04\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
@@ -2057,9 +2093,11 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01\x121\n" +
 	"\x14proposed_epoch_bumps\x18\x8c\x01 \x01(\x04R\x12proposedEpochBumps\x12\"\n" +
 	"\fproposal_age\x18\x8d\x01 \x01(\x03R\vproposalAge\x12+\n" +
-	"\x11overlap_shown_for\x18\x98\x02 \x01(\x03R\x0foverlapShownForB\f\n" +
+	"\x11overlap_shown_for\x18\x98\x02 \x01(\x03R\x0foverlapShownFor\x12)\n" +
+	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12'\n" +
+	"\x0fdisks_vouch_age\x18\xd3\x01 \x01(\x03R\rdisksVouchAgeB\f\n" +
 	"\n" +
-	"_vouch_age\"\x8a\x06\n" +
+	"_vouch_age\"\xb5\x06\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -2086,7 +2124,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"overlapped\x12%\n" +
 	"\x0eawaits_witness\x18F \x01(\bR\rawaitsWitness\x12%\n" +
 	"\x0eafter_blackout\x18G \x01(\bR\rafterBlackout\x12\x1b\n" +
-	"\thas_moved\x18H \x01(\bR\bhasMoved\":\n" +
+	"\thas_moved\x18H \x01(\bR\bhasMoved\x12)\n" +
+	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +

@@ -75,6 +75,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.SeatsLeft = m.SeatsLeft
 	r.AfterBlackout = m.AfterBlackout
 	r.NamesakeMayRun = m.NamesakeMayRun
+	r.DisksVouchedIn = m.DisksVouchedIn
 	if rhs := m.ReplacedFoundings; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -444,6 +445,8 @@ func (m *Share) CloneVT() *Share {
 	r.ProposedEpochBumps = m.ProposedEpochBumps
 	r.ProposalAge = m.ProposalAge
 	r.OverlapShownFor = m.OverlapShownFor
+	r.DisksVouchedIn = m.DisksVouchedIn
+	r.DisksVouchAge = m.DisksVouchAge
 	if rhs := m.VouchAge; rhs != nil {
 		tmpVal := *rhs
 		r.VouchAge = &tmpVal
@@ -484,6 +487,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.AwaitsWitness = m.AwaitsWitness
 	r.AfterBlackout = m.AfterBlackout
 	r.HasMoved = m.HasMoved
+	r.DisksVouchedIn = m.DisksVouchedIn
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -680,6 +684,13 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DisksVouchedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchedIn))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.NamesakeMayRun {
 		i--
@@ -2026,6 +2037,20 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.DisksVouchAge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchAge))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.DisksVouchedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchedIn))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.ProposalAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProposalAge))
 		i--
@@ -2117,6 +2142,13 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DisksVouchedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchedIn))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.EpochBumpOwed {
 		i--
@@ -2546,6 +2578,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	}
 	if m.NamesakeMayRun {
 		n += 3
+	}
+	if m.DisksVouchedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3026,6 +3061,12 @@ func (m *Share) SizeVT() (n int) {
 	if m.ProposalAge != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProposalAge))
 	}
+	if m.DisksVouchedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
+	}
+	if m.DisksVouchAge != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchAge))
+	}
 	if m.OverlapShownFor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverlapShownFor))
 	}
@@ -3104,6 +3145,9 @@ func (m *Bulletin) SizeVT() (n int) {
 	}
 	if m.EpochBumpOwed {
 		n += 3
+	}
+	if m.DisksVouchedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4084,6 +4128,25 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NamesakeMayRun = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
+			}
+			m.DisksVouchedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisksVouchedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6779,6 +6842,44 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
+			}
+			m.DisksVouchedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisksVouchedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchAge", wireType)
+			}
+			m.DisksVouchAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisksVouchAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 280:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OverlapShownFor", wireType)
@@ -7349,6 +7450,25 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EpochBumpOwed = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
+			}
+			m.DisksVouchedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisksVouchedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
