@@ -535,7 +535,7 @@ var mutants = []mutant{
 	},
 	{
 		"count epochs from old records",
-		[]edit{{"shard/takeover.go", "forgotten = epochsOfOldRecords", "forgotten = 0"}},
+		[]edit{{"shard/takeover.go", "forgotten += epochsOfOldRecords", "forgotten += 0"}},
 		catcher{"internal/core", "TestNoEpochFallsWhenAReseedOfOldDisksIsGivenUp"},
 	},
 	{
@@ -570,13 +570,38 @@ var mutants = []mutant{
 	},
 	{
 		"rule a loss out by the watermark of a machine that the node may have left",
-		[]edit{{"raft/replica/compare.go", " || !vf.compared && len(vf.unheard) > 0 && !vf.noSuccessor", ""}},
+		[]edit{{"raft/replica/compare.go", " || vf.mayHaveHadSuccessor(p.voters)", ""}},
 		catcher{"internal/core", "TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor"},
 	},
 	{
-		"let a new disk do without a voter that still counts itself in touch",
-		[]edit{{"raft/replica/namesake.go", "h.m.Now().Add(successorWait)", "h.m.Now()"}},
-		catcher{"internal/core", "TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor"},
+		"let a voter on an empty disk speak for a former machine",
+		[]edit{{"raft/replica/absent.go", "len(vf.lacking(proved, without(voters, vf.host.name))) > 0", "len(vf.unheard) > 0"}},
+		catcher{"internal/core", "TestAnEmptyDiskDoesNotSpeakForAFormerMachine"},
+	},
+	{
+		"take over twice in one term on vouched disks",
+		[]edit{{"region/failover/decide.go", " && f.Standing.DisksVouchedAt > f.Opened", ""}},
+		catcher{"internal/core", "TestNoEpochIsUsedAgainThoughAShardForgetsATakeoverTwice"},
+	},
+	{
+		"count only the terms that the records lack",
+		[]edit{{"shard/takeover.go", "max(forgotten, c.marginToLevel(term))", "max(forgotten, 0)"}},
+		catcher{"internal/core", "TestALaterRivalPassesATakeoverFromRecordsThatLackEarlierTakeovers"},
+	},
+	{
+		"let an import swallow an epoch bump",
+		[]edit{{"shard/ledger.go", "max(rival.Epoch, t.epoch+imported-1)", "max(rival.Epoch, t.epoch)"}},
+		catcher{"internal/core/shard", "TestAnEpochBumpCountsThoughAnImportIsPassedAfterIt"},
+	},
+	{
+		"let a takeover's pass of an import swallow an epoch bump",
+		[]edit{{"shard/takeover.go", "used+t.shortOf(base)", "used"}},
+		catcher{"internal/core/shard", "TestATakeoverPassesAnImportAndAnEpochBumpTogether"},
+	},
+	{
+		"count an epoch bump again that only the shards remember",
+		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}},
+		catcher{"internal/core", "TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain"},
 	},
 	{
 		"take over unconfirmed with no word for the disks",

@@ -40,7 +40,11 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 		used := r.AfterEpoch + c.epochsOfTakeovers()
 		if r.AboveStranded { // An import may have begun that tenant at any epoch.
 			undone, _ := c.undone(r.Tenant)
-			used = max(used, c.strandedEpoch(r.Tenant), undone)
+			stranded := max(c.strandedEpoch(r.Tenant), undone)
+			if r.OnOneScale {
+				stranded += c.epochsOfTakeovers() // or a creation that was forgotten would be made again under the same epoch
+			}
+			used = max(used, stranded)
 		}
 		epoch := ownership.NextEpoch(used, owner)
 		w.appendCreation(c, &shardpb.Handover{Tenant: r.Tenant, Home: r.Home, Owner: owner, Epoch: epoch, Creation: r.Creation})

@@ -287,9 +287,13 @@ func (rs *resolver) actOn(c *change, f *filing) {
 	var raises []*shardpb.Handover
 	raised := map[string]bool{}
 	for _, rival := range slices.Backward(f.rivals) { // the highest epoch first
-		if t := c.current(rival.Tenant); t.owner == c.here && t.exists() && t.epoch < rival.Epoch && !raised[rival.Tenant] {
-			h := t.handOver(rival.Tenant, t.home, c.here, ownership.NextEpoch(rival.Epoch, c.here))
-			raises = append(raises, t.passBase(h, f.bases[rival.Tenant], t.epoch))
+		t := c.current(rival.Tenant)
+		imported := t.shortOf(f.bases[rival.Tenant])
+		if t.owner == c.here && t.exists() && (t.epoch < rival.Epoch || imported > 0) && !raised[rival.Tenant] {
+			// It goes no higher than it must, since the other region's takeover may have to pass it unseen.
+			h := t.handOver(rival.Tenant, t.home, c.here, ownership.NextEpoch(max(rival.Epoch, t.epoch+imported-1), c.here))
+			h.ImportedEpochs = imported
+			raises = append(raises, h)
 			raised[rival.Tenant] = true
 		}
 	}

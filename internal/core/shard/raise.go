@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
@@ -12,7 +13,7 @@ import (
 //
 //	a move, or a takeover that has missed nothing    1 or 2
 //	a takeover from records that may be old          epochsOfOldRecords
-//	each term whose takeover the records lack        epochsPerTerm
+//	each earlier term, if the records may lack any   epochsPerTerm
 //	an epoch bump                                    epochsPerBump
 const (
 	// epochsOfOldRecords is for the moves that a shard's records may have forgotten, when neither the peer shard nor an operator
@@ -38,12 +39,26 @@ func (r *row) raisedEpoch(epochBumps uint64) uint64 {
 // baseEpoch is where a creation began, less the epoch bumps that its creator had counted. An import may begin anywhere.
 func baseEpoch(first, epochBumps uint64) uint64 { return first - min(first, epochBumps*epochsPerBump) }
 
-// passBase marks the part of a handover's rise that only passes a stranded creation with that base. Say a tenant was imported from
-// a cluster with five epoch bumps. Its namesake, once raised past it, would seem to allow for five, and the next five would leave it as it is.
-func (r *row) passBase(h *shardpb.Handover, base, from uint64) *shardpb.Handover {
-	own := baseEpoch(r.firstEpoch, r.firstEpochBumps) + r.importedEpochs
-	h.ImportedEpochs = min(base-min(base, own), h.Epoch-from)
-	return h
+// shortOf returns what the tenant must gain to pass a stranded creation with that base. It is added to the epoch whenever that creation is met, so
+// that it swallows no epoch bump and no takeover's margin. The handover marks it as imported: say the creation came from a cluster with five
+// epoch bumps. Its namesake would then seem to allow for five, and the next five would leave it as it is.
+func (r *row) shortOf(base uint64) uint64 {
+	return base - min(base, baseEpoch(r.firstEpoch, r.firstEpochBumps)+r.importedEpochs)
+}
+
+// marginToLevel returns what a takeover in that term must add for the terms before it, if it adds anything. It is not enough to count those that the records lack:
+//
+//  1. The takeovers of terms 2 and 3 miss nothing, and add 1 each.
+//  2. West takes over in term 4 from records of term 1. It cannot know that, and adds epochsPerTerm for each.
+//  3. East was only cut off, and takes over in term 5. Its records lack one term, and West added more than that is worth.
+//
+// So it makes up what the earlier takeovers did not add. All margins together then depend on the term alone.
+func (c *change) marginToLevel(term ownership.Term) uint64 {
+	level := termsBetween(ownership.FirstTerm, term) * epochsPerTerm
+	for _, t := range c.state.Takeovers {
+		level -= min(level, t.ForgottenEpochs)
+	}
+	return level
 }
 
 // raiseForEpochBumps raises every tenant that this region owns.

@@ -127,7 +127,8 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
-		rc.takeOver(c, ownership.Term(max(a.Term, peerShard.Term)).NextRound(c.here), reasonReseed, nil, 0)
+		term := ownership.Term(max(a.Term, peerShard.Term)).NextRound(c.here)
+		rc.takeOver(c, term, reasonReseed, nil, rc.missedTerms(c, term)*epochsPerTerm)
 	}
 	c.restated = true
 }
@@ -152,9 +153,12 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 		// tokens of that time are known for lost only under a later one.
 		term = term.NextRound(c.here)
 	}
-	var forgotten uint64
+	forgotten := rc.missedTerms(c, term) * epochsPerTerm
+	if t.OnOneScale && (forgotten > 0 || t.OldRecords) {
+		forgotten = max(forgotten, c.marginToLevel(term))
+	}
 	if t.OldRecords {
-		forgotten = epochsOfOldRecords
+		forgotten += epochsOfOldRecords
 		a.PresumedCurrent = false // the operator has given up whatever only the peer shard has
 	}
 	rc.takeOver(c, term, t.Reason, loss, forgotten)
@@ -167,7 +171,6 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	// A shard that was itself deposed cannot know what the other region did with its tenants
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
 	// It goes past all that the takeovers which its records lack may have used, and past as many moves as they may have forgotten.
-	forgotten += rc.missedTerms(c, term) * epochsPerTerm
 	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || forgotten > 0 || a.NeedsEpochBump
 	unguarded := c.doubtKeys(wasDeposed || a.MayBeOld() || a.PresumedCurrent)
 	if !a.ForkOpen() {
@@ -183,8 +186,9 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 		if name := t.name; t.owner != c.here || wasDeposed {
 			used := t.raisedEpoch(a.Outbox.EpochBumps) + forgotten
 			undone, base := c.undone(name)
-			h := t.handOver(name, t.home, c.here, ownership.NextEpoch(max(used, undone), c.here))
-			e.Handovers = append(e.Handovers, t.passBase(h, base, used))
+			h := t.handOver(name, t.home, c.here, ownership.NextEpoch(max(used+t.shortOf(base), undone), c.here))
+			h.ImportedEpochs = t.shortOf(base)
+			e.Handovers = append(e.Handovers, h)
 		}
 	}
 	rc.outbox.append(c, e)

@@ -222,7 +222,7 @@ func (w *writer) command(j *job) *shardpb.Command {
 	otherDeposed := w.lease.Standing().Deposed == w.region.Other()
 	switch body := j.GetRequest().GetBody().(type) {
 	case *pb.Request_CreateTenant:
-		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed, AboveStranded: true}
+		create := &shardpb.Create{Tenant: body.CreateTenant.Tenant, Home: body.CreateTenant.Home, AfterEpoch: body.CreateTenant.AfterEpoch, OtherDeposed: otherDeposed, AboveStranded: true, OnOneScale: true}
 		create.Actor, create.RoomBytes, create.Creation = j.Actor, uint64(w.handoverBytes), shard.CreationOf(body.CreateTenant)
 		return &shardpb.Command{Body: &shardpb.Command_Create{Create: create}}
 	case *pb.Request_SetQuota:

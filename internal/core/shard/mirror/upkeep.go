@@ -123,6 +123,10 @@ func (s *stream) takeoverAlarms() []string {
 		return []string{fmt.Sprintf("a directory restarted, and some shards that were once re-seeded take no writes until they have met their peer shards in %s; "+
 			"start those or mend the link, or see `homeport vouch region` or `homeport failover`", other)}
 	}
+	if s.facts(standing).NeedsNewTerm() {
+		return []string{fmt.Sprintf("some shards do not take over, since they may have done so in this term already, and forgotten it. Start %[1]s again; "+
+			"or repeat `homeport failover`, with `--confirm-down` if %[1]s is down, and then see `homeport vouch disks --region %[2]s`", other, here)}
+	}
 	if !s.facts(standing).HeldBack() {
 		return nil
 	}
@@ -198,7 +202,7 @@ func (s *stream) leftOut() bool {
 
 func (s *stream) takeOver(standing lease.Standing, takeover *shardpb.Takeover) {
 	takeover.Term, takeover.Reason = uint64(ownership.TermOf(standing.Term, standing.Survivor)), standing.Reason
-	takeover.Id, takeover.CountedFrom = standing.Skip.ID, standing.Skip.From
+	takeover.Id, takeover.CountedFrom, takeover.OnOneScale = standing.Skip.ID, standing.Skip.From, true
 	s.takingOver = true
 	s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 }

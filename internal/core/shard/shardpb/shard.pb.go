@@ -923,6 +923,8 @@ type Create struct {
 	RoomBytes uint64 `protobuf:"varint,6,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`
 	// It begins above the epochs of the name's stranded writes. Only commands of earlier releases lack this.
 	AboveStranded bool `protobuf:"varint,120,opt,name=above_stranded,json=aboveStranded,proto3" json:"above_stranded,omitempty"`
+	// Takeovers and epoch bumps count on top of those epochs. Likewise.
+	OnOneScale bool `protobuf:"varint,210,opt,name=on_one_scale,json=onOneScale,proto3" json:"on_one_scale,omitempty"`
 	// As in the Handover.
 	Creation      uint64 `protobuf:"fixed64,180,opt,name=creation,proto3" json:"creation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1004,6 +1006,13 @@ func (x *Create) GetRoomBytes() uint64 {
 func (x *Create) GetAboveStranded() bool {
 	if x != nil {
 		return x.AboveStranded
+	}
+	return false
+}
+
+func (x *Create) GetOnOneScale() bool {
+	if x != nil {
+		return x.OnOneScale
 	}
 	return false
 }
@@ -1666,7 +1675,9 @@ type Takeover struct {
 	Id          uint64 `protobuf:"fixed64,4,opt,name=id,proto3" json:"id,omitempty"`
 	CountedFrom uint64 `protobuf:"varint,5,opt,name=counted_from,json=countedFrom,proto3" json:"counted_from,omitempty"`
 	// Set on an operator's word that these disks are all that is left. They may be older than epochs that were used.
-	OldRecords    bool `protobuf:"varint,120,opt,name=old_records,json=oldRecords,proto3" json:"old_records,omitempty"`
+	OldRecords bool `protobuf:"varint,120,opt,name=old_records,json=oldRecords,proto3" json:"old_records,omitempty"`
+	// Its margins are counted as raise.go says. Only commands of earlier releases lack this.
+	OnOneScale    bool `protobuf:"varint,210,opt,name=on_one_scale,json=onOneScale,proto3" json:"on_one_scale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1739,6 +1750,13 @@ func (x *Takeover) GetCountedFrom() uint64 {
 func (x *Takeover) GetOldRecords() bool {
 	if x != nil {
 		return x.OldRecords
+	}
+	return false
+}
+
+func (x *Takeover) GetOnOneScale() bool {
+	if x != nil {
+		return x.OnOneScale
 	}
 	return false
 }
@@ -5378,7 +5396,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0edocument_bytes\x18\x04 \x01(\rR\rdocumentBytes\"6\n" +
 	"\bDelivery\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\x88\x02\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"\xab\x02\n" +
 	"\x06Create\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12'\n" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12#\n" +
@@ -5388,7 +5406,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05actor\x18\x05 \x01(\tR\x05actor\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\x06 \x01(\x04R\troomBytes\x12%\n" +
-	"\x0eabove_stranded\x18x \x01(\bR\raboveStranded\x12\x1b\n" +
+	"\x0eabove_stranded\x18x \x01(\bR\raboveStranded\x12!\n" +
+	"\fon_one_scale\x18\xd2\x01 \x01(\bR\n" +
+	"onOneScale\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreation\"i\n" +
 	"\bSetQuota\x126\n" +
 	"\arequest\x18\x01 \x01(\v2\x1c.homeport.v1.SetQuotaRequestR\arequest\x12%\n" +
@@ -5447,7 +5467,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\x12)\n" +
 	"\x11old_lease_may_run\x18F \x01(\bR\x0eoldLeaseMayRun\")\n" +
 	"\x05Vouch\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xbb\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xde\x01\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
@@ -5455,7 +5475,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\x06R\x02id\x12!\n" +
 	"\fcounted_from\x18\x05 \x01(\x04R\vcountedFrom\x12\x1f\n" +
 	"\vold_records\x18x \x01(\bR\n" +
-	"oldRecords\":\n" +
+	"oldRecords\x12!\n" +
+	"\fon_one_scale\x18\xd2\x01 \x01(\bR\n" +
+	"onOneScale\":\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\"\x96\x02\n" +

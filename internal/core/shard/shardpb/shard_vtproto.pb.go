@@ -421,6 +421,7 @@ func (m *Create) CloneVT() *Create {
 	r.Actor = m.Actor
 	r.RoomBytes = m.RoomBytes
 	r.AboveStranded = m.AboveStranded
+	r.OnOneScale = m.OnOneScale
 	r.Creation = m.Creation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -647,6 +648,7 @@ func (m *Takeover) CloneVT() *Takeover {
 	r.Id = m.Id
 	r.CountedFrom = m.CountedFrom
 	r.OldRecords = m.OldRecords
+	r.OnOneScale = m.OnOneScale
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2926,6 +2928,18 @@ func (m *Create) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OnOneScale {
+		i--
+		if m.OnOneScale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Creation != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Creation))
@@ -3621,6 +3635,18 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OnOneScale {
+		i--
+		if m.OnOneScale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.OldRecords {
 		i--
@@ -7546,6 +7572,9 @@ func (m *Create) SizeVT() (n int) {
 	if m.Creation != 0 {
 		n += 10
 	}
+	if m.OnOneScale {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7804,6 +7833,9 @@ func (m *Takeover) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedFrom))
 	}
 	if m.OldRecords {
+		n += 3
+	}
+	if m.OnOneScale {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -11130,6 +11162,26 @@ func (m *Create) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnOneScale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnOneScale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12530,6 +12582,26 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OldRecords = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnOneScale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnOneScale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22833,6 +22905,26 @@ func (m *Create) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Creation = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnOneScale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnOneScale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24244,6 +24336,26 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OldRecords = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OnOneScale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OnOneScale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
