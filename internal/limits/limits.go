@@ -16,7 +16,7 @@ const (
 	OverwrittenBytes    = 24 << 20 // of the records that one commit replaces, which its undo must hold
 	NamedTenants        = 20       // of those in transit, in a status
 	MoveTenants         = 100_000
-	AfterEpoch          = 1 << 63 // that a new tenant is to begin above; the other half of the range is left for its raises
+	AfterEpoch          = 1 << 62 // that a new tenant is to begin above; HTTP has 63 bits for an epoch, and half are left for its raises
 	OpaqueBytes         = 1024    // of a token, an ETag, a cursor or an id
 )
 

@@ -11,8 +11,14 @@ The second bump costs a client that names an epoch one more `stale_epoch`, and g
 ## What happens near the highest epoch?
 
 An import could begin a tenant above no more than 2³² − 1. So after 4,295 bumps a backup could not have been restored into a new cluster, and since [a bump grew](../bugs/32-a-reseed-was-given-up-under-old-epochs.md) one would be enough.
-`after_epoch` now has 64 bits, and is refused above 2⁶³. That leaves any tenant room for 900,000 bumps, each of which takes a power loss of two machines: one an hour for a century.
+`after_epoch` now has 64 bits, and is refused [above 2⁶²](../bugs/112-an-imported-epoch-did-not-fit-its-header.md). That leaves any tenant room for 460,000 bumps below 2⁶³, each of which takes a fault of two machines: one an hour for fifty years.
 `TestATenantThatBeginsAtTheHighestEpochHasRoomToRise` begins one there. Terms have 40 bits, and an order's date can take one to 2³⁰ at most.
+
+## Are epochs above 2⁵³ rounded?
+
+Not by Homeport. After 900 bumps, or an import that high, an epoch no longer fits a double. JSON and the headers give every digit, and a write's epoch is compared as an integer (`TestAnyEpochThatATenantCanHaveCrossesHTTPExactly`).
+The console did round what it showed, and now keeps the digits in a browser that offers them. A client that parses JSON numbers as doubles must not name such an epoch: it may be refused for ever, or name the next one. [The API](../../docs/api.md#words) says so.
+Quoting large numbers would break the clients that read them rightly, and a smaller bump would not pass a dated takeover.
 
 ## Can the checker call a rightly filed record a survivor's?
 

@@ -38,7 +38,7 @@ func Request(request *pb.Request) *pb.Error {
 	case *pb.Request_CreateTenant:
 		return cmp.Or(validName("tenant", body.CreateTenant.Tenant), Region("home", body.CreateTenant.Home),
 			validText("the idempotency key", body.CreateTenant.IdempotencyKey, limits.IdempotencyKeyBytes),
-			That(body.CreateTenant.AfterEpoch <= limits.AfterEpoch, "after_epoch must be at most 2^63, so that the epoch has room to rise"))
+			That(body.CreateTenant.AfterEpoch <= limits.AfterEpoch, "after_epoch must be at most 2^62, so that the epoch has room to rise"))
 	case *pb.Request_GetTenant:
 		r := body.GetTenant
 		return cmp.Or(validName("tenant", r.Tenant), validWait(r.After, &r.WaitMs))

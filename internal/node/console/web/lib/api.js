@@ -1,5 +1,6 @@
 // Requests to the node that served the page.
 
+import { parseAnswer } from './documents.js';
 import { redraw } from './dom.js';
 import { session, signOut } from './session.js';
 
@@ -14,7 +15,7 @@ class Problem extends Error {
   }
 }
 
-async function request(kind, path, body, parse = JSON.parse) {
+async function request(kind, path, body, parse = parseAnswer) {
   const [method, outcome] = kind === 'order' ? ['POST', 'unknown'] : ['GET'];
   const { token } = session;
   let response, text;

@@ -5,6 +5,10 @@ const tokensOf = text => text.matchAll(/"[^"\\]*(?:\\.[^"\\]*)*"|[{}[\]:,]|[^\s"
 const nesting = { '{': 1, '[': 1, '}': -1, ']': -1 };
 const documentNames = new Set(['"before"', '"value"', '"current"']);
 
+/** Parses an answer. An epoch that a double would round becomes a BigInt, if the browser shows its digits. */
+export const parseAnswer = text => JSON.parse(text, (name, value, context) =>
+  name === 'epoch' && value > Number.MAX_SAFE_INTEGER && context?.source ? BigInt(context.source) : value);
+
 /** Parses an answer of the ledger, leaving each document a string, or null if it is absent. */
 export function parseLedger(text) {
   const tokens = tokensOf(text);
@@ -20,7 +24,7 @@ export function parseLedger(text) {
       previous = token;
     }
   }
-  const answer = JSON.parse(quoted + text.slice(copied));
+  const answer = parseAnswer(quoted + text.slice(copied));
   for (const op of (answer.items ?? [answer]).flatMap(item => item.ops ?? [])) {
     for (const name of op.null_documents ?? []) op[name] = 'null';
   }
