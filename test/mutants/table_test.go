@@ -867,7 +867,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a tenant over under the epoch that it has",
-		[]edit{{"shard/takeover.go", "ownership.NextEpoch(max(used, undone), c.here)", "min(max(used, undone), t.epoch)"}},
+		[]edit{{"shard/takeover.go", "ownership.NextEpoch(max(used+t.shortOf(base), undone), c.here)", "min(max(used+t.shortOf(base), undone), t.epoch)"}},
 		catcher{"internal/core/shard", "TestATakeoverClosesTheInboxToWhatWasOnItsWay"},
 	},
 	{
