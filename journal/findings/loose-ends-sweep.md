@@ -59,3 +59,12 @@ It is now matched with its whole write. It may lack only deletes and puts that w
 
 The audit knew nothing of items with `outcome_unknown`, and took them for stranded writes with a `seq` of 0. So it failed now and then, when the machine that `vouch disks` had gone on without came back with an unanswered write in its log.
 It now demands that such an item is a write as it was sent, that not every attempt at it was refused, and that a listed loss names its tenant. Its load leaves those items open, so their replays are judged only by the other checker.
+
+## The bystanders who were given a process of their own
+
+`test/hostile` once failed on a busy machine, and [both the node and the test were changed](../decisions/strangers-and-the-nodes-own-time.md). To see whether the test's change had hidden anything, the bystanders were put back among the attackers,
+under the race detector on four cores. With `calls that are reset at once`, 2 of 9 runs failed. So did one more with a single thread, in which one bystander timed its connections. Nine of those were closed, and each had taken
+from 11 to 22 s between its dial and its request. Those that took up to 8.7 s were served. That is the limit of 10 s for a connection's silence, which a node must have: it cannot tell such a caller from one that never speaks.
+
+So the old test's verdict depended on how starved its own process was. But it was also the only one with a slow caller. Every attack now has a bystander that waits a second before it sends, and is late to read.
+Reading the lobby with that caller in mind found [bug 109](../bugs/109-a-slow-start-was-held-against-a-new-connection.md).

@@ -165,3 +165,23 @@ than their reason called for, and were narrowed. The kept seeds and 250 others p
   a write lost with old disks may.
 - The simulator vouched for a region's disks whenever a machine had been destroyed, which would have hidden a failure to
   replace it unasked. Now it does so only if another node there restarted.
+
+## All of them again, after many fixes
+
+On `645dc4d9` all 397 were planted, and 18 survived. None showed a bug in the system. Nearly all were hidden by a later rule that covers the same story,
+most often the wait for an epoch bump. That is a comfort, but the first rule could have been taken out and no test would have said so.
+
+| The bug | Why it survived | Now |
+|---|---|---|
+| confirm a peer shard from memory; trust a stale replica, in the simulator's story | Writes also wait for an epoch bump | Both stories demand that the shard still waits |
+| let a shard write that never checked a takeover | The same | The story also lets the shards raise their epochs first |
+| re-seed the only copy from empty disks, in two forms | A region that was falsely vouched for gives way anyway | A test of the verdict, with no vouch |
+| create a tenant as if no takeover had left out terms | Those terms are now counted twice | Both counts are taken out |
+| read from a gRPC caller who takes no answers | Its refusals fill a pool, and it is closed | The test demands that it is only made to wait |
+| let a node on its reserve go on leading | Its disk was also the only full one | A test in which all are as full |
+| put two histories in one term | The story ended well all the same | It compares the terms |
+| let a left-out replica join a recovery generation | It never heard the heir whose disk was slow | It is handed both heirs' reports |
+| take a paused rival's word; erase a contradicted history and report no loss; prove a replica current by another history | The stories ended well all the same | Tests that hand a replica one message |
+| trust a stale replica; raise no epoch while the other region has its lease; use an epoch bump that is not agreed; expire keys while a region is deposed; take no notice of unanswered probes | The named test no longer depends on the rule | Another test already caught each, and is named |
+
+CI only checks that each edit still applies. So run `make mutants` after any change of the protocol.
