@@ -41,3 +41,11 @@ damage could come between the last check and the write over the log's file, and 
 
 We found no way. A stretch is skipped only where some replica has read that it has no key, and replicas differ only in how they cut their logs into runs, which `shard.Adjoins` checks. We also spoiled thirteen pairs of pages, near and far,
 in two replicas with different runs. Eleven were merged, with every record right in both regions. In the other two the spoiled records were within 17 writes of each other, and the replicas were not merged.
+
+## An incomplete item may not have its client's token
+
+One run of the simulator reported that no client had sent a write in the ledger. The item was two of the five operations of an acknowledged write, with its epoch and `seq`, and was marked `incomplete`.
+The reassembled state ended before that write, so the shard could not vouch for its offset, and filed it under another token on purpose (`renameUnsure` in `shard/reassembled.go`). To guess would risk giving one write another's token.
+The client's token then reads as `lost`, and a loss window is listed.
+
+The checker finds an acknowledged write's incomplete item only by its token. When it also went by the epoch and `seq`, that run broke no other rule. We have left it as it is, since it would then miss a token that is changed for no reason. So a fresh seed may report this again.
