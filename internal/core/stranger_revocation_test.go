@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -58,6 +59,41 @@ func TestOldDisksAndASecondFoundingDoNotCatchUpFromEachOther(t *testing.T) {
 	}
 	c.startWestBeside(later)
 	c.watchCredentials(slices.Concat(founders, later, c.nodes[west]), 30*time.Second)
+}
+
+// West ousts the first East, and then loses its disks. The first East still runs, and no operator has said otherwise.
+func TestAnOustedFoundingIsRememberedThoughItsOusterLosesItsDisks(t *testing.T) {
+	c := withCredentials(t, 6)
+	founders, later := c.drainFounders()
+	apart := func(from, to machine.Peer) bool { return isAt(later, from) != isAt(later, to) }
+	c.Blocked = apart
+	c.Run(15 * time.Second)
+	c.foundBeside(founders, later)
+	c.Blocked = apart
+	c.Run(40 * time.Second)
+	alarmedAtFirst := c.hasAlarm(west, "vouch replaced --region west")
+
+	c.kill(west)
+	for _, n := range c.nodes[west] {
+		n.disk = memfs.NewCrashable()
+	}
+	c.startWestBeside(later)
+	c.Run(40 * time.Second)
+	for _, region := range []pb.Region{east, west} {
+		if answer := c.do(region, revokeCredential("stolen")); !strings.Contains(answer.String(), "vouch replaced --region east") {
+			t.Fatalf("%s answers %v, and at the first East the secret is %s", region.Name(), answer, later[0].verdict("stolen"))
+		}
+	}
+	equal(c, "that each status named the wait", alarmedAtFirst && c.hasAlarm(east, "vouch replaced --region east"), true)
+
+	for _, n := range later {
+		n.kill()
+	}
+	c.must(east, vouch("replaced"))
+	c.Run(2 * time.Second)
+	c.restartWith(east, c.disks(east)) // West has heard the word too, so it has nothing to take over.
+	c.poll(west, revokeCredential("stolen"), isFinal)
+	equal(c, "that an alarm is left", c.hasAlarm(east, "vouch replaced") || c.hasAlarm(west, "vouch replaced"), false)
 }
 
 // The first East is taken over, and hears nothing of it. It serves reads, as any isolated region does.

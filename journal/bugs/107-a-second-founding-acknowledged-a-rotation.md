@@ -15,6 +15,10 @@ A secret was rotated at the founders. The answer was 200 and not `provisional`, 
 
 `directory/namesakes.go` has the rules, and `lease/credentials.go` what they rest on. A revocation that cannot be acknowledged is still recorded, and is answered `unavailable` with an unknown outcome. A `PUT` is refused with nothing applied.
 
+**A hole in the last row.** Only the region that had ousted the first East recorded that. If it then lost its disks, both regions called a revocation final with no operator's word, and the first East went on honouring the secret.
+The other region now keeps a copy, and makes it its own when the first restarts on unproved disks (`TestAnOustedFoundingIsRememberedThoughItsOusterLosesItsDisks`). After such a restart the word may be needed in both regions.
+Nor did the status name this wait, so an operator met it only when a secret had to be changed. It now has an alarm.
+
 The last row could also be closed by having every region stop judging when it has neither a lease nor the link. But an isolated region is promised to serve reads, and it cannot tell whether it has been replaced.
 
 **What this does not cover.** If both regions go back to disks from before a revocation, nobody that they deal with has it, just as with a write. They list a possible loss. And a second founding of which
@@ -23,4 +27,4 @@ neither the other region nor the witness can know is bug 26.
 **Tests.** `stranger_revocation_test.go`, in `internal/core`, has a story for each row, and one of a region that only lost its disks or its power and needs no word.
 
 **Cost.** After a power loss, and in a new cluster, tokens are judged and credentials can be made only once the directory is confirmed or vouched for. A region that was founded again on other machines needs an operator's word before
-credentials can be changed. One that has moved its directory in a cut and lost its lease refuses reads too. The lease record has one more field, and the directories' exchange three.
+credentials can be changed. One that has moved its directory in a cut and lost its lease refuses reads too. The lease record has two more fields, the bulletin one, and the directories' exchange three.

@@ -43,6 +43,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestAStrangersAgreementMakesNoRevocationFinal"},
 	},
 	{
+		"door: forget an ousted founding with its ouster's disks",
+		[]edit{{"region/lease/founding.go", "c.GetNamesakeMayRun() || c.GetRemoteNamesakeMayRun()", "c.GetNamesakeMayRun()"}},
+		catcher{"internal/core", "TestAnOustedFoundingIsRememberedThoughItsOusterLosesItsDisks"},
+	},
+	{
 		"door: forget that an ousted founding may still run",
 		[]edit{{"region/directory/namesakes.go", "f, region := st.foundings(),", "f, region := Foundings{Speaks: st.foundings().Speaks},"}},
 		catcher{"internal/core", "TestNoChangeOfCredentialsIsAcknowledgedWhileAnOustedFoundingMayRun"},

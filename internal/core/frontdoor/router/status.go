@@ -153,6 +153,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 		"they may be writing the same tenants. Start no such disks while %[1]s runs here", here, other)
 	raise(standing.MovedUnseen && !standing.RemoteDirectoryUp, "%[1]s has moved its directory off the machines that %[2]s knows, and takes no writes until %[2]s has heard of that; "+
 		"mend the link or start %[2]s, or if the former machines will not be started on empty or older disks until then, see `homeport vouch`", here, other)
+	raise(standing.NamesakeMayRun, "a region was started again on other machines, and no change of credentials is acknowledged while its former ones may run; "+
+		"stop those, and see `homeport vouch replaced --region %s`", here)
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())
 	raise(standing.Deposed == r.region.Other() && !standing.Waiting && !standing.LinkUp && r.fence.unconfirmed(),
 		"%s has lost its lease since it took over, and no witness renews it; if %s is still down and has not taken over in turn, see `homeport vouch`; "+

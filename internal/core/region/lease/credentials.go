@@ -14,6 +14,7 @@ import (
 //   - If its seats were displaced, it has moved unseen, and knows that. It stops judging until it has a lease, or hears the other region.
 //   - If it was ousted, it may have seen nothing but silence, in which it must go on serving reads. So the region that ousted it
 //     records that it may still run. So does a directory that hears of it from the witness. Only an operator's word ends that.
+//     The other region keeps a copy of the record, and makes it its own if the first restarts on disks that may lack it.
 //
 // directory/namesakes.go says what follows for credentials.
 

@@ -66,6 +66,8 @@ type foundings struct {
 	witnessSince machine.Instant
 	// remoteStamp is that of its latest answer.
 	remoteStamp *leasepb.Stamp
+	// remoteRecord is the named founding's lease record, as in its latest ask.
+	remoteRecord *leasepb.LeaseRecord
 }
 
 // dealsWith reports whether an incarnation of the other region's directory is the one that counts.
@@ -157,6 +159,7 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		if !displaces(f, c.GetRemoteFounding()) {
 			c.Ousted, c.NamesakeMayRun = c.GetRemoteFounding(), true
 		}
+		c.NamesakeMayRun = c.GetNamesakeMayRun() || c.GetRemoteNamesakeMayRun() // The new one may have forgotten it.
 		c.RemoteFounding, c.PredecessorLingers = f, true
 		c.Replacements++
 		return &amendment{leaseRecord: c, what: "took a new incarnation of the other region's directory in place of the last"}
@@ -167,6 +170,10 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 	}
 	if k.noteNamesake(now, c) {
 		return &amendment{leaseRecord: c, what: "the witness has heard from another directory of this region"}
+	}
+	if told := k.remoteRecord; told != nil && told.GetNamesakeMayRun() != c.GetRemoteNamesakeMayRun() {
+		c.RemoteNamesakeMayRun = told.GetNamesakeMayRun()
+		return &amendment{leaseRecord: c}
 	}
 	if c.GetPredecessorLingers() && k.predecessorsOver(now) {
 		c.PredecessorLingers = false
@@ -265,6 +272,7 @@ func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb
 	b.Founding, b.RemoteFounding, b.PredecessorLingers = k.ownFounding(), c.GetRemoteFounding(), c.GetPredecessorLingers()
 	b.MovedUnseen, b.HasMoved = k.movedUnseen(), k.hasMoved() && k.grantsItself(now)
 	b.AwaitsWitness, b.AfterBlackout = k.heldByWitness(now), c.GetAfterBlackout()
+	b.NamesakeMayRun = c.GetNamesakeMayRun()
 	b.Disowned = slices.Clip(c.GetReplacedFoundings())
 	if b.Stranger = k.strangerAnswers(now); b.Stranger {
 		b.Disowned = append(b.Disowned, k.answerer.GetIncarnation())

@@ -164,6 +164,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	granted := k.concedes() && !ask.GetWaiting() && !best.Outranks(theirs)
 	k.remoteLength, k.remoteConfirmed = Announced(ask.GetLength()), !ask.GetWaiting()
 	k.remoteReservation = k.remoteReservation.Max(ask.GetLeaseRecord().GetReservation())
+	k.remoteRecord = ask.GetLeaseRecord()
 	if granted {
 		// A short lease does not end a longer one that the other region's last leader was given.
 		k.outstanding = max(k.outstanding, now.Add(k.remoteLength.WaitOut()))

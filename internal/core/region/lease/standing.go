@@ -67,6 +67,8 @@ type Standing struct {
 	AfterBlackout bool
 	// HasMoved says that the region grants its own lease, and that such a start on its former machines would not stop it.
 	HasMoved bool
+	// NamesakeMayRun says that a directory was replaced on machines that nobody has seen stop. See credentials.go.
+	NamesakeMayRun bool
 	// Overlapped says that the region has lately found that it held a lease after the other had taken over.
 	Overlapped bool
 }

@@ -276,6 +276,8 @@ type LeaseRecord struct {
 	AfterBlackout bool `protobuf:"varint,72,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
 	// A directory of either region was replaced on machines that nobody has seen stop. See credentials.go.
 	NamesakeMayRun bool `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
+	// The lease record of remote_founding says that.
+	RemoteNamesakeMayRun bool `protobuf:"varint,81,opt,name=remote_namesake_may_run,json=remoteNamesakeMayRun,proto3" json:"remote_namesake_may_run,omitempty"`
 	// The last term in which this region, as the survivor, was given an operator's word for its disks. See vouched_disks.go.
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -476,6 +478,13 @@ func (x *LeaseRecord) GetAfterBlackout() bool {
 func (x *LeaseRecord) GetNamesakeMayRun() bool {
 	if x != nil {
 		return x.NamesakeMayRun
+	}
+	return false
+}
+
+func (x *LeaseRecord) GetRemoteNamesakeMayRun() bool {
+	if x != nil {
+		return x.RemoteNamesakeMayRun
 	}
 	return false
 }
@@ -1690,6 +1699,7 @@ type Bulletin struct {
 	HasMoved      bool `protobuf:"varint,72,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	// From the lease record.
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
+	NamesakeMayRun bool   `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1878,6 +1888,13 @@ func (x *Bulletin) GetDisksVouchedIn() uint64 {
 	return 0
 }
 
+func (x *Bulletin) GetNamesakeMayRun() bool {
+	if x != nil {
+		return x.NamesakeMayRun
+	}
+	return false
+}
+
 // Parcel goes from a node to one of the other region, by way of the witness. See mirror/parcel.go.
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1955,7 +1972,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xe1\a\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\x98\b\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -1987,7 +2004,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
 	"seats_left\x18G \x01(\x04R\tseatsLeft\x12%\n" +
 	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\x12(\n" +
-	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12)\n" +
+	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x125\n" +
+	"\x17remote_namesake_may_run\x18Q \x01(\bR\x14remoteNamesakeMayRun\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\"\x8b\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -2097,7 +2115,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12'\n" +
 	"\x0fdisks_vouch_age\x18\xd3\x01 \x01(\x03R\rdisksVouchAgeB\f\n" +
 	"\n" +
-	"_vouch_age\"\xb5\x06\n" +
+	"_vouch_age\"\xdf\x06\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -2125,7 +2143,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eawaits_witness\x18F \x01(\bR\rawaitsWitness\x12%\n" +
 	"\x0eafter_blackout\x18G \x01(\bR\rafterBlackout\x12\x1b\n" +
 	"\thas_moved\x18H \x01(\bR\bhasMoved\x12)\n" +
-	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\":\n" +
+	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12(\n" +
+	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +

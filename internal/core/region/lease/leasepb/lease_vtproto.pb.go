@@ -75,6 +75,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.SeatsLeft = m.SeatsLeft
 	r.AfterBlackout = m.AfterBlackout
 	r.NamesakeMayRun = m.NamesakeMayRun
+	r.RemoteNamesakeMayRun = m.RemoteNamesakeMayRun
 	r.DisksVouchedIn = m.DisksVouchedIn
 	if rhs := m.ReplacedFoundings; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -488,6 +489,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.AfterBlackout = m.AfterBlackout
 	r.HasMoved = m.HasMoved
 	r.DisksVouchedIn = m.DisksVouchedIn
+	r.NamesakeMayRun = m.NamesakeMayRun
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -691,6 +693,18 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.RemoteNamesakeMayRun {
+		i--
+		if m.RemoteNamesakeMayRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.NamesakeMayRun {
 		i--
@@ -2162,6 +2176,18 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.NamesakeMayRun {
+		i--
+		if m.NamesakeMayRun {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.HasMoved {
 		i--
 		if m.HasMoved {
@@ -2577,6 +2603,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 		n += 3
 	}
 	if m.NamesakeMayRun {
+		n += 3
+	}
+	if m.RemoteNamesakeMayRun {
 		n += 3
 	}
 	if m.DisksVouchedIn != 0 {
@@ -3141,6 +3170,9 @@ func (m *Bulletin) SizeVT() (n int) {
 		n += 3
 	}
 	if m.HasMoved {
+		n += 3
+	}
+	if m.NamesakeMayRun {
 		n += 3
 	}
 	if m.EpochBumpOwed {
@@ -4128,6 +4160,26 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NamesakeMayRun = bool(v != 0)
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteNamesakeMayRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RemoteNamesakeMayRun = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
@@ -7430,6 +7482,26 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMoved = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NamesakeMayRun", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NamesakeMayRun = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumpOwed", wireType)
