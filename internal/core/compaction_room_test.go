@@ -2,7 +2,9 @@ package core_test
 
 import (
 	"fmt"
+	"log/slog"
 	"path"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -12,7 +14,6 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // bytesUnder returns what the files in a folder of the node's disk take.
@@ -29,7 +30,14 @@ func (n *node) bytesUnder(dir string) (bytes int64) {
 }
 
 // diskBound says how many bytes a node's files may take, of a disk's total. leastFree follows what they leave.
-type diskBound struct{ bytes, total, leastFree int64 }
+type diskBound struct {
+	bytes, total, leastFree int64
+	logs                    strings.Builder
+}
+
+func (b *diskBound) checkpointWaited() bool {
+	return strings.Contains(b.logs.String(), "a checkpoint waits for room")
+}
 
 // boundDisk restarts a node on a disk whose room follows what it writes.
 func (c *cluster) boundDisk(n *node, bound *diskBound) {
@@ -43,6 +51,7 @@ func (c *cluster) boundDisk(n *node, bound *diskBound) {
 		return nil
 	}
 	n.crash()
+	c.Logs = slog.NewTextHandler(&bound.logs, nil)
 	c.startNode(east, n, n.disk)
 }
 
@@ -86,12 +95,12 @@ func TestACompactionLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
 	}
 	c.Run(2 * time.Minute)
 	equal(c, "the follower's failure", follower.machine.Failure, nil)
+	equal(c, "that a checkpoint waited for room", capacity.checkpointWaited(), false)
 	equal(c, "that the garbage was reclaimed in the end", follower.bytesUnder(c.config.Dir) < used+freeBytes-1<<20, true)
 }
 
 // Each of these deletes is a few bytes in the log, and leaves megabytes to save for its undo.
 func TestAFollowerWithLittleRoomOutlivesDeletesOfLargeRecords(t *testing.T) {
-	knownissue.Expect(t, 105, "saving a checkpoint: no space left")
 	const records = 16
 	c, follower, capacity := smallDisk(t, 256<<20)
 	for i := range records {
@@ -108,8 +117,22 @@ func TestAFollowerWithLittleRoomOutlivesDeletesOfLargeRecords(t *testing.T) {
 		}
 		c.doAt(c.leader(east, 0), deletes)
 	}
-	c.Run(10 * time.Second)
+	c.Run(3 * time.Minute)
 	equal(c, "the follower's failure", follower.machine.Failure, nil)
+	equal(c, "that a checkpoint waited for room", capacity.checkpointWaited(), true)
+	equal(c, "an alarm that names the follower", c.hasAlarm(east, follower.name), true)
+	c.must(east, put("acme", "meanwhile", "1", ""))
+
+	// With room it saves what waited, and is one of a majority again.
+	capacity.bytes = capacity.total
+	c.eventually("the checkpoint", func() bool { return !c.hasAlarm(east, follower.name) })
+	c.restartNode(east, follower)
+	c.Run(10 * time.Second)
+	c.leader(east, 0).crash()
+	c.eventually("a write without the leader", func() bool { return c.doAt(follower, put("acme", "afterwards", "1", "")).GetError() == nil })
+	for i := range records {
+		equal(c, "a deleted record", c.doAt(follower, get("acme", fmt.Sprint(i), "")).GetError().GetCode(), pb.Code_CODE_NOT_FOUND)
+	}
 }
 
 // Some of the writes replace a record, whose old document is then saved too.
@@ -120,7 +143,8 @@ func TestAFollowerWhoseDiskFillsByWritesStaysUp(t *testing.T) {
 	})
 	c.create("acme", east)
 	leader, followers := c.leaderOf(east, "acme")
-	c.boundDisk(followers[1], &diskBound{bytes: diskBytes, total: diskBytes})
+	capacity := &diskBound{bytes: diskBytes, total: diskBytes}
+	c.boundDisk(followers[1], capacity)
 	c.Run(3 * time.Second)
 	for _, n := range c.nodes[east] {
 		n.machine.Slowness = 10 * time.Millisecond
@@ -134,4 +158,23 @@ func TestAFollowerWhoseDiskFillsByWritesStaysUp(t *testing.T) {
 	}
 	c.Run(10 * time.Second)
 	equal(c, "the follower's failure", followers[1].machine.Failure, nil)
+	equal(c, "that a checkpoint waited for room", capacity.checkpointWaited(), false)
+}
+
+// What small writes add to the index is larger than they are.
+func TestAFollowerWhoseDiskFillsBySmallWritesStaysUp(t *testing.T) {
+	const diskBytes, documentBytes, perCommit = 12 << 20, 100, 100
+	c, follower, _ := smallDisk(t, diskBytes)
+	c.cut()
+	for i := range diskBytes / documentBytes / perCommit / 2 {
+		commit := put("acme", fmt.Sprint(c.Rand.Uint64()), c.noise(documentBytes), "")
+		for range perCommit - 1 {
+			commit.GetCommit().Ops = append(commit.GetCommit().Ops, put("acme", fmt.Sprint(c.Rand.Uint64()), c.noise(documentBytes), "").GetCommit().Ops...)
+		}
+		if c.doAt(c.leader(east, 0), commit); i%50 == 0 {
+			c.Run(time.Second)
+		}
+	}
+	c.Run(130 * time.Second)
+	equal(c, "the follower's failure", follower.machine.Failure, nil)
 }

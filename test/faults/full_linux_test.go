@@ -187,6 +187,7 @@ func TestARegionWaitsForRoom(t *testing.T) {
 
 // fillUntilStopped leaves the target no room. A node of a region may see its peers stop before it
 // has anything more to write, so all but the first are then killed.
+// A node that has measured its disk in time logs nothing large, and only its checkpoint stops. It is killed too.
 func (r *run) fillUntilStopped(target string) error {
 	nodes := r.nodes(target)
 	for _, path := range r.ballast(target) {
@@ -195,6 +196,11 @@ func (r *run) fillUntilStopped(target string) error {
 	r.eventually("a node stops", func() error {
 		if i := slices.IndexFunc(nodes, func(node string) bool { return !r.cluster.Running(node) }); i >= 0 {
 			r.stoppedForRoom(nodes[i])
+			return nil
+		}
+		if slices.ContainsFunc(nodes, func(node string) bool {
+			return strings.Contains(r.cluster.LogTail(node, 10_000), "a checkpoint waits for room on the disk; nothing is lost")
+		}) {
 			return nil
 		}
 		noise := make([]byte, 256<<10) // more than a log has been grown by in advance

@@ -63,6 +63,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestACompactionLeavesTheRoomThatACheckpointNeeds"},
 	},
 	{
+		"door: never try again a checkpoint that found no room",
+		[]edit{{"raft/replica/host.go", "\t\th.retrySaves()\n", ""}},
+		catcher{"internal/core", "TestAFollowerWithLittleRoomOutlivesDeletesOfLargeRecords"},
+	},
+	{
 		"door: answer a catch-up on credentials without a barrier",
 		[]edit{{"region/directory/credential_lease.go", "nonce uint64) {\n\tst.Barrier(func", "nonce uint64) {\n\tfunc(done func(error)) { done(nil) }(func"}},
 		catcher{"internal/core", "TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp"},

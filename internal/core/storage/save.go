@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -50,7 +51,9 @@ func (s *Space) Save() error {
 		order := l.order
 		s.mu.Unlock()
 		if err := s.saved.Save(l.changes(order.all())); err != nil {
-			s.stopCounting()
+			if errors.Is(err, engine.ErrDamaged) {
+				s.stopCounting()
+			}
 			return err
 		}
 		s.mu.Lock()

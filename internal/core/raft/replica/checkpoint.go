@@ -17,6 +17,8 @@ const (
 	// longestUnsaved bounds how long a quiet replica's deletions take to free the disk. A full disk cannot wait that long.
 	longestUnsaved       = 60 * second
 	longestUnsavedIfFull = 2 * second
+	// roomRetryAfter is how long a checkpoint that found no room waits before it is tried again.
+	roomRetryAfter = 5 * second
 )
 
 // checkpointer takes what a replica has applied to the store, and says which entries of its log are still needed.
@@ -26,6 +28,10 @@ type checkpointer struct {
 	sealed  checkpoint
 	saved   uint64 // the index of the last checkpoint that is durable
 	sorting bool
+	// retryAt is set while a checkpoint waits for room. Nobody can tell what an entry will leave to save until it is applied,
+	// so this can happen however carefully the replica takes entries. What it has applied stays in memory and in its log
+	// meanwhile, and awaitsCheckpoints bounds that.
+	retryAt ticks
 }
 
 // unsavedShare is how much the replicas of a node may hold in memory before one is saved.
@@ -55,6 +61,9 @@ func (cp *checkpointer) sortKeys() {
 func (cp *checkpointer) unsealed() int {
 	if cp.snapshotter.installing || cp.eraser.erasing || cp.holder.spoiled {
 		return 0 // its keys are being replaced
+	}
+	if cp.awaitsRoom() {
+		return 0 // another could only queue behind the one that waits
 	}
 	return cp.keys.Unsealed()
 }
@@ -101,6 +110,8 @@ func (cp *checkpointer) seal() {
 	})
 }
 
+func (cp *checkpointer) awaitsRoom() bool { return cp.retryAt != 0 }
+
 // checkpointsBehind reports whether what is unsaved has all the memory that it may.
 func (h *Host) checkpointsBehind() bool {
 	return h.store.Unsaved() > mostUnsavedShares*unsavedShare(h.config.MemoryBytes)
@@ -126,6 +137,16 @@ func (h *Host) saveLargest() {
 	}
 }
 
+// retrySaves does not wait its turn, since the memory that these checkpoints hold keeps the others going without a pause.
+func (h *Host) retrySaves() {
+	for _, g := range h.sorted {
+		if cp := &g.checkpointer; cp.awaitsRoom() && h.now >= cp.retryAt {
+			cp.retryAt = h.now + roomRetryAfter
+			h.awaitSaved([]*Group{g}, h.saveLargest)
+		}
+	}
+}
+
 func (h *Host) saveStale() {
 	longest := longestUnsaved
 	if h.pressure.Load().DiskFull {
@@ -148,7 +169,7 @@ func (h *Host) save(g *Group) {
 	})
 }
 
-// awaitSaved calls done once the checkpoints that these replicas have begun are durable.
+// awaitSaved calls done once the checkpoints that these replicas have begun are durable, or damage or a lack of room has stopped them.
 func (h *Host) awaitSaved(groups []*Group, done func()) {
 	unsealed := len(groups) + 1
 	sealed := func() {
@@ -174,10 +195,22 @@ func (h *Host) saveSealed(groups []*Group, done func()) {
 		return nil
 	}, func(error) {
 		for i, g := range groups {
-			if g.holder.survives(errs[i], "saving a checkpoint") {
+			if g.checkpointer.noteRoom(errs[i]); !g.checkpointer.awaitsRoom() && g.holder.survives(errs[i], "saving a checkpoint") {
 				g.checkpointer.saved = min(max(g.checkpointer.saved, sealed[i]), g.checkpointer.sealed.applied.Index) // a snapshot may have come between
 			}
 		}
 		done()
 	})
+}
+
+// noteRoom takes the outcome of a checkpoint. One that found no room has removed what it wrote, and changed nothing.
+func (cp *checkpointer) noteRoom(err error) {
+	if !noRoom(err) {
+		cp.retryAt = 0
+		return
+	}
+	if !cp.awaitsRoom() {
+		cp.logger().Error("a checkpoint waits for room on the disk; nothing is lost (see docs/runbooks/disk-filling.md)", "error", err)
+	}
+	cp.retryAt = cp.host.now + roomRetryAfter
 }

@@ -282,6 +282,7 @@ func (h *Host) tick() {
 	if h.now%second == 0 {
 		h.probeDisk()
 		h.saveStale()
+		h.retrySaves()
 		h.tendUnindexed()
 		for _, g := range h.sorted {
 			g.memberKeeper.meetPeers()

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
 
@@ -51,11 +53,13 @@ func (h *Host) probeDisk() {
 	was, stats := p, engine.Stats{}
 	p.accepted = h.accepted()
 	p.accepted.unapplied = h.unappliedBytes()
+	awaitsRoom := slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.checkpointer.awaitsRoom() })
 	var exhausted error
 	h.offLoop(func() error {
 		stats = h.store.Engine().Stats()
 		p.Debt, p.Strained = stats.Debt, stats.Debt >= engine.StrainedDebt
 		err := h.tendRoom(&p)
+		p.DiskFull = p.DiskFull || awaitsRoom // a quota need not show in the measurement
 		if p.OnReserve && !was.OnReserve {
 			exhausted = h.reserve.demandRoom()
 		}

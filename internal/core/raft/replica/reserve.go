@@ -11,7 +11,7 @@ import (
 )
 
 // Something else can fill a disk faster than DiskFull is noticed, and replication goes on filling it
-// after. A write that then finds no room ends the process, as any failed write does. But a start has
+// after. A write to the log that then finds no room ends the process, as any failed write does. But a start has
 // to write too. So a node holds some room back in a file, gives that up at every start, and takes it
 // again once it can be spared. Until then it serves reads and says what is wrong, and leads only what
 // no other replica can.

@@ -57,11 +57,18 @@ func TestANodeOnItsReserveLeadsOnlyIfNoOtherCan(t *testing.T) {
 // The only replica is started with room for one write more each time, and then with room for all.
 // A start's own writes vary too much for the room to run out in each of a checkpoint's, so those are also counted alone.
 func TestAFullDiskLosesNothing(t *testing.T) {
-	t.Run("from the start", func(t *testing.T) { runOutOfRoom(t, false, "syncing the log") })
-	t.Run("from a checkpoint", func(t *testing.T) { runOutOfRoom(t, true, "saving a checkpoint") })
+	t.Run("from the start", func(t *testing.T) { runOutOfRoom(t, shortage{}, "syncing the log") })
+	t.Run("from a checkpoint", func(t *testing.T) { runOutOfRoom(t, shortage{atCheckpoint: true}, errCheckpointWaited.Error()) })
+	t.Run("until the checkpoint is tried again", func(t *testing.T) {
+		runOutOfRoom(t, shortage{atCheckpoint: true, ends: true}, errCheckpointWaited.Error())
+	})
 }
 
-func runOutOfRoom(t *testing.T, atCheckpoint bool, mustFailIn string) {
+type shortage struct{ atCheckpoint, ends bool }
+
+var errCheckpointWaited = errors.New("a checkpoint waited for room")
+
+func runOutOfRoom(t *testing.T, short shortage, mustFailIn string) {
 	c := running(t, 1, 1)
 	a, stopped, reached := c.node("a"), 0, false
 	c.write(200) // so that the log no longer has what the store does
@@ -71,9 +78,9 @@ func runOutOfRoom(t *testing.T, atCheckpoint bool, mustFailIn string) {
 	for ; tries < leastTries || tries == stopped && tries < mostTries; tries++ {
 		writes := int64(tries)
 		c.kill(a)
-		if err := c.startWithRoomFor(a, writes, atCheckpoint); err != nil {
+		if err := c.startWithRoomFor(a, writes, short); err != nil {
 			stopped, reached = stopped+1, reached || strings.Contains(err.Error(), mustFailIn)
-			if !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "make room") {
+			if !errors.Is(err, errCheckpointWaited) && (!errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "make room")) {
 				t.Fatalf("with room for %d writes it said: %v", writes, err)
 			}
 		}
@@ -85,10 +92,10 @@ func runOutOfRoom(t *testing.T, atCheckpoint bool, mustFailIn string) {
 	}
 }
 
-// startWithRoomFor runs a node as far as a checkpoint, kills it, and returns why it had stopped by then, if it had.
-func (c *cluster) startWithRoomFor(n *node, writes int64, atCheckpoint bool) (err error) {
+// startWithRoomFor runs a node as far as a checkpoint, kills it, and returns why it or the checkpoint had stopped by then, if either had.
+func (c *cluster) startWithRoomFor(n *node, writes int64, short shortage) (err error) {
 	var used atomic.Int64
-	if atCheckpoint {
+	if short.atCheckpoint {
 		used.Store(math.MinInt64)
 	}
 	config := c.config(n)
@@ -105,13 +112,21 @@ func (c *cluster) startWithRoomFor(n *node, writes int64, atCheckpoint bool) (er
 	m.Post(func() { host, err = Open(m, config) })
 	c.Run(time.Second)
 	if host != nil {
-		if atCheckpoint {
+		if short.atCheckpoint {
 			used.Store(0)
 		}
 		m.Post(func() { host.save(host.sorted[0]) })
 		c.Run(time.Second)
 		if held := host.sorted[0].holder.held; held != nil {
 			c.t.Fatalf("with room for %d writes it took its disk for damaged: %v", writes, held)
+		}
+		if cp := &host.sorted[0].checkpointer; cp.awaitsRoom() && m.Failure == nil {
+			if err = errCheckpointWaited; short.ends {
+				used.Store(math.MinInt64)
+				if c.Run(7 * time.Second); cp.awaitsRoom() || cp.saved != cp.sealed.applied.Index || m.Failure != nil {
+					c.t.Fatalf("after room for %d writes, and then for all, it saved up to %d of %d: %v", writes, cp.saved, cp.sealed.applied.Index, m.Failure)
+				}
+			}
 		}
 	}
 	m.Kill()

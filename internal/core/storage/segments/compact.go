@@ -53,7 +53,7 @@ func (st *Store) Compact() (more bool, err error) {
 func (st *Store) CompactedBytes() int64 { return st.compacted.Load() }
 
 // takeSpare counts what a compaction is about to write, or fails it. A compaction that finds no room is tried again, but a checkpoint
-// that finds none ends the process. The choice of victims is no safeguard: writes are accepted during a sweep, it rewrites
+// that finds none holds its replica up. The choice of victims is no safeguard: writes are accepted during a sweep, it rewrites
 // an unknown part of the index, and damaged segments are swept whatever their size.
 func (st *Store) takeSpare(bytes int, mirrored bool) error {
 	if mirrored {
