@@ -41,7 +41,7 @@ func TestAFolderOfAnEarlierFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	a := c.node("a")
 	c.kill(a)
 	text := a.file(t, "/data/IDENTITY")
-	copy(text[bytes.IndexByte(text, ':')+1:], "11")
+	copy(text[bytes.IndexByte(text, ':')+1:], "12")
 	contents := func() (all []byte) {
 		for _, path := range append(a.files(t, "copies/log", ""), "/data/IDENTITY", "/data/"+diskNameFile) {
 			all = append(append(all, path...), a.file(t, path)...)
