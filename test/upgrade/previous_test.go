@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "7aa17e137c0007ea282cf5778b276d2ab786ea33"
+const previousRelease = "a366a34dde7fda8b2f5c2cb88e79f4a53f3aa188"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
