@@ -48,4 +48,5 @@ One run of the simulator reported that no client had sent a write in the ledger.
 The reassembled state ended before that write, so the shard could not vouch for its offset, and filed it under another token on purpose (`renameUnsure` in `shard/reassembled.go`). To guess would risk giving one write another's token.
 The client's token then reads as `lost`, and a loss window is listed.
 
-The checker finds an acknowledged write's incomplete item only by its token. When it also went by the epoch and `seq`, that run broke no other rule. We have left it as it is, since it would then miss a token that is changed for no reason. So a fresh seed may report this again.
+That answer is true, and it asks for what `stranded` would: to write it again. So the checker was wrong. It now matches such an item by its epoch, `seq` and operations, but only if no client has the item's token and the client's own reads as `lost`
+(`renamedTo` in `test/history/order.go`). That in turn needs lost disks and a listed loss, so a token that is changed for no reason is still caught.

@@ -66,7 +66,8 @@ func TestAllowed(t *testing.T) {
 			s.itemHasKey("", true)
 			s.fault(LostDisks, "east")
 		},
-		"an incomplete item that lacks a delete": func(s *story) { s.lacksAfterLoss(put("c", "")) },
+		"an incomplete item that lacks a delete":                                func(s *story) { s.lacksAfterLoss(put("c", "")) },
+		"an incomplete item under another token, if the client's reads as lost": func(s *story) { s.renames(pb.Code_CODE_LOST) },
 		"an incomplete item that lacks a put which was replaced": func(s *story) {
 			s.lacksAfterLoss(put("c", "5"))
 			s.strandsNext(put("c", "6"))
@@ -238,6 +239,19 @@ var violations = []struct {
 	{ruleUnique, "an incomplete item has a put that its write had not", func(s *story) {
 		s.lacksAfterLoss(put("c", ""))
 		s.a3.Request.GetCommit().Ops[0] = put("a", "9")
+	}},
+	{ruleAsked, "an incomplete item has another token, though the client's reads as stranded", func(s *story) { s.renames(pb.Code_CODE_STRANDED) }},
+	{ruleAsked, "an incomplete item has another token, and a put that its write had not", func(s *story) {
+		s.renames(pb.Code_CODE_LOST)
+		s.a3.Request.GetCommit().Ops[0] = put("a", "9")
+	}},
+	{ruleLedger, "an incomplete item has another token and another key", func(s *story) {
+		s.renames(pb.Code_CODE_LOST)
+		s.itemHasKey("k9", true)
+	}},
+	{ruleLoss, "an incomplete item has another token, and no loss is listed", func(s *story) {
+		s.renames(pb.Code_CODE_LOST)
+		s.inBoth(func(e *ending) { e.losses = nil })
 	}},
 	{ruleAsked, "an incomplete item is replayed without force", func(s *story) {
 		s.lacksAfterLoss(put("c", ""))

@@ -50,6 +50,8 @@ func (t *tenant) matchIntents() {
 		candidates := byContent[contentOf(w.ops)]
 		if len(w.acks) > 0 {
 			candidates = []*intent{byCall[w.acks[0]]}
+		} else if call := t.renamedTo(w.item); call != nil {
+			candidates = []*intent{byCall[call]}
 		} else if w.item != nil {
 			candidates = slices.DeleteFunc(slices.Clone(candidates), func(in *intent) bool { return in.key != w.item.IdempotencyKey })
 		}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -27,8 +28,8 @@ func (t *tenant) checkLedger() {
 		t.checkLacking(w)
 		// An item that was made up from its records may lack its key, but cannot have another.
 		keyLost := w.item.Incomplete && w.item.IdempotencyKey == "" && t.disksLostIn(writerOf(w.epoch), w.sent)
-		if len(w.acks) > 0 && w.acks[0].Request.GetCommit().IdempotencyKey != w.item.IdempotencyKey && !keyLost {
-			t.violate(ruleLedger, "an item has the wrong idempotency key", w.acks[0], w.item)
+		if ack := cmp.Or(w.firstAck(), t.renamedTo(w.item)); ack != nil && ack.Request.GetCommit().IdempotencyKey != w.item.IdempotencyKey && !keyLost {
+			t.violate(ruleLedger, "an item has the wrong idempotency key", ack, w.item)
 		}
 	}
 }

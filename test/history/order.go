@@ -64,11 +64,14 @@ func opsOf(item *pb.StrandedWrite) (ops []*pb.Op) {
 }
 
 // wholeOps returns the operations of an item's write. An incomplete item may have only some, and in another order. They are then
-// those of the commit that was given its token, or else of an unanswered one that had all of the item's.
+// those of the commit that was given its token or has lost it, or else of an unanswered one that had all of the item's.
 func (t *tenant) wholeOps(item *pb.StrandedWrite) []*pb.Op {
 	ops := opsOf(item)
 	if !item.Incomplete {
 		return ops
+	}
+	if call := t.renamedTo(item); call != nil {
+		return call.Request.GetCommit().Ops
 	}
 	calls := t.callsWith(ops)
 	for _, made := range []func(*Call) bool{
@@ -83,6 +86,23 @@ func (t *tenant) wholeOps(item *pb.StrandedWrite) []*pb.Op {
 		}
 	}
 	return ops
+}
+
+// renamedTo returns the acknowledged commit that an incomplete item stands for under a token that no client has, or nil. A damaged
+// shard gives such a token to a write whose offset it cannot vouch for. The client's own must then read as lost, and is judged as that.
+func (t *tenant) renamedTo(item *pb.StrandedWrite) *Call {
+	hasToken := func(call *Call) bool { return call.OK() && call.Response.GetCommit().GetToken() == item.Token }
+	if !item.GetIncomplete() || slices.ContainsFunc(t.calls, hasToken) {
+		return nil
+	}
+	answers := t.finalAnswersByToken()
+	for _, call := range t.callsWith(opsOf(item)) {
+		ack := call.Response.GetCommit()
+		if probe := answers[ack.GetToken()]; probe != nil && probe.Code() == pb.Code_CODE_LOST && ack.Epoch == item.Epoch && ack.Seq == item.Seq {
+			return call
+		}
+	}
+	return nil
 }
 
 func (t *tenant) placeLedger() {

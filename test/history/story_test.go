@@ -364,6 +364,16 @@ func (s *story) lacksAfterLoss(op *pb.Op) {
 	s.fault(LostDisks, "east")
 }
 
+// renames is like lacksAfterLoss. The item has a token that no client was given, and the client's own gets that answer.
+func (s *story) renames(answer pb.Code) {
+	s.lacksAfterLoss(put("c", ""))
+	s.inBoth(func(e *ending) {
+		e.ledger[0].Token, e.tokens["token-1.3"] = "another", refused(answer)
+		e.takeover.LossWindows = []*pb.LossWindow{{Log: "east.0", AfterOffset: 2}}
+		e.losses = []*pb.Loss{{Window: e.takeover.LossWindows[0], Tenants: []string{"shop"}}}
+	})
+}
+
 // strandsNext has East write once more after a=3.
 func (s *story) strandsNext(op *pb.Op) {
 	next := s.commit(pb.East, "k7", op, acknowledged(1, 4))
