@@ -39,8 +39,8 @@ func (j *judge) checkRequest(t *tenant, item answer) {
 		ops = append(ops, op{o.Key, string(o.Value)})
 	}
 	id := item.IdempotencyKey
-	sent := slices.ContainsFunc(t.attempts[id], func(k *call) bool { return !k.refused() && slices.Equal(k.Write.Ops, ops) })
 	replayed := slices.ContainsFunc(t.ledger, func(other answer) bool { return other.IdempotencyKey == id && len(t.decisions(other, "replay")) > 0 })
+	sent := slices.ContainsFunc(t.attempts[id], func(k *call) bool { return (replayed || !k.refused()) && slices.Equal(k.Write.Ops, ops) })
 	listed := slices.ContainsFunc(j.final("east", "losses"), func(loss answer) bool {
 		return strings.Contains(string(loss.Tenants), strconv.Quote(item.Tenant))
 	})
@@ -49,7 +49,7 @@ func (j *judge) checkRequest(t *tenant, item answer) {
 		"superseded": len(t.applied[id]) > 0,
 		"discarded":  t.discardAsked(id),
 	}[item.State]
-	j.demand("P1 an item of unknown outcome is a write that a listed loss may have taken", (sent || replayed) && listed && fair, item)
+	j.demand("P1 an item of unknown outcome is a write that a listed loss may have taken", sent && listed && fair, item)
 }
 
 // discardAsked says that a discard of some stranded item of a write may have been carried out.
