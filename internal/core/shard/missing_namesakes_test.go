@@ -120,3 +120,23 @@ func TestAnItemThatOneRegionLacksComesBackWhenTheOtherEmptiesIt(t *testing.T) {
 		}
 	}
 }
+
+// West's replay of an item is stranded, and East discards that while the item itself is missing.
+func TestAnItemThatWasMissingWhenItsReplayWasDiscardedIsNotMade(t *testing.T) {
+	east, west := withAStrandedWrite(t)
+	first := west.ledger()[0]
+	west.resolve(&pb.ResolveRequest{Id: first.Id})
+	east.takeOverIn(3)
+	west.rejoin(east)
+	second := east.ledger()[1]
+	found := east.setItemAside()
+	east.discard(second)
+	east.restore(found)
+	replay := &shardpb.Resolve{Request: &pb.ResolveRequest{Id: first.Id, Force: true}}
+	if e := east.do(&shardpb.Command{Body: &shardpb.Command_Resolve{Resolve: replay}}).GetError(); e.GetCode() != pb.Code_CODE_CONFLICT {
+		t.Fatalf("the replay of a write that was discarded is answered with %v", e)
+	}
+	if east.discard(first); east.State().StrandedOpen != 0 {
+		t.Fatal("the item cannot be discarded")
+	}
+}

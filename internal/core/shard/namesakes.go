@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -278,4 +279,12 @@ func (s *source) discardedOriginal(item *shardpb.Item) *shardpb.Item {
 		item = original
 	}
 	return nil
+}
+
+// hasDiscardedReplay reports whether a stranded replay of an item was discarded. The item is open only if it was missing then.
+func (s *source) hasDiscardedReplay(item *shardpb.Item) bool {
+	defer func(met bool) { s.metHidden = met }(s.metHidden) // One that is missing now is no reason to refuse the replay.
+	return slices.ContainsFunc(s.namesakesOf(item.Write.Tenant, replayKey(item)), func(again *shardpb.Item) bool {
+		return again.State == discarded && len(again.ReplayOf) > 0 && bytes.Equal(nameOf(s.original(again)), nameOf(s.original(item)))
+	})
 }

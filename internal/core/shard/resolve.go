@@ -96,7 +96,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	}
 	w, v := item.Write, judge(item, c)
 	anothers := !v.made && !isCreation(item) && c.mayBeAnothersTenant(item, c.current(w.Tenant))
-	wasDiscarded := c.discardedOriginal(item) != nil || item.StrandedDiscardBy != nil || c.original(item).StrandedDiscardBy != nil
+	wasDiscarded := c.discardedOriginal(item) != nil || c.hasDiscardedReplay(item) || item.StrandedDiscardBy != nil || c.original(item).StrandedDiscardBy != nil
 	mayBeFiledTwice := !v.made && isRescued(item) && rs.ledger.mayRepeatHidden(c, w.Tenant, replayKey(item)) // see wasRescued
 	switch {
 	case c.metHidden || mayBeFiledTwice:
