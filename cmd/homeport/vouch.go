@@ -18,7 +18,8 @@ is stopped, or has joined the new ones. If one still runs, it will go on honouri
 	"damage": `You are saying that neither region has sounder disks for the shards that %[1]s's status names as damaged
 on all their replicas. Those shards will go on with %[2]s's older records, and report a loss window. The
 writes that only %[1]s has, even those that were acknowledged as both, will be out of force. What can be
-read of them goes to the ledger, record by record.`,
+read of them goes to the ledger, record by record. That includes a shard that still serves. If %[2]s has
+nothing of a shard, all its tenants will be gone until their creations are replayed.`,
 }
 
 func vouchCommand() *cobra.Command {

@@ -2,11 +2,13 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories a shard is damaged on all of East's replicas, and West lacks some of its writes.
@@ -46,7 +48,13 @@ func (c *cluster) wantKept(tenant string, records map[string]string) {
 			}
 		}
 		for key, document := range records {
-			if !filed[[2]string{key, document}] && string(c.do(region, get(tenant, key, "")).GetGet().GetValue()) != document {
+			if filed[[2]string{key, document}] {
+				continue
+			}
+			r := c.do(region, get(tenant, key, ""))
+			code := r.GetError().GetCode()
+			answered := r.GetError() == nil || code == pb.Code_CODE_NOT_FOUND || code == pb.Code_CODE_TENANT_NOT_FOUND
+			if !answered || string(r.GetGet().GetValue()) != document {
 				c.Errorf("%s has record %s of %s neither in force nor in its ledger", region.Name(), key, tenant)
 			}
 		}
@@ -72,8 +80,8 @@ func TestAShardThatHasGivenWayGoesOnAtAWordIfTheOtherRegionForgetsForGood(t *tes
 					}
 				}
 				c.givesUpOnAWord(tenant)
-				c.wantKept("acme", map[string]string{"f": scrambled("new f"), "e": scrambled("e")})
-				equal(c, "that the files, which alone show the delete, are kept", c.hasAlarm(east, "has kept the files of a replica"), true)
+				c.wantKept("acme", map[string]string{"f": scrambled("new f"), "e": scrambled("e"), "a": ""})
+				equal(c, "that the files are kept", c.hasAlarm(east, "has kept the files of a replica"), true)
 			})
 		}
 	}
@@ -151,4 +159,94 @@ func TestAWordOnDamageThatOneNodeMissedCanBeGivenAgain(t *testing.T) {
 	c.Run(time.Minute)
 	c.givesUpOnAWord("acme")
 	c.wantKept("acme", map[string]string{"f": scrambled("new f")})
+}
+
+// givenUpLongAfterADelete gives the word for a shard that has given way. No log has the delete of "a" any more, and West has forgotten it.
+func givenUpLongAfterADelete(t *testing.T, spoil func(*cluster)) *cluster {
+	c := stockedWithBadIndexes(t)
+	c.forgetsAfterTheSurrender(func(c *cluster) {
+		c.pushOutOfTheRaftLog()
+		c.checkpoint()
+		spoil(c)
+	}, c.awaitSurrender)
+	c.givesUpOnAWord("acme")
+	return c
+}
+
+func (c *cluster) losesAPageOfRecords(region pb.Region, text string) {
+	for _, n := range c.nodes[region] {
+		n.kill()
+		c.spoilText(n, text)
+	}
+}
+
+func (c *cluster) filedDeletes() (keys []string) {
+	for _, item := range wholeLedger(c, west) {
+		for _, op := range item.Ops {
+			if len(op.Value) == 0 {
+				keys = append(keys, op.Key)
+			}
+		}
+	}
+	return keys
+}
+
+func TestAShardThatHasGivenWayGivesTheLedgerADeleteThatNoLogHas(t *testing.T) {
+	c := givenUpLongAfterADelete(t, unloadable["without its state"])
+	equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[a]")
+}
+
+func TestARecordThatLayInAHoleIsNotTakenForDeleted(t *testing.T) {
+	c := givenUpLongAfterADelete(t, func(c *cluster) { c.losesAPageOfRecords(east, "small 150.") })
+	equal(c, "the number of false deletes", len(slices.DeleteFunc(c.filedDeletes(), func(key string) bool { return key == "a" })), 0)
+	c.readsEverywhere(west, "k150", `"small 150."`)
+}
+
+// The hole is among the tenant's other records.
+func TestAShardThatHasGivenWayGivesTheLedgerADeleteBesideAHole(t *testing.T) {
+	knownissue.Expect(t, 60, "has record a of acme neither in force nor in its ledger")
+	c := givenUpLongAfterADelete(t, func(c *cluster) { c.losesAPageOfRecords(east, "small 150.") })
+	c.wantKept("acme", map[string]string{"a": ""})
+}
+
+// damagedInBothRegions has all six replicas lose a page without which the shard cannot be loaded.
+func damagedInBothRegions(t *testing.T) *cluster {
+	c := stockedWithBadIndexes(t)
+	c.losesAPageOfRecords(east, "small 100.")
+	c.losesAPageOfRecords(west, "small 100.")
+	c.start(east)
+	c.start(west)
+	c.Run(time.Minute)
+	return c
+}
+
+func TestAShardThatIsStoppedInBothRegionsGoesOnAtAWord(t *testing.T) {
+	knownissue.Expect(t, 60, "that the shard is still stopped")
+	c := damagedInBothRegions(t)
+	c.must(east, vouchForDamage())
+	c.must(west, vouchForDamage())
+	c.Run(2 * time.Minute)
+	equal(c, "that the shard is still stopped", c.hasAlarm(east, "keeps its replica of shard 0 from applying writes"), false)
+}
+
+// The operator follows docs/runbooks/damaged-data.md. West never hears of East's logs, so no re-seed lists the loss.
+func TestAnOperatorCanGiveUpAShardThatIsStoppedInBothRegions(t *testing.T) {
+	c := damagedInBothRegions(t)
+	c.restartWith(west, nil)
+	c.givesUpOnAWord("")
+	c.wantKept("acme", map[string]string{"k299": `"small 299."`, "k5": `"small 5."`})
+}
+
+// West never hears of East's logs, and East's files are all zeros.
+func TestALossIsListedThoughNeitherRegionHasAnythingOfAShardThatIsGivenUp(t *testing.T) {
+	c := oneShard(t)
+	c.must(east, put("acme", "e", scrambled("e"), ""))
+	c.pushOutOfTheRaftLog()
+	c.kill(east)
+	for _, n := range c.nodes[east] {
+		c.spoilShardZero(n, func(_ string, data []byte) { clear(data) })
+	}
+	c.restartWith(west, nil)
+	c.start(east)
+	c.givesUpOnAWord("")
 }

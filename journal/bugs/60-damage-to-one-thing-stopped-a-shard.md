@@ -1,6 +1,6 @@
 # 60. Damage to one thing stopped a whole shard, or a rejoin, for ever
 
-It showed in many forms. Two waits stay on purpose, and the end of this page says why.
+It showed in many forms. Two waits stay on purpose, and two narrow cases are still open. The end of this page has those.
 
 | How it showed | The cause | The fix | The test |
 |---|---|---|---|
@@ -74,10 +74,21 @@ could take back an answer that the third has given. The status names the node, a
 The status now names `homeport vouch damage`, which says that no sounder disks will come. Each replica of such a shard is then erased like any other that its group has left behind (`replica/giveup.go`), so what the other region lacks goes to the ledger,
 and the shard is re-seeded. It is a word of its own, because an operator who gives `vouch disks` for a missing machine does not mean to put a shard's newer records out of force.
 
-Reassembled keys cannot tell a deleted record from one that lay in a hole. So they give the ledger a delete only if its entry or its command is left, and their files are kept, with an alarm. A loss window is listed.
+Reassembled keys cannot tell a deleted record from one that lay in a hole. So a missing record counts as deleted only if its tenant has as many records as its row says (`wholeTenant` in `shard/lost_deletes.go`),
+and the files are kept, with an alarm. A hole that was filled from another checkpoint could match that count by chance. The ledger would then have a delete that nobody made, which only a forced replay carries out.
+
+At first no loss was listed if the other region was empty and had never heard from the shard. The two then confirmed each other as in a new cluster, and the tenants were gone. A test on real processes showed it.
+Keys that give way to empty logs now set aside the names of their own, and the leader lists a loss for those (`unlistedLosses` in `shard/losses.go`).
 
 Two tests had demanded that these shards go on by themselves, with every record. Those of `internal/core/giveup_test.go` have taken their place. They demand that the shard waits and names the word, that no other word ends the wait,
 that sounder disks end it with nothing lost, and that after the word every record is in force or in the ledger.
 
 If the node that has reassembled a shard dies just after its marker, the shard waits for it, with an alarm that names it. That needs two faults, and ends when the node starts, on an empty disk if need be:
 `TestAShardIsReassembledAgainIfTheNodeThatDidSoLosesItsDisk`.
+
+**Still open.** Both have marked tests in `internal/core/giveup_test.go`.
+
+- After `vouch damage` on a shard that had given way, a tenant with a hole in its row or its records gives the ledger only the deletes that a log still has. For a key in the hole no fix is possible.
+  For the others the shard would have to keep the bounds of its holes, and the age of each part between them, which we have not built.
+- If both regions have lost pages of a shard's index on all their replicas, neither can re-seed the other, and the status names no word. The runbook's way out keeps only one region's records.
+  To do better, the two regions' keys would have to be merged, though each may have writes that the other lacks.

@@ -263,12 +263,7 @@ func TestARecordThatIsDamagedEverywhereIsRefusedUntilItIsReplaced(t *testing.T) 
 	s.holds(everyNode, shelved...)
 }
 
-// This follows docs/runbooks/damaged-data.md. Every node of East loses both copies of the shard's manifest, and the footers that would do in their place.
-func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testing.T) {
-	s := startShelf(t)
-	s.stock(eastNodes...)
-	s.put("last", document("last"), "Homeport-Durability", "both")
-	s.Must(s.Kill("east"))
+func (s *shelf) loseManifestsAndFooters() {
 	for _, node := range eastNodes {
 		for _, path := range slices.Concat(files(s.Node(node).Data, "MANIFEST-0"), files(s.Node(node).Data, "MANIFEST-0.mirror")) {
 			s.Must(os.WriteFile(path, []byte("rubbish"), 0o600))
@@ -281,6 +276,15 @@ func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testin
 			}
 		}
 	}
+}
+
+// This follows docs/runbooks/damaged-data.md. Every node of East loses both copies of the shard's manifest, and the footers that would do in their place.
+func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testing.T) {
+	s := startShelf(t)
+	s.stock(eastNodes...)
+	s.put("last", document("last"), "Homeport-Durability", "both")
+	s.Must(s.Kill("east"))
+	s.loseManifestsAndFooters()
 	s.Must(s.Start("east"))
 	harness.Eventually(t, "the alarm", func() error {
 		if answer := s.Do("east-0", http.MethodGet, "/v1/status", ""); !strings.Contains(answer.Body, "keeps its replica of shard 0 from applying writes") {
@@ -302,6 +306,39 @@ func TestAShardThatDamageHasStoppedIsReseededOnceItsFilesAreMovedAside(t *testin
 	s.holds(eastNodes, append(shelved, "last")...)
 	s.put("later", document("later"))
 	if answer := s.Do("east-0", http.MethodGet, "/v1/losses", ""); !strings.Contains(answer.Body, "east.0") {
+		t.Fatalf("the losses are %s", answer.Body)
+	}
+}
+
+// No replica of East can read the shard's index, and West has lost its disks.
+func TestAShardThatNeitherRegionCanMendGivesItsRecordsToTheLedgerAtAWord(t *testing.T) {
+	s := startShelf(t)
+	s.stock(eastNodes...)
+	s.Must(errors.Join(s.Kill("east"), s.Kill("west")))
+	s.loseManifestsAndFooters()
+	for _, node := range westNodes {
+		s.Must(s.Wipe(node))
+	}
+	s.Must(errors.Join(s.Start("east"), s.Start("west")))
+	harness.Eventually(t, "every node waits for the word", func() error {
+		if answer := s.Do("east-0", http.MethodGet, "/v1/status", ""); !strings.Contains(answer.Body, "homeport vouch damage --region east") {
+			return errors.New(answer.Body)
+		}
+		return nil
+	})
+	harness.Eventually(t, "the records reach the ledger", func() error {
+		if strings.Contains(s.Do("east-0", http.MethodGet, "/v1/status", "").Body, "homeport vouch damage --region east") { // A node may not have been ready for it.
+			if said, err := harness.Run(t, "vouch", "damage", "--region", "east", "--yes", "--cluster", s.LayoutPath()); err != nil {
+				return fmt.Errorf("%w: %s", err, said)
+			}
+		}
+		answer := s.Do("west-0", http.MethodGet, "/v1/stranded?tenant=acme", "")
+		if slices.ContainsFunc(shelved, func(key string) bool { return !strings.Contains(answer.Body, document(key)) }) {
+			return fmt.Errorf("it answers %d %.500s", answer.Status, answer.Body)
+		}
+		return nil
+	})
+	if answer := s.Do("east-0", http.MethodGet, "/v1/losses", ""); !strings.Contains(answer.Body, `"window"`) {
 		t.Fatalf("the losses are %s", answer.Body)
 	}
 }

@@ -293,6 +293,21 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAShardThatHasGivenWayGoesOnAtAWordIfTheOtherRegionForgetsForGood"},
 	},
 	{
+		"repair: take a record in a hole of reassembled keys for deleted",
+		[]edit{{"shard/lost_deletes.go", "!a.stateless && !a.own.Damaged", "!a.stateless"}},
+		catcher{"internal/core", "TestARecordThatLayInAHoleIsNotTakenForDeleted"},
+	},
+	{
+		"repair: look for no deletes in keys that were reassembled without their state",
+		[]edit{{"shard/lost_deletes.go", "if a.unnamed {", "if false {"}},
+		catcher{"internal/core", "TestAShardThatHasGivenWayGivesTheLedgerADeleteThatNoLogHas"},
+	},
+	{
+		"repair: list no loss for a shard that begins again from nothing",
+		[]edit{{"shard/owed.go", "logsAreEmpty(a.group) && ", "false && "}},
+		catcher{"internal/core", "TestALossIsListedThoughNeitherRegionHasAnythingOfAShardThatIsGivenUp"},
+	},
+	{
 		"repair: give up a damaged shard on a word that was meant for a missing machine",
 		[]edit{{"frontdoor/router/entry.go", "r.Mirror.VouchDisks()", "r.Mirror.VouchDisks()\nr.Mirror.VouchDamage()"}},
 		catcher{"internal/core", "TestReplicasThatCannotBeMergedGiveEveryRecordToTheLedgerAtAWord"},

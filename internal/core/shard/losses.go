@@ -74,6 +74,32 @@ func (l *lossLog) noteLoss(c *change, nonce uint64, cause string, window *pb.Los
 	l.mergeLosses(c, []*shardpb.LossRecord{record})
 }
 
+// onlyNamesLogs reports whether something that a replica has set aside is there only to say which entries its keys had.
+func onlyNamesLogs(item *shardpb.Item) bool {
+	return item.Known != nil && item.Keys == nil && item.Write.SizeVT() == (&shardpb.Entry{Term: item.Write.Term}).SizeVT()
+}
+
+// unlistedLosses returns the windows that a shard must list if it has begun again from nothing, and no re-seed has said so:
+//
+//  1. West loses its disks while East's shard is too damaged to greet it.
+//  2. An operator gives East's up. Both are now empty, and confirm each other as those of a new cluster would.
+//  3. Only East's old keys show that the logs ever had entries, even if no write can be read from them.
+func (r *reading) unlistedLosses(setAside []*shardpb.Item, unixMs int64) (records []*shardpb.LossRecord) {
+	unrelated := func(item *shardpb.Item) bool {
+		return onlyNamesLogs(item) && item.Known.Outbox.Common(r.view.Outbox) == 0 && item.Known.Inbox.Common(r.view.Inbox) == 0
+	}
+	byReseed := func(record *shardpb.LossRecord) bool { return record.Loss.Cause == reasonReseed }
+	if !slices.ContainsFunc(setAside, unrelated) || slices.ContainsFunc(r.view.losses, byReseed) {
+		return nil
+	}
+	for _, region := range []pb.Region{pb.East, pb.West} {
+		window := &pb.LossWindow{Log: pb.LogName(region, r.shard.ID), ToUnixMs: unixMs}
+		id := fmt.Sprintf(lossIDFormat, r.shard.ID, xxh3.Hash(codec.Encode(window)))
+		records = append(records, &shardpb.LossRecord{Loss: &pb.Loss{Id: id, Region: region, Cause: reasonReseed, Window: window}})
+	}
+	return records
+}
+
 // EndWindow sets when a loss window ended. Its two times may come from different machines' clocks. If
 // they are out of order then one clock was wrong, and all that can be said is that the start is unknown.
 func EndWindow(window *pb.LossWindow, toUnixMs int64) {

@@ -42,19 +42,21 @@ func (a *audit) noteDeletes(e *shardpb.Entry) {
 }
 
 // auditKeys lists the records, and with them those whose deletes reach the ledger by their entries or commands.
-// Its lists leave out a page that it cannot read, and it makes none of keys that are not just what their logs made them.
+// Its lists leave out a page that it cannot read. Keys that may not be just what their logs made them are listed only by whole tenants.
 func (a *audit) auditKeys() {
-	if a.own.Damaged {
-		return
-	}
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A takeover may have filed some.
 		log := a.own.Log(origin)
 		a.writesIn(origin, max(log.Common(a.group.Log(origin)), log.Trimmed)+1, func(_ uint64, e *shardpb.Entry) { a.noteDeletes(e) })
 		a.checked()
 	}
-	if slices.Sort(a.deleted); !a.stateless {
+	if slices.Sort(a.deleted); !a.stateless && !a.own.Damaged {
 		a.listKeys(&shardpb.KeyList{})
 		return
+	}
+	if a.unnamed {
+		a.own = a.summary
+		nameEntriesBefore(a.own.Outbox, a.group.Outbox)
+		nameEntriesBefore(a.own.Inbox, a.group.Inbox)
 	}
 	var tenants []namedRow
 	a.scanPastDamage(tableTenants, func(key, value []byte) { tenants = append(tenants, namedRow{string(a.rest(key)), parseRow(value)}) })

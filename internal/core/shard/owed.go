@@ -67,6 +67,8 @@ func anyGaps(a *ownership.ShardState) bool {
 	return slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), hasGaps)
 }
 
+func logsAreEmpty(a *ownership.ShardState) bool { return a.Outbox.End == 0 && a.Inbox.End == 0 }
+
 func hasGaps(s *ownership.Stranding) bool { return s.Lost || s.Incomplete }
 
 // accountsFor reports whether a log has an entry in force, or has given it to the ledger whole.
@@ -110,6 +112,9 @@ type audit struct {
 	// stateless says that the logs are described by a summary, which may be of a later state than the keys.
 	// endUnknown says that a destroyed page may hide their last entries.
 	stateless, endUnknown bool
+	// unnamed says that the keys were reassembled without their state, so that only the summary names their entries.
+	unnamed bool
+	summary *ownership.ShardState
 	// partial says that some write may have been missed, and failure that trying again may find it.
 	partial bool
 	failure error
@@ -118,12 +123,12 @@ type audit struct {
 func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error) {
 	a := &audit{group: s.decodeState(holdings), yield: yield, unreadable: map[ownership.Position]bool{}, found: map[foundWrite]bool{}}
 	a.orders, a.resolvedAt, a.created = map[place]uint64{}, map[string]place{}, map[creation]bool{}
-	a.old, a.foundRequests, a.opless = old, map[uint64]bool{}, map[string]*shardpb.Item{}
+	a.old, a.summary, a.foundRequests, a.opless = old, s.decodeState(old.Summary), map[uint64]bool{}, map[string]*shardpb.Item{}
 	a.source = source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
 	// A command has no place until it has been applied.
 	loaded := old.Entries != nil && a.survives(s.Load()) && s.work.holes == nil
 	if s.work.auditing = true; loaded && a.survives(s.Apply(old.Batch, a.notingOrders(&s.work, old.Entries))) {
-		a.from, a.keys, a.own = old.Batch, s.bank(s.work.state), s.work.state.ShardState
+		a.from, a.keys, a.own, a.unnamed = old.Batch, s.bank(s.work.state), s.work.state.ShardState, s.work.state.Replay.GetStateLost()
 	} else {
 		a.partial = true
 		clear(a.orders)
@@ -131,6 +136,9 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 		a.own.Damaged = a.own.Damaged || old.Reassembled
 	}
 	a.decompress = a.decompressor(a.storedDictionary)
+	if logsAreEmpty(a.group) && !logsAreEmpty(a.own) {
+		a.setAside(a.withLogs(&shardpb.Entry{})) // see unlistedLosses
+	}
 	trimmed := false
 	for _, origin := range []pb.Region{pb.East, pb.West} {
 		a.auditLog(origin)
@@ -150,11 +158,11 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 	if lacksEntries {
 		a.scanPastDamage(tableSettings, a.auditSetting)
 	}
-	if a.auditHiddenValues(lacksEntries); lacksEntries {
-		a.auditKeys()
-	}
 	if lacksEntries && a.own.Damaged { // A record that reassembled keys lack may have been deleted, or have lain in a hole.
 		old.KeepFiles()
+	}
+	if a.auditHiddenValues(lacksEntries); lacksEntries {
+		a.auditKeys()
 	}
 	return !a.partial, a.failure
 }
@@ -179,7 +187,7 @@ func (a *audit) openCheckpoint(s *Shard, summary []byte) {
 	state := &shardpb.State{}
 	hasState := a.load(a.stateKey(), state)
 	if hasState = a.checked() && hasState; hasState {
-		a.keys, a.own = s.bank(state), state.ShardState
+		a.keys, a.own, a.unnamed = s.bank(state), state.ShardState, state.Replay.GetStateLost()
 	} else {
 		a.own, a.stateless = s.decodeState(summary), true
 		a.own.UndoFloor = a.own.Outbox.Trimmed

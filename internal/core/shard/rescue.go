@@ -155,6 +155,8 @@ func (r *reading) decompressRescued(rescue *shardpb.Rescue) (settled bool) {
 func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	rescue := &shardpb.Rescue{}
 	var settled, hadFirst, more bool
+	var unlisted []*shardpb.LossRecord
+	now := s.m.Wall().UnixMilli()
 	// Once the other region has taken an entry of this incarnation, it has no entry of this log that is not here. A vouch proves no such thing.
 	a := s.ShardState()
 	agreed := a.Outbox.Head().Incarnation == a.Incarnation && a.UndoFloor >= a.Outbox.Head().First && !a.ForkOpen()
@@ -170,7 +172,11 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 					others = append(others, item)
 				}
 			}
-			if r.err != nil || !r.view.Writable() || slices.ContainsFunc(slices.Concat(rescue.Items, others), r.view.mayYetArrive) {
+			if r.err != nil || !r.view.Writable() {
+				return
+			}
+			unlisted = r.unlistedLosses(others, now)
+			if others = slices.DeleteFunc(others, onlyNamesLogs); unlisted != nil || slices.ContainsFunc(slices.Concat(rescue.Items, others), r.view.mayYetArrive) {
 				return
 			}
 			had := r.reachedOutbox(rescue.Items)
@@ -185,6 +191,10 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 		})
 		settled = settled && read
 	}, func() {
+		if unlisted != nil {
+			s.Propose(&shardpb.Command{Body: &shardpb.Command_Losses{Losses: &shardpb.Losses{Records: unlisted}}}, func(Result) { done(false, false) })
+			return
+		}
 		if !lastDecisionsArrived {
 			rescue.Decisions = nil
 		}
