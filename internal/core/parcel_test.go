@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // cutBehind has a cut catch acme's move, and that write before it.
@@ -149,4 +150,80 @@ func TestAParcelOfAnEarlierRunIsRefused(t *testing.T) {
 	}
 	c.Run(time.Second)
 	equal(c, "the owner in West", c.tenant(west, "acme").Owner, east)
+}
+
+// As above, but only the shard's machines return on old disks in East, so West does not disown the parcel's founding. West may then
+// return on old disks too, and so with the inbox key that the parcel carries. No entry crosses the link meanwhile, and the order does not reach the shard again.
+func TestAParcelOfAMoveThatWasLostMakesNoSecondWriter(t *testing.T) {
+	for name, westToo := range map[string]bool{"East's shard": false, "West too": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterOf(t, 6, manualFailover, func(config *core.Config) { config.Shards = 4 })
+			tenant, machines := c.tenantApartFromTheDirectory(east)
+			c.create(tenant, east)
+			putBackEast, oldWest := c.copyDisksOf(east, machines), c.disks(west)
+			var (
+				parcel []byte
+				last   machine.Topic
+			)
+			c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+				if last = topic; topic == machine.TopicParcel && to.Site == machine.West && len(body) > len(parcel) {
+					parcel = slices.Clone(body)
+				}
+			}
+			entries := func(_, _ machine.Peer) bool { return last == machine.TopicMirror }
+			c.Blocked = entries
+			for range 10 {
+				c.must(east, put(tenant, "a", "0", ""))
+			}
+			c.begin(east, move(west, tenant))
+			c.eventually("East gives the tenant up", func() bool { return c.tenant(east, tenant).GetOwner() == west })
+			c.sever()
+			cut := c.Blocked
+			c.Blocked = func(from, to machine.Peer) bool {
+				return cut(from, to) || last == machine.TopicParcel && to.Site == machine.West
+			}
+			c.eventually("a parcel is sent", func() bool { return parcel != nil })
+
+			putBackEast()
+			c.Blocked = func(from, to machine.Peer) bool {
+				return entries(from, to) || last == machine.TopicParcel || last == machine.TopicCall && from.Site == machine.East
+			}
+			c.Run(30 * time.Second)
+			if westToo {
+				c.restartWith(west, oldWest)
+				c.Run(30 * time.Second)
+			}
+			c.sever()
+			for _, n := range c.nodes[west] {
+				c.witness.Send(n.peer, machine.TopicParcel, slices.Clone(parcel))
+			}
+			c.Run(time.Second)
+			write := put(tenant, "a", "1", "")
+			if c.do(west, write.CloneVT()).GetCommit() != nil && c.do(east, write).GetCommit() != nil {
+				t.Fatal("both regions write the tenant")
+			}
+			equal(c, "the owner in East", c.tenant(east, tenant).GetOwner(), east)
+		})
+	}
+}
+
+// East loses power after the move, so West draws another inbox key. The two meet, and a second cut begins before the move has crossed.
+func TestAMoveThatACutCaughtOutlivesARestartAndANewLeader(t *testing.T) {
+	knownissue.Expect(t, 110, "the tenant has no writer")
+	c := newCluster(t, manualFailover, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	entries := func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror }
+	c.dropFrom(east, entries)
+	c.begin(east, move(west, "acme"))
+	c.eventually("East gives acme up", func() bool { return c.tenant(east, "acme").GetOwner() == west })
+	c.restartWith(east, c.disks(east))
+	c.dropFrom(east, entries)
+	c.Run(20 * time.Second)
+	c.sever()
+	leader, _ := c.leaderOf(east, "acme")
+	leader.kill()
+	c.Run(time.Minute)
+	if c.do(west, put("acme", "a", "1", "")).GetCommit() == nil {
+		t.Error("a minute into the second cut, the tenant has no writer")
+	}
 }

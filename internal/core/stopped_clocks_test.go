@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // East is paused and taken over, and wakes out of reach. If its clocks stood still it has its lease, and must say so afterwards.
@@ -65,4 +66,27 @@ func TestTheAlarmOfStoppedClocksOutlivesTheDirectoriesLeaders(t *testing.T) {
 	equal(c, "that East warns", c.hasAlarm(east, "clocks had stopped"), true)
 	restartLeader(east)
 	equal(c, "that East still warns", c.hasAlarm(east, "clocks had stopped"), true)
+}
+
+// As above, but whoever finds East awake restarts its machines before the link is mended.
+func TestTheAlarmOfStoppedClocksOutlivesARestartOfTheRegion(t *testing.T) {
+	knownissue.Expect(t, 80, "neither region tells that both had written")
+	const pause = 15 * time.Second
+	c := newCluster(t)
+	c.create("acme", east)
+	c.freeze(east)
+	c.Blocked = func(from, to machine.Peer) bool { return (from.Site == machine.East) != (to.Site == machine.East) }
+	c.Run(pause)
+	c.must(west, put("acme", "x", "1", ""))
+	for _, n := range c.nodes[east] {
+		n.machine.LoseTime(pause)
+	}
+	c.thaw(east)
+	c.must(east, put("acme", "x", "2", ""))
+	c.kill(east)
+	c.bringBack(east)
+	equal(c, "the writes in the ledger", len(c.ledger(west)), 1)
+	if !c.hasAlarm(east, "clocks had stopped") && !c.hasAlarm(west, "clocks had stopped") {
+		t.Error("neither region tells that both had written")
+	}
 }

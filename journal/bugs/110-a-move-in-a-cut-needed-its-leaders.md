@@ -1,5 +1,7 @@
 # 110. A move that a cut had caught was not finished if its shard changed leader
 
+Still open in one case, in which the tenants wait: see below.
+
 **How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), finding 9. A cut caught a move, the shard changed leader, and the tenants had no writer until the heal, though both regions reached the witness. Nothing was lost, and the status named them.
 
 **Cause.** [The witness passes such a move on](72-a-cut-leaves-a-moving-tenant-with-no-writer.md), in sealed parcels. The sender needed the receiver's address, the key for the seal, and the key of its inbox. It had them only in memory, from the last hello of the other leader.
@@ -7,13 +9,17 @@ A new sender had none of them, and a new receiver had another address and anothe
 
 **Fix.** None of the three depends on a leader any more (`mirror/parcel.go`).
 
-- The seal's key derives from the receiving shard's token key. Every replica of both regions has that on its disk, and the witness never sees it.
+- The seal's key derives from the receiving shard's token key, which the witness never sees, and from the losses that its restarts have listed. Every replica of both regions has those on its disk.
 - The inbox key is recorded with the move.
 - A sender that gets no receipt asks the peer shard's replicas, with an empty batch, and sends to the one that answers. So a large parcel is never sent to three nodes.
 
-**What was rejected.** A receipt could tell the inbox key. But that key is drawn anew to [shut out the sender's earlier runs](27-a-shard-was-confirmed-by-a-peer-that-had-more-to-come.md), and one that still ran could then ask for it, and hand over a tenant that its successor writes.
-So one case still waits for the heal or a failover: the shard restarts as a whole after the move, meets its peer shard too briefly to deliver it, and changes leader in a second cut. Between two sites [no design avoids the wait](../decisions/what-no-design-can-do.md).
+**A hole in the first fix.** The seal derived from the token key alone, so a parcel could be opened for ever. East's shard lost a move with its disks, and West shut that run out with a new inbox key. West then returned on disks with the old key,
+the witness delivered the parcel, and both regions wrote the tenant. A restart on disks that may be old always lists a new loss, so it now changes the seal.
 
-**Tests.** `TestAMoveThatACutCaughtOutlivesItsShardsLeaders` and `TestAParcelOfAnEarlierRunIsRefused`, in `internal/core`.
+**What was rejected.** A receipt could tell the inbox key. But that key is drawn anew to [shut out the sender's earlier runs](27-a-shard-was-confirmed-by-a-peer-that-had-more-to-come.md), and one that still ran could then ask for it, and hand over a tenant that its successor writes.
+So one case still waits for the heal or a failover: the shard restarts as a whole after the move, meets its peer shard too briefly to deliver it, and changes leader in a second cut. To record the newer key would only narrow that, since the cut may begin before it is recorded.
+A receiver that restarts in the cut on disks that may be old gets no parcel either, even if it is vouched for. The status names the tenants. Between two sites [no design avoids the wait](../decisions/what-no-design-can-do.md).
+
+**Tests.** `internal/core/parcel_test.go`, and a planted bug. `TestAMoveThatACutCaughtOutlivesARestartAndANewLeader` is expected to fail.
 
 **Cost.** A new leader waits its own 10 s before it sends. The witness sees which shard a parcel is for. A hello no longer carries a key, and a move's command and record each have a new field.

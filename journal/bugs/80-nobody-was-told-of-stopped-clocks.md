@@ -1,5 +1,7 @@
 # 80. Nobody was told that a region with stopped clocks had written too late
 
+Still open after a restart, which can lose the alarm: see below.
+
 **How it showed.** East is paused with all its clocks stopped, and West takes over. East wakes with the rest of its lease, and acknowledges writes under the old epoch. They reached the ledger like any stranded write, and nothing said that there had been two writers. The promises did not list it.
 
 **Cause.** A lease is a duration on the holder's clock. To a region whose clocks have stopped, no time has passed. Only a round trip to another site for each write could prevent this. Dropping the lease when the wall clock jumps would not: that clock may stop too, and leases would then depend on every step of a calendar.
@@ -8,7 +10,8 @@
 
 At first the alarm was missed if the survivor's directory had changed leader since the region woke, and ended when the deposed region's did. Every node now notes when its region's takeover came into effect, and the alarm is passed on with the lease.
 It is still only in memory. It is missed if the node that leads either directory when the regions meet has restarted since the region woke, and ends if the whole region restarts. The ledger has the writes in any case.
+To keep it on disk would not mend the first of those. After a reboot no clock says how long ago the region held its lease, and the writes' dates come from the calendar that had stopped.
 
-**Tests.** `internal/core/stopped_clocks_test.go`.
+**Tests.** `internal/core/stopped_clocks_test.go`. `TestTheAlarmOfStoppedClocksOutlivesARestartOfTheRegion` is expected to fail.
 
 **Cost.** Three messages each have one more field.

@@ -88,6 +88,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAWitnessThatRepeatsAParcelAddsNothingToTheLog"},
 	},
 	{
+		"identity: open a parcel that was sealed before the shard returned on old disks",
+		[]edit{{"shard/losses.go", "loss.Region == region && loss.Cause == causeRestart", "loss.Region == region && false"}},
+		catcher{"internal/core", "TestAParcelOfAMoveThatWasLostMakesNoSecondWriter"},
+	},
+	{
 		"identity: trust the seats on disks that may be old",
 		[]edit{{"region/lease/founding.go", "return !witnessed && !k.confirmedDown()", "return witnessed && false"}},
 		catcher{"internal/core", "TestOldDisksDoNotTakeASecondFoundingForTheFirst"},

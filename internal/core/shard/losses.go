@@ -52,6 +52,17 @@ func (l *lossLog) noteRestartLoss(c *change, nonce uint64) {
 	})
 }
 
+// LossyRestarts returns, in order of id, the losses that were listed when that region's shard restarted on disks that may have been old.
+func (s *Shard) LossyRestarts(region pb.Region) (ids []string) {
+	for _, record := range s.state.Losses {
+		if loss := record.Loss; loss.Region == region && loss.Cause == causeRestart {
+			ids = append(ids, loss.Id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
 // noteReseedLoss records the loss window of an entry that this region is about to append.
 //
 // Both regions can find the same loss: East as it gives up a re-seed from West, and West as it comes back empty.

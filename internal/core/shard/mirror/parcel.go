@@ -5,6 +5,8 @@ import (
 	"crypto/cipher"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -27,7 +29,7 @@ import (
 // gave out over the link, so the witness can only lose, delay or repeat them.
 //
 // Either shard may change its leader in the cut, so all that the sender needs is in its shard's state. The seal's key derives from the
-// receiver's token key, which came with its log. The inbox key was recorded with the move. No receipt tells a newer one, since
+// receiver's token key and possible losses, which came over the link. The inbox key was recorded with the move. No receipt tells a newer one, since
 // that is drawn to shut out an earlier run of the sender (shard/takeover.go).
 
 // parcelsAfter is how long the peer shard must have been silent. A shorter cut is left to heal.
@@ -105,8 +107,9 @@ func (s *stream) seekAddressee() {
 }
 
 func (s *stream) postBatch(to string, batch *shardpb.Batch) {
-	contents := &mirrorpb.ParcelContents{Batch: batch, Founding: s.mirror.lease.Founding(), ParcelKey: parcelKey(s.shard.State().TokenKey)}
-	s.post(to, parcelKey(s.shard.ShardState().Inbox.Head().TokenKey), contents)
+	contents := &mirrorpb.ParcelContents{Batch: batch, Founding: s.mirror.lease.Founding(), ParcelKey: s.ownParcelKey()}
+	a := s.shard.ShardState()
+	s.post(to, parcelKey(a.Inbox.Head().TokenKey, s.shard.LossyRestarts(a.Region.Other())), contents)
 }
 
 func (mr *Mirror) receiveParcel(_ machine.Sender, p *leasepb.Parcel) {
@@ -118,7 +121,7 @@ func (mr *Mirror) receiveParcel(_ machine.Sender, p *leasepb.Parcel) {
 	if s == nil {
 		return
 	}
-	switch contents := openParcel(parcelKey(s.shard.State().TokenKey), sealed[shardBytes:]); {
+	switch contents := openParcel(s.ownParcelKey(), sealed[shardBytes:]); {
 	case contents == nil:
 	case contents.Batch == nil:
 		s.hearReceipt(p.GetAddress(), contents)
@@ -163,12 +166,17 @@ func (s *stream) post(address string, key []byte, contents *mirrorpb.ParcelConte
 	}
 }
 
-// parcelKey returns what seals the parcels for the shard that has this token key, or nil if that is none.
-func parcelKey(tokenKey []byte) []byte {
+func (s *stream) ownParcelKey() []byte {
+	return parcelKey(s.shard.State().TokenKey, s.shard.LossyRestarts(s.shard.ShardState().Region))
+}
+
+// parcelKey returns what seals the parcels for the shard that has this token key, or nil if that is none. It changes whenever that
+// shard may be on old disks. Those have an old inbox key, which would let in a parcel of a run that the shard had since shut out.
+func parcelKey(tokenKey []byte, lossyRestarts []string) []byte {
 	if ownership.KeyOf(tokenKey) == (ownership.TokenKey{}) {
 		return nil
 	}
-	sum := sha256.Sum256(append([]byte("parcel"), tokenKey...))
+	sum := sha256.Sum256(slices.Concat([]byte("parcel"), tokenKey, []byte(strings.Join(lossyRestarts, " "))))
 	return sum[:parcelKeyBytes]
 }
 
