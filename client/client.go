@@ -6,7 +6,7 @@
 // # Retries
 //
 // A call is retried until it succeeds, is refused for good, or its context ends (after 30 seconds
-// if that has no deadline). Every commit carries an idempotency key, so it is applied at most once
+// if that has no deadline; a digest that has begun is awaited for ten minutes). Every commit carries an idempotency key, so it is applied at most once
 // however often it is sent. If a write fails and [OutcomeUnknown] is false, no attempt of it was or
 // will be applied. To retry a write whose outcome is unknown, choose its key with [IdempotencyKey].
 //

@@ -6,6 +6,8 @@
 
 **Fix.** It still starts no attempt at a digest after 10 s, and waits for one that has started as long as a node would (`gateway/upstream.go`).
 
-**Test.** `TestADigestIsWaitedForAsLongAsAtANodeAndRetriedNoLongerThanTheRest` checks the two limits. No test has a store large enough to take 10 s.
+The Go client had the same fault, at 30 s, if its context had no deadline. So had `homeport verify`, which uses it. It now waits as long too (`client/call.go`).
+
+**Test.** `TestADigestIsWaitedForAsLongAsAtANodeAndRetriedNoLongerThanTheRest` checks the two limits, and `TestADigestIsWaitedForAsLongAsANodeMayTake` the client's. No test has a store large enough to take 10 s.
 
 **Cost.** None.
