@@ -153,8 +153,11 @@ func TestARotationGivesNoSecretForAnotherTenantOfTheName(t *testing.T) {
 	c.must(west, creation("shop", east))
 	c.bringBack(east)
 	for _, region := range []pb.Region{east, west} {
-		c.poll(region, putCredential("other", "other"), func(r *pb.Response) bool { return r.GetError() == nil }) // its directory has counted its nodes
-		c.expect(pb.Code_CODE_CONFLICT, region, rotation("her third"))
+		// A directory that is still counting its nodes may put the rotation off, but at no moment may it succeed.
+		first := c.poll(region, rotation("her third"), func(r *pb.Response) bool {
+			return r.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE || r.GetError().GetOutcomeUnknown()
+		})
+		equal(c, "the first answer", first.GetError().GetCode(), pb.Code_CODE_CONFLICT)
 		c.expect(pb.Code_CODE_CONFLICT, region, rotation("her second"))
 	}
 }
