@@ -30,13 +30,16 @@ func operationsCommand() *cobra.Command {
 	})
 }
 
-// follow takes a region's answer to an order, and shows the operation's progress until it ends.
+// follow takes a region's answer to an order, and shows the operation's progress until it ends, or a takeover cuts it short.
 func follow(s *session, region pb.Region, o *pb.Operation, err error) (*pb.Operation, error) {
 	if err != nil {
 		return nil, err
 	}
 	id, progress := o.Id, s.progress()
 	for o.State == "running" {
+		if o.AwaitsRejoin() {
+			return nil, fmt.Errorf("the %s was cut short, and operation %s is %s\n`homeport operations` shows it", o.Kind, id, o.Detail)
+		}
 		progress("%s of %s  %s", number(o.Done), count(o.Total, "tenant"), o.Detail)
 		clock.Sleep(s.ctx, 100*time.Millisecond)
 		if o, err = s.client.In(region).Operation(s.ctx, id); err != nil {

@@ -114,7 +114,7 @@ func (r *run) operate(ctx context.Context, region pb.Region, request *pb.Request
 		return result.Err
 	}
 	operation := result.Response.GetOperation()
-	for operation.GetState() == "running" {
+	for operation.GetState() == "running" && !operation.AwaitsRejoin() {
 		clock.Sleep(ctx, operationGap)
 		response, err := r.insist(ctx, region, &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: operation.Id}}})
 		if err != nil {
@@ -124,7 +124,7 @@ func (r *run) operate(ctx context.Context, region pb.Region, request *pb.Request
 	}
 	e.DoneAtS, e.Tenants = r.now().Seconds(), operation.GetDone()
 	if operation.GetState() != "done" {
-		return fmt.Errorf("operation %s failed: %s", operation.GetId(), operation.GetDetail())
+		return fmt.Errorf("operation %s is not done: %s", operation.GetId(), operation.GetDetail())
 	}
 	return nil
 }

@@ -108,7 +108,7 @@ func TestAMoveThatATakeoverCaughtInTransitSaysWhatBecameOfIt(t *testing.T) {
 			o := c.cutAsTenantsAreGivenUp(east, tenant)
 			c.ended(test.survivor, c.begin(test.survivor, failover(deposed)), "done")
 			c.Run(time.Minute)
-			equal(c, "the state before the rejoin", c.must(east, getOperation(o.Id)).GetOperation().State, "running")
+			equal(c, "that it runs until the rejoin, and says so", c.must(east, getOperation(o.Id)).GetOperation().AwaitsRejoin(), true)
 			if test.reseeded {
 				for _, n := range machines {
 					n.kill()

@@ -22,8 +22,11 @@ After a takeover the operation waits for the rejoin, and then asks each shard th
 A first fix had the shard cancel the order, and failed the operation at once. That was lost if the whole region returned on old disks before the entry had crossed.
 Refusing every order after a restart on unproved disks would close that too, but would fail a move that a power loss had only interrupted.
 
-**What cannot be known.** A shard's memory is bounded. If it has had 64 later orders, which in practice takes a directory on old disks, the operation ends in a new state, `unknown`, where it used to say `failed`.
-So does a change of homes alone that may have been lost with its disks, since a disk that returns would make it again. And if both regions return on disks from before a cancellation, it is lost like any write of which no copy is left, and a possible loss is listed.
+**A hole in the fix.** `homeport move`, `failback` and `bench` followed such an operation until the rejoin, so for ever if the region was dead. They now end with an error that names it.
+Nothing had demanded that a waiting operation ends at all. The simulator now does, after every recovery.
+
+**What cannot be known.** A shard's memory is bounded. If it has had 64 later orders, as it may under a directory on old disks or while the operation awaits a rejoin, the operation ends in a new state, `unknown`, where it used to say `failed`.
+So does a change of homes alone that may have been lost with its disks, since a disk that returns would make it again. And if both regions return on disks from before a cancellation, it is [lost like any write of which no copy is left](../findings/loose-ends-moves.md#a-failure-that-both-regions-have-lost), and a possible loss is listed.
 
 **Tests.** `internal/core/failed_move_test.go`, and four planted bugs. [The checker](../../docs/testing.md) no longer excuses a `failed` that a takeover cut short, or that met one region's old disks.
 Three tests had waited for `failed` while the other region could not know of it, and now wait for the backlog or the heal first. One had demanded `failed` of a move that was done.

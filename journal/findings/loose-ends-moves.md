@@ -27,3 +27,9 @@ Then West's history is given up as in the second run, and [no design avoids that
 
 Of two rivals, at least one took over without the witness's vote, and it has an alarm until they meet. That alarm spoke only of a false word. It now also says that the other region may have taken over on a true one, and that the loser's answers are then undone.
 `TestOnlyTheLosersAnswersAreUndoneAndTheOperatorIsTold`, in `internal/core`, tells the second run.
+
+## A failure that both regions have lost
+
+The checker lets a move that had `failed` be carried out later, if both regions have lost disks since it was ordered. Say both return on disks from when it was running. Those are the very disks of a run in which both lost power at that moment,
+and nobody was told of a failure. No region can tell the two runs apart, and in the second an accepted move is to be finished. To cancel every order after such a restart would only turn the doubt round: a move that was `done` would then fail.
+The operation then shows its new outcome, and a possible loss is listed that names the tenants.

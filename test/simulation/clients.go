@@ -16,6 +16,8 @@ const actor = "simulation"
 
 // clients sends requests straight to the nodes' cores, and records each in the history.
 type clients struct {
+	accepted []acceptedOperation
+
 	r         *run
 	market    *market.Market
 	creations []*pb.Request
@@ -86,6 +88,7 @@ func (c *clients) answer(p *process, call *history.Call, response *pb.Response) 
 		c.r.noteFirstHand(p, call)
 	}
 	if o := response.GetOperation(); o.GetState() == "running" {
+		c.accepted = append(c.accepted, acceptedOperation{p.region(), o.CloneVT()})
 		c.follow(p.region(), o.CloneVT())
 	}
 	done(call)

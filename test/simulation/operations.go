@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -23,4 +24,21 @@ func (c *clients) follow(region pb.Region, accepted *pb.Operation) {
 		}
 	}
 	c.r.world.After(lookEvery, func() { c.follow(region, accepted) })
+}
+
+type acceptedOperation struct {
+	region pb.Region
+	*pb.Operation
+}
+
+// allEnded demands that no operation still runs. One that was lost with its directory's disks is not found.
+func (c *clients) allEnded() error {
+	for _, accepted := range c.accepted {
+		for _, p := range c.r.running(accepted.region) {
+			if o := p.core.Operation(accepted.Id); o.GetState() == "running" {
+				return fmt.Errorf("%s has %v", p.name, o)
+			}
+		}
+	}
+	return nil
 }

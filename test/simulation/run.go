@@ -255,6 +255,7 @@ func (r *run) recover() {
 	}
 	r.await("a write to every tenant", r.clients.writeEverywhere)
 	r.await("an answer to every request", r.clients.allAnswered)
+	r.await("the end of every operation", r.clients.allEnded)
 	if r.awaitRest("the last writes") {
 		r.await("a short lag", r.caughtUp)
 	}

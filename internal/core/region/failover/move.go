@@ -65,7 +65,7 @@ func (l *leadership) advance(j *job) {
 		}
 	case pending && overtaken && standing.Deposed.Valid():
 		// Its last orders may have been carried out, and only the rejoin tells which of them are stranded.
-		j.wait(fmt.Sprintf("%s; once it has rejoined, this operation will say what it had moved by then", describeTakeover(standing)))
+		j.wait(describeTakeover(standing) + "; " + pb.UntilTheRejoin)
 	case pending && j.record.GetTo() != l.region && standing.LinkUp && !l.remoteLed():
 		if j.record.GetOperation().GetDetail() == "" {
 			j.wait(l.remoteUnled())

@@ -8,7 +8,7 @@ import { openElsewhere } from './session.js';
 const tones = {
   good: ['serving', 'up', 'done', 'replayed'],
   busy: ['running'],
-  warn: ['rejoining', 'draining', 'open'],
+  warn: ['rejoining', 'draining', 'open', 'unknown'],
   bad: ['fenced', 'down', 'failed', 'unreachable'],
 };
 
