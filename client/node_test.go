@@ -50,3 +50,14 @@ func TestAReplicaThatIsBehindIsNotChosenBecauseTheOthersAreBusy(t *testing.T) {
 		t.Fatal("a read went nowhere, since all replicas are behind")
 	}
 }
+
+func TestAWriteThatMayHaveBeenAppliedIsNotRetriedUntilItsKeyHasExpired(t *testing.T) {
+	c, now, result := &cluster{ctx: t.Context()}, time.Now(), Result{}
+	k := &call{
+		cluster: c, region: newRegion(c, pb.East, nil), tenant: "acme", traits: traits{writes: true, repeatable: true}, attempts: 1,
+		started: now.Add(-59 * time.Minute), deadline: now.Add(time.Hour), expiry: now.Add(time.Hour), done: func(r Result) { result = r },
+	}
+	if k.refused(pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the key is in doubt")); !result.Err.GetOutcomeUnknown() {
+		t.Errorf("the call goes on, or ended with %v", result.Err)
+	}
+}

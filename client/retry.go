@@ -40,9 +40,16 @@ func traitsOf(r *pb.Request) traits {
 	return t
 }
 
+// keyProtects is how long a write that may have been applied is retried, whatever its deadline. An idempotency key may
+// expire after an hour, and a retry would then make the write again.
+const keyProtects = 55 * time.Minute
+
 // refused ends an attempt that failed, and either makes another or ends the call.
 func (k *call) refused(refusal *pb.Error) {
 	k.unknown = k.unknown || k.traits.writes && refusal.OutcomeUnknown
+	if last := k.started.Add(keyProtects); k.unknown && k.expiry.After(last) {
+		k.expiry = last
+	}
 	if k.mayAppeal(refusal) {
 		k.region, k.traits.roams, k.detoured = k.elsewhere(), false, false
 		time.AfterFunc(0, k.dispatch)
