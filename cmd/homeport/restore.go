@@ -67,7 +67,7 @@ func (f *restoreFlags) run(s *session, path string) error {
 	plan, leftOut := describeRestore(backup, targets, planned), unusable(backup)
 	if f.dryRun {
 		s.result(planned, "%s\nThis was a dry run; nothing was changed.", plan)
-		return leftOut
+		return errors.Join(leftOut, s.archive().Foresee(s.ctx, backup, targets))
 	}
 	s.note("%s", plan)
 	if leftOut != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -83,5 +84,20 @@ func TestABackupFromOneRegionHasWhatTheOtherHadAcknowledged(t *testing.T) {
 		if !strings.Contains(output, key) && !strings.Contains(output, "Warning") {
 			t.Errorf("%s is missing, with no warning:\n%s", key, output)
 		}
+	}
+}
+
+func TestADryRunNamesATenantThatARestoreCouldNotCreate(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{})
+	_, err := c.Client().Do(t.Context(), &pb.Request{Body: &pb.Request_CreateTenant{
+		CreateTenant: &pb.CreateTenantRequest{Tenant: "shop", Home: pb.East, AfterEpoch: limits.AfterEpoch},
+	}})
+	c.Must(err)
+	file := filepath.Join(t.TempDir(), "backup")
+	homeport(t, c, "backup", file)
+	homeport(t, c, "restore", file, "--dry-run")
+	if output, err := harness.Run(t, "restore", file, "--dry-run", "--tenant", "shop", "--as", "copy", "--cluster", c.LayoutPath()); err == nil {
+		t.Errorf("no tenant can be created above the backup's epoch, and the dry run said:\n%s", output)
 	}
 }

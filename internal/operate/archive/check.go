@@ -22,6 +22,9 @@ type Backup struct {
 	// Unusable says why each other tenant cannot be.
 	Unusable map[string]error
 
+	// uncreatable says why a tenant can be restored only into one that exists.
+	uncreatable map[string]error
+
 	file   io.ReadSeeker
 	chosen map[string]bool // empty for all
 }
@@ -58,7 +61,7 @@ func (t *savedTenant) add(text []byte) error {
 // be restored. If tenants are named, the others are only checksummed, which takes a tenth of the time.
 // The file must stay open while the backup is used.
 func Check(file io.ReadSeeker, tenants ...string) (b *Backup, err error) {
-	b = &Backup{Records: map[string]int{}, Unusable: map[string]error{}, file: file, chosen: map[string]bool{}}
+	b = &Backup{Records: map[string]int{}, Unusable: map[string]error{}, uncreatable: map[string]error{}, file: file, chosen: map[string]bool{}}
 	for _, tenant := range tenants {
 		b.chosen[tenant] = true
 	}
@@ -69,6 +72,8 @@ func Check(file io.ReadSeeker, tenants ...string) (b *Backup, err error) {
 		if b.Records[t.name] = len(t.records); t.flaw != nil {
 			delete(b.Records, t.name)
 			b.Unusable[t.name] = t.flaw
+		} else if why := t.own.creatable(); why != nil {
+			b.uncreatable[t.name] = why
 		}
 		return nil
 	})

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/operate/snapshot"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -55,6 +56,23 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 	undone := c.confirm(ctx, &made)
 	done.totals.Tenants -= len(undone)
 	return done.totals, errors.Join(append(append(failures, undone...), err)...)
+}
+
+// Foresee names the tenants that Restore would have to create, and could not. It changes nothing.
+func (c Cluster) Foresee(ctx context.Context, b *Backup, as map[string]string) error {
+	var failures []error
+	for _, tenant := range slices.Sorted(maps.Keys(b.uncreatable)) {
+		if name, wanted := as[tenant]; wanted {
+			_, err := c.Client.Tenant(ctx, name)
+			if errors.Is(err, client.ErrTenantNotFound) {
+				err = b.uncreatable[tenant]
+			}
+			if err != nil {
+				failures = append(failures, fmt.Errorf("tenant %s: %w", name, err))
+			}
+		}
+	}
+	return errors.Join(failures...)
 }
 
 func (c Cluster) restoreTenant(ctx context.Context, reader *snapshot.Reader, own *line, wanted map[string][]byte, done *counter, made *receipts) error {
