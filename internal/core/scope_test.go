@@ -251,7 +251,8 @@ func TestARegionThatMayHaveBeenTakenOverGivesNoNewSecretForTheTenantThatItShows(
 	c.must(west, creationUnder("bob", "shop", west))
 	c.expect(pb.Code_CODE_FENCED, east, tenantCredential("bob", "shop"))
 
-	rotation := tenantCredential("her second", "shop")
-	rotation.GetPutCredential().Credential.Name = "alice"
-	c.must(east, rotation)
+	sameName := tenantCredential("bob", "shop")
+	sameName.GetPutCredential().Credential.Name = "alice" // as when credentials are named after their tenants
+	c.expect(pb.Code_CODE_FENCED, east, sameName)
+	c.must(east, &pb.Request{Body: &pb.Request_RevokeCredential{RevokeCredential: &pb.RevokeCredentialRequest{Name: "alice"}}})
 }

@@ -21,7 +21,7 @@ So only a retry under the same key, or a replay, makes the same tenant again.
 | A rotation tied Alice's new secret to the tenant that had the name by then, which was Bob's | It is refused |
 | Alice's creation was rescued, and Bob's write was stranded in that term. It was taken for hers: he could not see it, and once her creation was discarded nobody could replay it | A rescued creation's term says nothing of a stranded write |
 | Alice's write was rescued as a command of a Raft log, and her creation was destroyed. Bob's token listed the write, and could force it | The leader names the tenant in each commit that it proposes, which takes 14 bytes of the Raft log. A rescued write that names none, such as one from a batch of the other region's log, is shown to no tenant's own token |
-| East had been taken over unheard, and still showed Alice's tenant. Bob asked it for his secret, and got one for hers | A region that holds no lease makes no new credential for a tenant. It still rotates and revokes |
+| East had been taken over unheard, and still showed Alice's tenant. Bob asked it for his secret, and got one for hers. If their credentials had the same name, that passed for a rotation | A region that holds no lease neither makes nor rotates a tenant's secret. It still revokes |
 
 **What no fix can reach.** A request for a new credential names only the tenant. If Alice's is made after Bob has the name, it is the same request as Bob's, and gets a secret for his tenant. The same holds for all that an `application` token asks.
 A backup and an import also go by the name. A tenant that they create is a new one, to which no older secret or stranded write belongs; one that exists gets the records, whoever created it.
@@ -29,7 +29,7 @@ A backup and an import also go by the name. A tenant that they create is a new o
 **The tests.** Those of `internal/core/scope_test.go`, and `TestACommandThatIsRescuedFromTheRaftLogIsKeptFromAnotherTenantOfItsName`.
 
 **What it cost.** A client that repeats an undone creation without its key gets another tenant: it needs a new secret, and its stranded writes wait for an operator to force the creation.
-A tenant's secret can be made or rotated only once the region has the tenant, and while its shard can be read; a new one also needs the region's lease, and revoking needs only the directory. A tenant's row, and each request of a tenant's token between nodes, is about ten bytes longer.
+A tenant's secret can be made or rotated only once the region has the tenant, while its shard can be read, and while it holds its lease; revoking needs only the directory. A tenant's row, and each request of a tenant's token between nodes, is about ten bytes longer.
 Tenants and secrets from before the fix have no such hash. Such a secret is good only for such a tenant.
 
 **A bug that the fix caused.** A gateway set a request's scope as a node does, and sent it on. The node took that for a second body, and refused the request before it had read its id, so the gateway never

@@ -267,29 +267,13 @@ func (g *gatherer) putCredential(actor string, request *pb.Request, reply func(*
 		}
 		credential.TenantFirstHome, credential.TenantCreation = response.GetTenant().GetFirstHome(), response.GetTenant().GetCreation()
 		if response.Unconfirmed || g.fence.unconfirmed() {
-			g.onlyRotate(actor, request, reply)
-		} else {
-			g.jobs.askGroup(directoryGroup, actor, request, reply)
-		}
-	})
-}
-
-// onlyRotate is for a region that may have been taken over. The tenant that it shows may have been undone, and the name may be
-// somebody else's by now. A rotation is safe, since the directory refuses it unless the old secret was for the same tenant.
-func (g *gatherer) onlyRotate(actor string, request *pb.Request, reply func(*pb.Response)) {
-	put := request.GetPutCredential().GetCredential()
-	list := &pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}}
-	g.jobs.askGroup(directoryGroup, actor, list, func(response *pb.Response) {
-		rotated := func(c *pb.Credential) bool { return c.Name == put.Name && c.Tenant == put.Tenant && !c.Revoked }
-		switch {
-		case response.GetError() != nil:
-			reply(response)
-		case slices.ContainsFunc(response.GetListCredentials().GetItems(), rotated):
-			g.jobs.askGroup(directoryGroup, actor, request, reply)
-		default:
+			// The tenant that it shows may have been undone, and the name may be somebody else's by now. Even what looks like a
+			// rotation may then be that client's first request, since credentials are often named after their tenants.
 			reply(pb.Errorf(pb.Code_CODE_FENCED, "this region may have been taken over, so it cannot tell whose tenant %q is; "+
-				"make the credential in the other region, or try again later", put.Tenant).Response())
+				"ask the other region, or try again later. A secret can still be revoked here", credential.Tenant).Response())
+			return
 		}
+		g.jobs.askGroup(directoryGroup, actor, request, reply)
 	})
 }
 
