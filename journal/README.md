@@ -282,6 +282,7 @@ what that cost and which test shows it.
 - [107. A second founding acknowledged a rotation that the first never heard of](bugs/107-a-second-founding-acknowledged-a-rotation.md)
 - [120. A compaction took the room that a checkpoint needed](bugs/120-a-compaction-took-a-checkpoints-room.md)
 - [115. A rival had forgotten the write that an item repeats](bugs/115-a-rival-had-forgotten-the-write-that-an-item-repeats.md)
+- [122. A long wait aged the idempotency keys that came after it](bugs/122-a-long-wait-aged-the-keys-that-came-after-it.md)
 - [121. An import ignored part of a line](bugs/121-an-import-ignored-part-of-a-line.md)
 - [108. While an item was missing, two uses of an idempotency key passed for one write](bugs/108-a-missing-item-made-two-uses-of-a-key-one.md)
 - [113. Merges that could not succeed were retried for minutes](bugs/113-merges-were-retried-for-minutes.md)

@@ -51,9 +51,11 @@ func TestASurvivorThatWasDownRefusesAKeyUntilItCanJudgeIt(t *testing.T) {
 			c := useAKeyAgainWhileWestIsDown(t)
 			c.takeOverAfterBeingDown(west)
 			c.expect(pb.Code_CODE_UNAVAILABLE, west, hourlyJob())
+			equal(c, "whether the status says so", c.hasAlarm(west, "may have used their idempotency keys again"), true)
 			fresh := put("acme", "b", "1", "fresh")
 			equal(c, "the repeat of a new write", c.must(west, fresh).GetCommit().Token, c.must(west, fresh).GetCommit().Token)
 			settle(c)
+			equal(c, "whether the status still says so", c.hasAlarm(west, "may have used their idempotency keys again"), false)
 			retry := c.must(west, hourlyJob()).GetCommit()
 			equal(c, "the record", string(c.must(west, get("acme", "a", retry.Token)).GetGet().Value), "1")
 		})
@@ -97,9 +99,8 @@ func TestARepeatWithinTheHourIsAnsweredAcrossRestartsOfMachinesAndAnOrderedTakeo
 	}
 }
 
-// The second use is lost with its disks, and East is then just as if it had been down for a minute. A possible loss is listed.
-func TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
-	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
+// loseTheSecondUseOfAKey has East use a key again in a cut, and come back on disks from between the two uses.
+func loseTheSecondUseOfAKey(t *testing.T, meanwhile func(*cluster)) *cluster {
 	c := newCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, 3*time.Hour })
 	c.create("acme", east)
 	c.cut()
@@ -108,12 +109,51 @@ func TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
 	oldDisks := c.disks(east)
 	c.Run(80 * time.Minute)
 	equal(c, "the seq of the second use", c.must(east, hourlyJob()).GetCommit().Seq, 3)
+	meanwhile(c)
 	c.restartWith(east, oldDisks)
 	c.heal()
 	c.converge()
 	equal(c, "whether a possible loss is listed", c.status(east).LossesOpen > 0, true)
-	retry := c.must(east, hourlyJob()).GetCommit()
-	if got := c.document("acme", "a"); got != "1" {
-		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, got)
+	return c
+}
+
+func TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
+	c := loseTheSecondUseOfAKey(t, func(*cluster) {})
+	c.expect(pb.Code_CODE_UNAVAILABLE, east, hourlyJob())
+	fresh := put("acme", "b", "1", "fresh")
+	equal(c, "the repeat of a new write", c.must(east, fresh).GetCommit().Token, c.must(east, fresh).GetCommit().Token)
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.expect(pb.Code_CODE_UNAVAILABLE, west, hourlyJob())
+	c.Run(80 * time.Minute)
+	c.bringBack(east)
+	c.Run(time.Minute)
+	c.must(west, hourlyJob())
+	equal(c, "the record", c.document("acme", "a"), "1")
+}
+
+func TestAPowerLossRefusesRepeatsOnlyAfterALongSilenceAndUntilItsLossIsCleared(t *testing.T) {
+	c := newCluster(t, manualFailover, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	for _, down := range []time.Duration{5 * time.Minute, time.Hour} {
+		write := put("acme", "a", "1", down.String())
+		first := c.must(east, write).GetCommit().Token
+		c.kill(east)
+		c.Run(down)
+		c.bringBack(east)
+		if down == time.Hour {
+			c.expect(pb.Code_CODE_UNAVAILABLE, east, write)
+			c.must(east, clearLosses(c.losses(east)...))
+		}
+		equal(c, "the answer to a repeat", c.must(east, write).GetCommit().Token, first)
+	}
+}
+
+// No process has run through the lost stretch, so both regions are just as after a blackout of a minute. A possible loss is listed.
+func TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
+	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
+	c := loseTheSecondUseOfAKey(t, func(c *cluster) { c.restartWith(west, c.disks(west)) })
+	if retry := c.do(east, hourlyJob()).GetCommit(); retry != nil && c.document("acme", "a") != "1" {
+		t.Fatalf("the retry was answered with seq %d, and a=%s", retry.Seq, c.document("acme", "a"))
 	}
 }

@@ -1,6 +1,6 @@
 # 08. An older use of its idempotency key superseded a stranded write
 
-Still open, if the key's second use is lost with its disks. A possible loss is then listed.
+Still open, if the key's second use is lost with its disks and the other region cannot say how long that may have taken. A possible loss is then listed.
 
 **How it showed.** A job used one idempotency key every 80 minutes. East had let the key expire, and accepted the write as new. West had received the first use late, and still had the key.
 When the second was stranded, West closed it as `superseded` by the first, and even a forced replay wrote nothing. If both uses were stranded, the replay of the first closed the second.
@@ -43,11 +43,20 @@ so that the other region doubts them in its turn. A region that does not own the
 | A survivor let a key be used for another write, and no longer found the retry that had the key before | An item's retry is sought in every generation |
 | The retry of a second use was undone, and took with it the record of the first use's retry | That record is put aside, and counts again |
 
-**What is open.** A region uses a key again in a cut, and then comes back on disks from before that. The second use is lost, and [a possible loss](../../docs/runbooks/possible-loss.md) is listed. A retry of it gets the answer of the first use, and writes nothing.
-`TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey` shows it, and is expected to fail. The same holds for a survivor that doubted the key, once the other region has rejoined without that write.
-The first case looks just like an ordinary power loss, so to close it every repeat would have to be refused for an hour after each of those, though both regions are well. The runbook says to use a new key.
+**The fifth fix.** A region used a key again in a cut, and came back on disks from before that. The retry of the lost write got the answer of the first use. To that region it looks like any power loss,
+but the other knows when it last had all of its log. If that was 58 minutes ago or more, [the possible loss](../../docs/runbooks/possible-loss.md) is marked, and both regions refuse the keys on those disks until it is cleared or they expire.
 
-The second clock does not count the time that a batch spends on the link. It has a minute to spare for that.
+**Holes in the fourth fix.**
+
+| What went wrong | Now |
+|---|---|
+| A batch that had waited, in a frozen region for instance, made its keys seem young | The receiver's leader tells the second clock how long ago it may have been sent. A batch that the witness carries with a move is still undated |
+| The Go client went on retrying a refused repeat for as long as its deadline allowed, and so until the key had expired and the write was made again | It gives up on a write that may have been applied after 55 minutes |
+| Only the refused client knew of the refusal | The status has an alarm |
+
+**What is open.** The second use is lost with its disks, and no process can say that an hour had passed: the other region was down too, or the first goes on without it by a `vouch`. A retry then gets the answer of the first use, and writes nothing.
+`TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKey` shows it, and is expected to fail. The same holds for a survivor that doubted the key, once the other region has rejoined without that write, and for a rival's takeover that is lost with the write.
+The first case looks just like a short blackout, and no calendar can be trusted. To close it, the retries of the very writes that a blackout interrupts would have to be refused for an hour. The runbook says to use a new key.
 
 | Way out | Why it was not taken |
 |---|---|
@@ -61,10 +70,11 @@ The second clock does not count the time that a batch spends on the link. It has
 **Only a refusal could close it.** Say a survivor was down, and is sent a write under a key that it has. If it was down for a minute, that is a repeat, and must write nothing. If it was down for two hours, it may be the retry of a second use, and must be written.
 Its disks and its messages are the same in both, so it can be right in both only by refusing until it meets the other region. Rivals that were up could do with less: no key is used again before 77 minutes, and a survivor refuses those that are between 61 and 77. That was not built.
 
-**The tests.** Those of `expired_key_test.go` and `doubted_key_test.go` in `internal/core`, and of `key_model_test.go` in `internal/core/shard`.
+**The tests.** Those of `expired_key_test.go`, `doubted_key_test.go` and `key_dates_test.go` in `internal/core`, and of `key_model_test.go` in `internal/core/shard`.
 
 **What it cost.** A repeat reads the ledger's index if some item is open. Each region adds one small entry to the log of a busy shard every quarter of an hour, and a long cut holds up to twice as many keys.
 A write with a key is up to six bytes longer in the log, and a batch about twelve. A shard goes on ticking for up to 77 minutes after one, and a busy shard's state has about 4 KB of dates. None of this was measured.
 The expiry is a new kind of entry, and the shard's state has new fields.
 A survivor that restarted as a whole in the hour before its takeover may refuse the repeats of writes from before that restart, until the rejoin or for up to 62 minutes. So may one that stayed up, if a shard's new leader was never current under the last.
-A client that goes on repeating such a write for that long has it made again.
+A region that loses power, and is out of touch for about an hour without being taken over, refuses earlier keys until its possible loss is cleared.
+A client of the HTTP API that goes on repeating such a write until its key has expired has it made again.

@@ -1,14 +1,14 @@
 # 115. A rival had forgotten the write that an item repeats
 
-Still open. Nothing is lost, and only force makes the write twice.
-
 **How it showed.** In a story of the ledger's model, East made a write in a cut. West took over, and the client retried there. Hours later East took over as a rival, and won. West's retry then stayed open in the ledger, though East's write was in force.
+It had a conflict, so only force could make the write twice.
 
-**The cause.** Only a tenant's owner closes an item, and it knows the item's write by its idempotency record. In a long cut a shard drops the records of writes that it has not delivered, or they would have no bound.
-It holds them for a deposed region only from its own takeover on.
+**The cause.** Only a tenant's owner closes an item, and it knows the item's write by its idempotency record. In a long cut a shard drops the records of writes that it has not delivered, or they would have no bound (bug 59).
+It held them for a deposed region only from its own takeover on.
 
-**What follows.** The item has a conflict, since East's write came after its fork, so a replay without force is refused. West receives East's write after it has filed the item, and so does know the two for one. It closes the item if the tenant moves there.
+**The fix.** A region that has been taken over writes no more, so the writes that were retried are those of its last hour of writing. In a cut a generation of records now begins only with its first record (`shard/idempotency.go`).
+The last five that were used therefore stay, however long the region waits, and its takeover holds them. Their keys expire for clients as before.
 
-**Why it stays.** East would have to keep every key for as long as a cut lasts, which is bug 59. Or West would have to tell East what it has found, by a new kind of entry. That was not built.
+**The tests.** `TestARivalClosesTheRetryOfAWriteThatItMadeHoursBefore`, `TestARivalClosesTheRetriesOfItsLastHourOfWrites` and `TestAKeyThatIsKeptForTheLedgerInACutStillExpires`, in `internal/core/shard`.
 
-**The test.** `TestARivalClosesTheRetryOfAWriteThatItMadeHoursBefore`, in `internal/core/shard`, is expected to fail. About one in a thousand fresh stories of rivals in `key_model_test.go` shows it too, as ledgers that differ in a conflict.
+**What it cost.** A shard that stops writing in a cut keeps five generations of records until the cut ends, which is what it has while it writes. The shard's state has two new fields.

@@ -1266,6 +1266,21 @@ var mutants = []mutant{
 		catcher{"internal/core/shard", "TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLedger"},
 	},
 	{
+		"count a long wait toward the age of the keys that come after it",
+		[]edit{{"shard/mirror/upkeep.go", "min(now.Sub(s.ticked), longestTick)", "now.Sub(s.ticked)"}},
+		catcher{"internal/core", "TestALongWaitForAReseedDoesNotAgeTheKeysThatItBrings"},
+	},
+	{
+		"take a key that was held up on its way for young",
+		[]edit{{"shard/key_ages.go", "since -= int64(c.late)", "since -= 0"}},
+		catcher{"internal/core", "TestAKeyThatWasHeldUpOnItsWayIsNotTakenForYoung"},
+	},
+	{
+		"answer from a key that a lost write may have used again",
+		[]edit{{"shard/takeover.go", "c.doubtKeysBeforeLoss()", ""}},
+		catcher{"internal/core", "TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey"},
+	},
+	{
 		"count no time for a region that was down",
 		[]edit{{"shard/key_doubts.go", "unknownTime = 2 * time.Hour", "unknownTime = time.Second"}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLedger"},

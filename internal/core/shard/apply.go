@@ -30,6 +30,7 @@ type change struct {
 	unixMs          int64
 	mayRecount      bool
 	sendersAge      uint64 // of a batch, in seconds
+	late            uint64 // at most how long that was on its way, in seconds
 	awaited         bool   // this replica proposed it, so its response is worth building
 
 	restated    bool   // the state changed, beyond the ends of the logs

@@ -35,6 +35,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 		if first.inDoubt(c.state.KeyDoubts, c.here) {
 			return refused(errKeyInDoubt(c.here))
 		}
+		if loss := c.lossThatMayHaveUsed(first); loss != nil {
+			return refused(errKeyBeforeLoss(loss))
+		}
 		if first.fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
@@ -137,7 +140,9 @@ func (ef *effects) enactWrite(c *change, origin pb.Region, offset uint64, e *sha
 	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
 	t.size.add(size{e.RecordsAdded, e.BytesAdded})
 	if e.IdempotencyKey != "" {
-		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{e.Fingerprint, origin, offset, e.Epoch, e.Seq, e.Replaced})
+		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{
+			fingerprint: e.Fingerprint, origin: origin, offset: offset, epoch: e.Epoch, seq: e.Seq, replaced: e.Replaced,
+		})
 		c.dateKey(origin, offset, e)
 		ef.ledger.keepRetry(c, e)
 	}

@@ -39,6 +39,9 @@ func (c *change) hasExpired(tenant string, r *idempotencyRecord) bool {
 	if r.within(c.state.KeysExpired) || r.inDoubt(c.state.KeyDoubts, c.here) && r.within(surelyOldKeys(c.state)) {
 		return true
 	}
+	if c.shardState.ForkOpen() && r.within(c.state.KeysDue) && r.generation >= c.state.HeldGenerations.GetEnd() {
+		return true // A survivor announces no expiry. It has kept this record for the ledger alone.
+	}
 	if c.authority(tenant).owner != c.here {
 		return r.within(c.state.KeysExpiring) || r.within(oldInboxKeys(c.state)) || r.inDoubt(doubtsOfNonOwner(c.state), c.here)
 	}
@@ -80,7 +83,7 @@ func (c *change) completeExpiry() {
 // adoptExpiry is for the end of a re-seed. The shard's own offsets may be used again, so it keeps none of them.
 func (c *change) adoptExpiry(survivor *shardpb.State) {
 	state := c.state
-	state.GenerationUsed, state.GenerationEnds = survivor.GenerationUsed, survivor.GenerationEnds
+	state.GenerationUsed, state.GenerationClosed, state.GenerationEnds = survivor.GenerationUsed, survivor.GenerationClosed, survivor.GenerationEnds
 	state.KeysDue, state.KeysExpiring, state.KeysExpiringAt = nil, nil, 0
 	state.KeysShared = 0
 	c.adoptKeyAges(survivor)

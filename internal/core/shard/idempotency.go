@@ -15,6 +15,9 @@ import (
 //
 // Stranded writes are matched with their retries only when the deposed region returns, which may be weeks after a takeover. Those
 // retries came within an hour of it. So the generations of the hour before it and the hour after are held until then, and no others.
+//
+// A region may have been taken over unheard, and may take over in turn hours later. Its last writes are then the ones that were retried.
+// So in a cut a generation begins only with its first record, and the last five that were used stay. Their keys expire on time all the same.
 const (
 	generationAge   = 15*time.Minute + 30*time.Second
 	liveGenerations = 5
@@ -26,6 +29,7 @@ type idempotencyRecord struct {
 	origin             pb.Region
 	offset, epoch, seq uint64
 	replaced           uint64 // as in the write's entry; stored only if it is not zero
+	generation         uint32 // in which a commit found it; not stored
 }
 
 func (r idempotencyRecord) appendTo(b []byte) []byte {
@@ -95,6 +99,7 @@ func (c *change) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
 	h := hashKey(tenant, key)
 	for generation := range c.bloomFilter.generationsWith(h, c.state) {
 		if r := parseIdempotencyRecord(c.get(c.idempotencyRecord(generation, h))); r != nil {
+			r.generation = generation
 			return r
 		}
 	}
@@ -133,6 +138,9 @@ func keptGenerations(newest uint32, held *shardpb.HeldGenerations) func(yield fu
 func oldestLive(newest uint32) uint32 { return max(newest+1, liveGenerations) - liveGenerations }
 
 func (c *change) keepIdempotencyRecord(tenant, key string, r idempotencyRecord) {
+	if c.state.GenerationClosed {
+		c.beginPostponedGeneration()
+	}
 	h := hashKey(tenant, key)
 	c.set(c.idempotencyRecord(c.state.IdempotencyGeneration, h), r.appendTo(c.scratch()))
 	c.bloomFilter.add(c.state.IdempotencyGeneration, h)
@@ -167,20 +175,46 @@ func (c *change) holdGenerations() {
 	}
 }
 
-// nextGeneration begins one. If keys fall due by that, it holds all that the other region may have had by now.
+// nextGeneration begins one, or postpones that. If keys fall due by that, it holds all that the other region may have had by now.
 func (c *change) nextGeneration() {
 	state, closed := c.state, c.state.IdempotencyGeneration
+	postponed := c.lastKeysUndelivered() && (state.HeldGenerations.GetTerm() == 0 || closed >= state.HeldGenerations.End)
 	if state.GenerationUsed {
 		state.GenerationEnds = append(state.GenerationEnds, &shardpb.GenerationEnd{Generation: closed, Logs: c.logEnds()})
 	}
-	state.IdempotencyGeneration, state.GenerationBeganMs, state.GenerationUsed = closed+1, state.AgeMs, false
-	for len(state.GenerationEnds) > 0 && state.GenerationEnds[0].Generation < oldestLive(closed+1) {
+	if state.GenerationClosed = postponed && (state.GenerationUsed || state.GenerationClosed); postponed {
+		for _, end := range state.GenerationEnds {
+			end.Skipped++
+		}
+	} else {
+		state.IdempotencyGeneration++
+	}
+	state.GenerationBeganMs, state.GenerationUsed = state.AgeMs, false
+	for len(state.GenerationEnds) > 0 && state.GenerationEnds[0].Generation < oldestLive(state.IdempotencyGeneration+state.GenerationEnds[0].Skipped) {
 		state.KeysDue, state.GenerationEnds = furthest(state.KeysDue, state.GenerationEnds[0].Logs), state.GenerationEnds[1:]
 	}
 	if state.HeldGenerations == nil && c.expiryUnderWay() {
 		state.HeldGenerations = &shardpb.HeldGenerations{First: oldestLive(closed), End: closed + 1}
 	}
 	c.dropGenerations()
+}
+
+func (c *change) beginPostponedGeneration() {
+	c.state.IdempotencyGeneration++
+	for _, end := range c.state.GenerationEnds {
+		end.Skipped--
+	}
+	c.state.GenerationClosed, c.restated = false, true
+	c.dropGenerations()
+}
+
+// lastKeysUndelivered reports whether the other region has yet to acknowledge the outbox as it was when the last generation with keys was closed.
+func (c *change) lastKeysUndelivered() bool {
+	last := furthest(c.state.KeysDue, c.state.KeysExpiring)
+	if n := len(c.state.GenerationEnds); n > 0 {
+		last = c.state.GenerationEnds[n-1].Logs
+	}
+	return endOf(last, c.here) > c.shardState.UndoFloor
 }
 
 // dropGenerations drops those that are neither live nor held.

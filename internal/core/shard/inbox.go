@@ -39,7 +39,7 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 		return refusedBatch("it does not follow the inbox's last entry")
 	}
 	w.undos.unsettled = true
-	c.sendersAge, c.state.KeysShared = b.AgeSeconds, cmp.Or(b.KeysShared, c.state.KeysShared)
+	c.sendersAge, c.late, c.state.KeysShared = b.AgeSeconds, b.LateSeconds, cmp.Or(b.KeysShared, c.state.KeysShared)
 	var filed filing
 	wasOpen := a.ForkOpen()
 	e := &shardpb.Entry{} // nothing keeps it, or its list of operations

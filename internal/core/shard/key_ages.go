@@ -37,6 +37,9 @@ func (c *change) dateKey(origin pb.Region, offset uint64, e *shardpb.Entry) {
 		}
 	}
 	made, since := int64(ageSeconds(c.state))-waited, clockSeconds(c.state)-waited
+	if origin != c.here {
+		since -= int64(c.late)
+	}
 	brackets := (*ages).GetBrackets()
 	if n := len(brackets); n > 0 && made < brackets[n-1].BeforeSeconds && since < brackets[n-1].SinceSeconds+bracketSeconds {
 		return

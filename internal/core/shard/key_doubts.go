@@ -154,6 +154,53 @@ func (c *change) adoptKeyAges(survivor *shardpb.State) {
 
 func errKeyInDoubt(here pb.Region) *pb.Error {
 	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but may be over an hour old, and %s may have made another with it "+
-		"before %s took over. Read the records, and use a new key if you still want the write; or try again once %[1]s has rejoined, or in an hour, when the key will have expired",
+		"before %s took over. Read the records, and use a new key if you still want the write; or try again once %[1]s has rejoined. "+
+		"The key expires within about an hour, and a repeat is then a new write",
 		here.Other().Name(), here.Name())
+}
+
+// RefusesKeys reports whether a takeover has left keys in doubt that have yet to expire.
+func (s *Shard) RefusesKeys() bool {
+	d := s.state.KeyDoubts
+	if d == nil {
+		return false
+	}
+	doubted, ended := furthest(d.Through, endsOf(s.region, 0, d.InboxThrough)), furthest(s.state.KeysExpired, surelyOldKeys(s.state))
+	return doubted.GetEast() > ended.GetEast() || doubted.GetWest() > ended.GetWest()
+}
+
+// The second use of a key may also be lost with its disks, and then no ledger will tell its retry from a repeat:
+//
+//  1. East is cut off from West, and makes a write. Over an hour later it lets the key be used again.
+//  2. It comes back on disks from between the two. To East that is like any power loss, and the key is young.
+//
+// But West knows when it last had all of East's log. If that was LongBehind ago, the keys on those disks are refused for
+// as long as the possible loss is open, or until they expire. If West has been down too, nobody knows (bug 8).
+
+// LongBehind is less than any key is kept, with a margin for clocks that drift.
+const LongBehind = 58 * time.Minute
+
+// doubtKeysBeforeLoss is for a shard that is being confirmed. The mark is in the list of losses, so the peer shard gets it too.
+func (c *change) doubtKeysBeforeLoss() {
+	for _, record := range c.state.Losses {
+		if loss := record.Loss; loss.Region == c.here && !loss.Cleared && loss.Window.AfterOffset == c.shardState.Outbox.End {
+			record.KeysDoubtedIn = c.shardState.Term
+		}
+	}
+}
+
+// lossThatMayHaveUsed returns an open loss in which a key may have been used again, or nil. After a re-seed, offsets are used again in a later term.
+func (c *change) lossThatMayHaveUsed(r *idempotencyRecord) *pb.Loss {
+	for _, record := range c.state.Losses {
+		if loss := record.Loss; record.KeysDoubtedIn != 0 && !loss.Cleared && r.origin == loss.Region && r.offset <= loss.Window.AfterOffset &&
+			uint64(c.shardState.Position(r.origin, r.offset).Term) <= record.KeysDoubtedIn {
+			return loss
+		}
+	}
+	return nil
+}
+
+func errKeyBeforeLoss(loss *pb.Loss) *pb.Error {
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but may be over an hour old, and %s may have made another with it and lost that. "+
+		"Read the records, and use a new key if you still want the write; or try again once an operator has cleared the possible loss %s", loss.Region.Name(), loss.Id)
 }

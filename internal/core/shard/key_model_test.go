@@ -9,7 +9,6 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories hours pass, with the link up or down, and clients use their idempotency keys again. The model adds:
@@ -83,7 +82,8 @@ func (s *ledgerStory) retryInTime() {
 	}
 	if s.refusal.GetCode() == pb.Code_CODE_UNAVAILABLE {
 		s.tell("which is refused")
-		s.require(s.away && s.mayDoubt(in.key), "the retry of write %d was refused for no reason", in.number)
+		s.require(s.mayRefuse && s.away && s.mayDoubt(in.key), "the retry of write %d was refused for no reason", in.number)
+		s.require(s.refusal.OutcomeUnknown, "the refusal says that write %d was not made", in.number)
 		return
 	}
 	s.require(s.isInForce(in), "the retry of write %d wrote nothing", in.number)
@@ -163,6 +163,7 @@ func TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLe
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := newLedgerStory(t, seed)
+			s.mayRefuse = true
 			var peerHas []made
 			for range 50 {
 				switch n := s.random.IntN(25); {
@@ -222,7 +223,6 @@ func TestARegionDoubtsTheKeysThatItsSurvivorDoubted(t *testing.T) {
 }
 
 func TestARivalClosesTheRetryOfAWriteThatItMadeHoursBefore(t *testing.T) {
-	knownissue.Expect(t, 115, "the write is in force, and its item is open")
 	s := newLedgerStory(t, 0)
 	east, west := s.owner, s.peer
 	east.write("held") // The generations around the first key that falls due in a cut are held, and no later ones.
@@ -235,4 +235,52 @@ func TestARivalClosesTheRetryOfAWriteThatItMadeHoursBefore(t *testing.T) {
 	west.rejoin(east)
 	state := east.ledger()[0].State
 	s.require(state == superseded, "the write is in force, and its item is %s", state.Name())
+}
+
+// East's writes fill five generations. It is taken over, and wins hours later, either as it first takes over or as a survivor.
+func TestARivalClosesTheRetriesOfItsLastHourOfWrites(t *testing.T) {
+	for _, wasSurvivor := range []bool{false, true} {
+		s := newLedgerStory(t, 0)
+		east, west, term := s.owner, s.peer, uint64(2)
+		if wasSurvivor {
+			east.takeOverIn(term)
+			term++
+		}
+		east.write("held")
+		s.pass(152*time.Minute, false, nil)
+		var keys []string
+		for i := range 15 {
+			s.pass(4*time.Minute, false, nil)
+			keys = append(keys, fmt.Sprint("key-", i))
+			east.write(keys[i])
+		}
+		west.takeOverIn(term)
+		for _, key := range keys {
+			west.write(key)
+		}
+		s.pass(240*time.Minute, false, nil)
+		east.takeOverIn(term + 1)
+		s.pass(100*time.Minute, false, nil)
+		west.rejoin(east)
+		s.require(len(east.ledger()) == len(keys) && len(s.openItems()) == 0, "%d of %d items are open", len(s.openItems()), len(east.ledger()))
+	}
+}
+
+func TestAKeyThatIsKeptForTheLedgerInACutStillExpires(t *testing.T) {
+	for _, survivor := range []bool{false, true} {
+		s := newLedgerStory(t, 0)
+		if survivor {
+			s.owner.takeOver()
+		}
+		s.owner.write("held")
+		s.pass(100*time.Minute, false, nil)
+		for range 3 {
+			first := s.owner.write("job")
+			s.pass(60*time.Minute, false, nil)
+			s.require(s.owner.write("job") == first, "a repeat within the hour was made again")
+			s.pass(24*time.Minute, false, nil)
+			s.require(s.owner.write("job") > first, "the key has not expired")
+			s.pass(84*time.Minute, false, nil)
+		}
+	}
 }

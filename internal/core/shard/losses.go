@@ -163,6 +163,7 @@ func CompareLossVersions(a, b *shardpb.LossRecord) int {
 		return -1
 	}
 	return cmp.Or(
+		cmp.Compare(a.GetKeysDoubtedIn(), b.GetKeysDoubtedIn()),
 		cmp.Compare(x.GetWindow().GetToUnixMs(), y.GetWindow().GetToUnixMs()),
 		cmp.Compare(x.GetWindow().GetFromUnixMs(), y.GetWindow().GetFromUnixMs()),
 		cmp.Compare(x.GetWindow().GetAfterOffset(), y.GetWindow().GetAfterOffset()),

@@ -59,6 +59,7 @@ type ledgerStory struct {
 	items       map[[2]uint64]*intent // by epoch and seq
 	told        []string
 	wasDown     map[*lone]int // when each region last was
+	mayRefuse   bool          // the story has rivals, or regions that are down
 	refusal     *pb.Error     // of the last command
 }
 

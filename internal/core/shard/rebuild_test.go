@@ -90,7 +90,7 @@ func TestAZeroedRecordIsMadeAgainFromItsWrite(t *testing.T) {
 				command.Body = &shardpb.Command_Batch{Batch: &shardpb.Batch{Origin: pb.East, First: 1, Entries: [][]byte{codec.Encode(write)}}}
 			default:
 				b.Set(l.keys.idempotencyRecord(9, hashKey("shop", "older")), idempotencyRecord{}.appendTo(nil))
-				b.Set(l.keys.idempotencyRecord(11, hashKey("shop", "key")), idempotencyRecord{0, pb.East, 1, 3, 7, 0}.appendTo(nil))
+				b.Set(l.keys.idempotencyRecord(11, hashKey("shop", "key")), idempotencyRecord{origin: pb.East, offset: 1, epoch: 3, seq: 7}.appendTo(nil))
 				command.Body = &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: "shop", IdempotencyKey: "key", Ops: write.Ops}}
 			}
 			b.Commit()

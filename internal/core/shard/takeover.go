@@ -115,7 +115,9 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		return
 	case ownership.Confirm:
 		forgotNothing := (a.Proved || !a.Waiting) && !a.Behind()
-		rc.confirm(c)
+		if rc.confirm(c); m.LongBehind {
+			c.doubtKeysBeforeLoss()
+		}
 		a.MayHaveShown, a.ForgotNothing = peerShard.Outbox.End, forgotNothing
 	case ownership.Rejoin:
 		a.Term, a.ForkOffset, a.Phase = peerShard.Term, peerShard.ForkOffset, ownership.Phase_PHASE_UNDOING

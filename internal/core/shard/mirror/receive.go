@@ -1,6 +1,9 @@
 package mirror
 
 import (
+	"cmp"
+	"time"
+
 	"tidewell.dev/homeport/internal/core/raft/admission"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -26,7 +29,8 @@ const (
 // is spare, a backlog shrinks.
 type receiver struct {
 	held     []*shardpb.Batch
-	unread   []*shardpb.Batch // come after those; see unread.go
+	unread   []*shardpb.Batch  // come after those; see unread.go
+	sentAt   []machine.Instant // for each of both, an instant before which it was not sent
 	heldSize int
 	awaiting bool // a turn in the live lane
 	// accepted is the last offset of the batches that are held or proposed, if any are.
@@ -70,7 +74,7 @@ func (s *stream) expected() uint64 {
 	return s.shard.ShardState().Inbox.End + 1
 }
 
-func (s *stream) accept(b *mirrorpb.Beat) {
+func (s *stream) accept(b *mirrorpb.Beat, sent dating) {
 	for _, batch := range b.Batches {
 		if s.ended || s.shard.ShardState().Halted {
 			return
@@ -97,6 +101,7 @@ func (s *stream) accept(b *mirrorpb.Beat) {
 		}
 		s.accepted = expected + uint64(len(batch.Entries)) - 1
 		s.heldSize, s.largeHeld = s.heldSize+size, s.largeHeld+ifLarge(size)
+		s.sentAt = append(s.sentAt, cmp.Or(sent.ours, s.m.Now()))
 		s.hold(batch)
 	}
 }
@@ -149,6 +154,7 @@ func (s *stream) backlogged() bool { return len(s.held) > 0 && !s.awaiting }
 func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	batch, size := s.held[0], s.held[0].SizeVT()
 	s.held[0], s.held, s.heldSize = nil, s.held[1:], s.heldSize-size
+	batch.LateSeconds, s.sentAt = uint64(s.m.Now().Sub(s.sentAt[0])/time.Second), s.sentAt[1:]
 	cost := admission.CostOf(max(len(batch.Entries), size/recordBytes), size)
 	s.proposals++
 	s.largeHeld, s.largeProposed = s.largeHeld-ifLarge(size), s.largeProposed+ifLarge(size)
@@ -163,7 +169,9 @@ func (s *stream) proposeHeld(turns *admission.TurnQueue) {
 	})
 }
 
-func (s *stream) dropHeld() { s.held, s.unread, s.heldSize, s.largeHeld = nil, nil, 0, 0 }
+func (s *stream) dropHeld() {
+	s.held, s.unread, s.sentAt, s.heldSize, s.largeHeld = nil, nil, nil, 0, 0
+}
 
 // proposeSpare proposes a command once the node has capacity to spare for it.
 func (s *stream) proposeSpare(cost admission.Cost, c *shardpb.Command, done func(shard.Result)) {

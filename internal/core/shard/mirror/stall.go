@@ -134,6 +134,10 @@ func (mr *Mirror) Alarms() []string {
 	for _, s := range mr.streams {
 		alarms = append(alarms, s.standInAlarms()...)
 		alarms = append(alarms, s.takeoverAlarms()...)
+		if s.shard.RefusesKeys() {
+			alarms = append(alarms, fmt.Sprintf("some repeats of writes from before the takeover are refused, since %s may have used their idempotency keys again; "+
+				"start it again, or have the applications read the records and use new keys. Within about an hour those keys expire, and a repeat is then a new write", mr.region.Other().Name()))
+		}
 		if s.leftOut() && !s.flowing() {
 			alarms = append(alarms, fmt.Sprintf("shard %d takes no writes until it hears whether its peer shard has taken it over; "+
 				"start the missing nodes of %s, or see `homeport failover --from %[2]s`", s.shard.ID, mr.region.Other().Name()))

@@ -187,7 +187,7 @@ func (s *stream) hearBeat(b *mirrorpb.Beat, sent dating) {
 		}
 		s.hearGap(b.Gap)
 		s.watch(lagProbe{b.OutboxIncarnation, b.OutboxEnd, sent.ours})
-		s.accept(b)
+		s.accept(b, sent)
 		s.feed()
 	}
 }

@@ -15,6 +15,9 @@ import (
 
 const (
 	tickPeriod = 10 * time.Second
+	// longestTick bounds what one tick adds to a shard's age. A shard may wait for hours without ticks, as for a re-seed, and
+	// the idempotency keys that it gets just afterwards would pass for that old.
+	longestTick = 2 * tickPeriod
 	// aloneAfter is how long a restarted shard listens for its peer shard before it may go on without it.
 	aloneAfter = time.Second
 )
@@ -241,7 +244,7 @@ func (s *stream) outboxLost() bool {
 func (s *stream) tick(standing lease.Standing) {
 	now, a := s.m.Now(), s.shard.ShardState()
 	tick := &shardpb.Tick{
-		Term: a.Term, ElapsedMs: uint64(now.Sub(s.ticked).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
+		Term: a.Term, ElapsedMs: uint64(min(now.Sub(s.ticked), longestTick).Milliseconds()), RetentionMs: uint64(s.mirror.config.Retention.Milliseconds()),
 		Delivered:  s.delivered,
 		OutboxLost: s.outboxLost(),
 	}

@@ -1284,6 +1284,8 @@ type Batch struct {
 	InboxKey uint64 `protobuf:"fixed64,120,opt,name=inbox_key,json=inboxKey,proto3" json:"inbox_key,omitempty"`
 	// The sender's age, in seconds.
 	AgeSeconds uint64 `protobuf:"varint,180,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// Set by the receiver's leader: at most how long ago the batch was sent.
+	LateSeconds uint64 `protobuf:"varint,440,opt,name=late_seconds,json=lateSeconds,proto3" json:"late_seconds,omitempty"`
 	// Unless zero, the sender lets no key of its log expire, up to this offset, before the receiver has. See key_ages.go.
 	KeysShared    uint64 `protobuf:"varint,181,opt,name=keys_shared,json=keysShared,proto3" json:"keys_shared,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1372,6 +1374,13 @@ func (x *Batch) GetInboxKey() uint64 {
 func (x *Batch) GetAgeSeconds() uint64 {
 	if x != nil {
 		return x.AgeSeconds
+	}
+	return 0
+}
+
+func (x *Batch) GetLateSeconds() uint64 {
+	if x != nil {
+		return x.LateSeconds
 	}
 	return 0
 }
@@ -1558,8 +1567,10 @@ type Reconcile struct {
 	UndoLost bool `protobuf:"varint,3,opt,name=undo_lost,json=undoLost,proto3" json:"undo_lost,omitempty"`
 	// Another founding of the peer shard's region may hold a lease, and its replicas of the shard have not surrendered.
 	OldLeaseMayRun bool `protobuf:"varint,70,opt,name=old_lease_may_run,json=oldLeaseMayRun,proto3" json:"old_lease_may_run,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The peer shard has not had the whole outbox for about as long as a key is kept. See key_doubts.go.
+	LongBehind    bool `protobuf:"varint,440,opt,name=long_behind,json=longBehind,proto3" json:"long_behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reconcile) Reset() {
@@ -1616,6 +1627,13 @@ func (x *Reconcile) GetUndoLost() bool {
 func (x *Reconcile) GetOldLeaseMayRun() bool {
 	if x != nil {
 		return x.OldLeaseMayRun
+	}
+	return false
+}
+
+func (x *Reconcile) GetLongBehind() bool {
+	if x != nil {
+		return x.LongBehind
 	}
 	return false
 }
@@ -3991,6 +4009,8 @@ type State struct {
 	ClockRaftTerm uint64 `protobuf:"varint,301,opt,name=clock_raft_term,json=clockRaftTerm,proto3" json:"clock_raft_term,omitempty"`
 	// That sum when the snapshot of a re-seed began to arrive.
 	SeedBeganMs uint64 `protobuf:"varint,302,opt,name=seed_began_ms,json=seedBeganMs,proto3" json:"seed_began_ms,omitempty"`
+	// The newest generation of idempotency records takes no more, and the next begins with the next record.
+	GenerationClosed bool `protobuf:"varint,440,opt,name=generation_closed,json=generationClosed,proto3" json:"generation_closed,omitempty"`
 	// The furthest that any takeover's entry has said.
 	KeysUnguarded *LogEnds `protobuf:"bytes,303,opt,name=keys_unguarded,json=keysUnguarded,proto3" json:"keys_unguarded,omitempty"`
 	// Set from a takeover until the ledger has all that it stranded.
@@ -4286,6 +4306,13 @@ func (x *State) GetSeedBeganMs() uint64 {
 		return x.SeedBeganMs
 	}
 	return 0
+}
+
+func (x *State) GetGenerationClosed() bool {
+	if x != nil {
+		return x.GenerationClosed
+	}
+	return false
 }
 
 func (x *State) GetKeysUnguarded() *LogEnds {
@@ -4783,9 +4810,11 @@ func (x *KeyBracket) GetSinceSeconds() int64 {
 
 // GenerationEnd is where the logs ended when a generation of idempotency records was closed.
 type GenerationEnd struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	Logs          *LogEnds               `protobuf:"bytes,2,opt,name=logs,proto3" json:"logs,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint32                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	Logs       *LogEnds               `protobuf:"bytes,2,opt,name=logs,proto3" json:"logs,omitempty"`
+	// How many generations have been left out since then, in a cut, because they would have been empty.
+	Skipped       uint32 `protobuf:"varint,440,opt,name=skipped,proto3" json:"skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4832,6 +4861,13 @@ func (x *GenerationEnd) GetLogs() *LogEnds {
 		return x.Logs
 	}
 	return nil
+}
+
+func (x *GenerationEnd) GetSkipped() uint32 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
 }
 
 // HeldGenerations are those from first up to end, for the takeover of a term or, if that is zero, for an expiry.
@@ -5181,8 +5217,10 @@ func (x *Milestone) GetLoggedBeforeUndelivered() uint64 {
 type LossRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One more than the highest that its shard knew of. It orders losses without a clock.
-	Serial        uint64           `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
-	Loss          *homeportv1.Loss `protobuf:"bytes,2,opt,name=loss,proto3" json:"loss,omitempty"`
+	Serial uint64           `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Loss   *homeportv1.Loss `protobuf:"bytes,2,opt,name=loss,proto3" json:"loss,omitempty"`
+	// Unless zero, the lost writes may have used again the keys of the log's earlier writes, up to this term. See key_doubts.go.
+	KeysDoubtedIn uint64 `protobuf:"varint,440,opt,name=keys_doubted_in,json=keysDoubtedIn,proto3" json:"keys_doubted_in,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5229,6 +5267,13 @@ func (x *LossRecord) GetLoss() *homeportv1.Loss {
 		return x.Loss
 	}
 	return nil
+}
+
+func (x *LossRecord) GetKeysDoubtedIn() uint64 {
+	if x != nil {
+		return x.KeysDoubtedIn
+	}
+	return 0
 }
 
 type Losses struct {
@@ -5430,7 +5475,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
-	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\"\x94\x02\n" +
+	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\"\xb8\x02\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -5441,7 +5486,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\aentries\x18\x06 \x03(\fR\aentries\x12\x1b\n" +
 	"\tinbox_key\x18x \x01(\x06R\binboxKey\x12 \n" +
 	"\vage_seconds\x18\xb4\x01 \x01(\x04R\n" +
-	"ageSeconds\x12 \n" +
+	"ageSeconds\x12\"\n" +
+	"\flate_seconds\x18\xb8\x03 \x01(\x04R\vlateSeconds\x12 \n" +
 	"\vkeys_shared\x18\xb5\x01 \x01(\x04R\n" +
 	"keysShared\"L\n" +
 	"\vPeerRestart\x12 \n" +
@@ -5459,13 +5505,15 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"\xa6\x01\n" +
+	"outboxLost\"\xc8\x01\n" +
 	"\tReconcile\x12=\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\tpeerShard\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1b\n" +
 	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\x12)\n" +
-	"\x11old_lease_may_run\x18F \x01(\bR\x0eoldLeaseMayRun\")\n" +
+	"\x11old_lease_may_run\x18F \x01(\bR\x0eoldLeaseMayRun\x12 \n" +
+	"\vlong_behind\x18\xb8\x03 \x01(\bR\n" +
+	"longBehind\")\n" +
 	"\x05Vouch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xde\x01\n" +
 	"\bTakeover\x12\x12\n" +
@@ -5687,7 +5735,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xcb\x14\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xf9\x14\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -5727,7 +5775,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"inbox_keys\x18\xb6\x01 \x01(\v2\x17.homeport.shard.KeyAgesR\tinboxKeys\x12\x1a\n" +
 	"\bclock_ms\x18\xac\x02 \x01(\x04R\aclockMs\x12'\n" +
 	"\x0fclock_raft_term\x18\xad\x02 \x01(\x04R\rclockRaftTerm\x12#\n" +
-	"\rseed_began_ms\x18\xae\x02 \x01(\x04R\vseedBeganMs\x12?\n" +
+	"\rseed_began_ms\x18\xae\x02 \x01(\x04R\vseedBeganMs\x12,\n" +
+	"\x11generation_closed\x18\xb8\x03 \x01(\bR\x10generationClosed\x12?\n" +
 	"\x0ekeys_unguarded\x18\xaf\x02 \x01(\v2\x17.homeport.shard.LogEndsR\rkeysUnguarded\x129\n" +
 	"\n" +
 	"key_doubts\x18\xb0\x02 \x01(\v2\x19.homeport.shard.KeyDoubtsR\tkeyDoubts\x12+\n" +
@@ -5791,12 +5840,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"KeyBracket\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12%\n" +
 	"\x0ebefore_seconds\x18\x02 \x01(\x12R\rbeforeSeconds\x12#\n" +
-	"\rsince_seconds\x18\x03 \x01(\x12R\fsinceSeconds\"\\\n" +
+	"\rsince_seconds\x18\x03 \x01(\x12R\fsinceSeconds\"w\n" +
 	"\rGenerationEnd\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x12+\n" +
-	"\x04logs\x18\x02 \x01(\v2\x17.homeport.shard.LogEndsR\x04logs\"M\n" +
+	"\x04logs\x18\x02 \x01(\v2\x17.homeport.shard.LogEndsR\x04logs\x12\x19\n" +
+	"\askipped\x18\xb8\x03 \x01(\rR\askipped\"M\n" +
 	"\x0fHeldGenerations\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x10\n" +
@@ -5826,11 +5876,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tinbox_end\x18\x03 \x01(\x04R\binboxEnd\x12!\n" +
 	"\flogged_bytes\x18\x04 \x01(\x04R\vloggedBytes\x12\x1c\n" +
 	"\tdelivered\x18\x05 \x01(\x04R\tdelivered\x12:\n" +
-	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"K\n" +
+	"\x19logged_before_undelivered\x18\x06 \x01(\x04R\x17loggedBeforeUndelivered\"t\n" +
 	"\n" +
 	"LossRecord\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12%\n" +
-	"\x04loss\x18\x02 \x01(\v2\x11.homeport.v1.LossR\x04loss\">\n" +
+	"\x04loss\x18\x02 \x01(\v2\x11.homeport.v1.LossR\x04loss\x12'\n" +
+	"\x0fkeys_doubted_in\x18\xb8\x03 \x01(\x04R\rkeysDoubtedIn\">\n" +
 	"\x06Losses\x124\n" +
 	"\arecords\x18\x01 \x03(\v2\x1a.homeport.shard.LossRecordR\arecords\"5\n" +
 	"\vClearLosses\x12\x10\n" +

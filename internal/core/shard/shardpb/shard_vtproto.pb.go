@@ -530,6 +530,7 @@ func (m *Batch) CloneVT() *Batch {
 	r.StrandedBy = m.StrandedBy
 	r.InboxKey = m.InboxKey
 	r.AgeSeconds = m.AgeSeconds
+	r.LateSeconds = m.LateSeconds
 	r.KeysShared = m.KeysShared
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
@@ -602,6 +603,7 @@ func (m *Reconcile) CloneVT() *Reconcile {
 	r.Echo = m.Echo
 	r.UndoLost = m.UndoLost
 	r.OldLeaseMayRun = m.OldLeaseMayRun
+	r.LongBehind = m.LongBehind
 	if rhs := m.PeerShard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
 			r.PeerShard = vtpb.CloneVT()
@@ -1478,6 +1480,7 @@ func (m *State) CloneVT() *State {
 	r.ClockMs = m.ClockMs
 	r.ClockRaftTerm = m.ClockRaftTerm
 	r.SeedBeganMs = m.SeedBeganMs
+	r.GenerationClosed = m.GenerationClosed
 	r.KeysUnguarded = m.KeysUnguarded.CloneVT()
 	r.KeyDoubts = m.KeyDoubts.CloneVT()
 	r.EmptyingSinceMs = m.EmptyingSinceMs
@@ -1709,6 +1712,7 @@ func (m *GenerationEnd) CloneVT() *GenerationEnd {
 	r := new(GenerationEnd)
 	r.Generation = m.Generation
 	r.Logs = m.Logs.CloneVT()
+	r.Skipped = m.Skipped
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1824,6 +1828,7 @@ func (m *LossRecord) CloneVT() *LossRecord {
 	}
 	r := new(LossRecord)
 	r.Serial = m.Serial
+	r.KeysDoubtedIn = m.KeysDoubtedIn
 	if rhs := m.Loss; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *homeportv1.Loss }); ok {
 			r.Loss = vtpb.CloneVT()
@@ -3290,6 +3295,13 @@ func (m *Batch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LateSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateSeconds))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.KeysShared != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysShared))
 		i--
@@ -3513,6 +3525,18 @@ func (m *Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LongBehind {
+		i--
+		if m.LongBehind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.OldLeaseMayRun {
 		i--
@@ -5716,6 +5740,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GenerationClosed {
+		i--
+		if m.GenerationClosed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.OpenAtTakeover {
 		i--
 		if m.OpenAtTakeover {
@@ -6569,6 +6605,13 @@ func (m *GenerationEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Skipped != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Skipped))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Logs != nil {
 		size, err := m.Logs.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6904,6 +6947,13 @@ func (m *LossRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KeysDoubtedIn != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeysDoubtedIn))
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Loss != nil {
 		if vtmsg, ok := interface{}(m.Loss).(interface {
@@ -7711,6 +7761,9 @@ func (m *Batch) SizeVT() (n int) {
 	if m.KeysShared != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysShared))
 	}
+	if m.LateSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LateSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7791,6 +7844,9 @@ func (m *Reconcile) SizeVT() (n int) {
 		n += 2
 	}
 	if m.OldLeaseMayRun {
+		n += 3
+	}
+	if m.LongBehind {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8895,6 +8951,9 @@ func (m *State) SizeVT() (n int) {
 	if m.OpenAtTakeover {
 		n += 3
 	}
+	if m.GenerationClosed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9007,6 +9066,9 @@ func (m *GenerationEnd) SizeVT() (n int) {
 	if m.Logs != nil {
 		l = m.Logs.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Skipped != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Skipped))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9153,6 +9215,9 @@ func (m *LossRecord) SizeVT() (n int) {
 			l = proto.Size(m.Loss)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.KeysDoubtedIn != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KeysDoubtedIn))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11921,6 +11986,25 @@ func (m *Batch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateSeconds", wireType)
+			}
+			m.LateSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12360,6 +12444,26 @@ func (m *Reconcile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OldLeaseMayRun = bool(v != 0)
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LongBehind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19229,6 +19333,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpenAtTakeover = bool(v != 0)
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GenerationClosed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19893,6 +20017,25 @@ func (m *GenerationEnd) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Skipped", wireType)
+			}
+			m.Skipped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Skipped |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20711,6 +20854,25 @@ func (m *LossRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)
+			}
+			m.KeysDoubtedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeysDoubtedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23671,6 +23833,25 @@ func (m *Batch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateSeconds", wireType)
+			}
+			m.LateSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateSeconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24110,6 +24291,26 @@ func (m *Reconcile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OldLeaseMayRun = bool(v != 0)
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LongBehind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30981,6 +31182,26 @@ func (m *State) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OpenAtTakeover = bool(v != 0)
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenerationClosed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GenerationClosed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -31645,6 +31866,25 @@ func (m *GenerationEnd) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Skipped", wireType)
+			}
+			m.Skipped = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Skipped |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32471,6 +32711,25 @@ func (m *LossRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeysDoubtedIn", wireType)
+			}
+			m.KeysDoubtedIn = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeysDoubtedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
