@@ -286,6 +286,7 @@ what that cost and which test shows it.
 - [121. An import ignored part of a line](bugs/121-an-import-ignored-part-of-a-line.md)
 - [108. While an item was missing, two uses of an idempotency key passed for one write](bugs/108-a-missing-item-made-two-uses-of-a-key-one.md)
 - [113. Merges that could not succeed were retried for minutes](bugs/113-merges-were-retried-for-minutes.md)
+- [123. A lost takeover was made again, with no epoch bump](bugs/123-a-lost-takeover-was-made-again-with-no-bump.md)
 - [112. An imported epoch did not fit its header](bugs/112-an-imported-epoch-did-not-fit-its-header.md)
 
 ## Old words and new

@@ -79,3 +79,24 @@ func TestARestartBesideADeadMachineNeedsNoOperator(t *testing.T) {
 	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), before+epochsPerBump)
 	equal(c, "the takeovers", len(c.takeovers(west)), 0)
 }
+
+// Each node stops as soon as the last is ready. The link is cut, so a possible loss would stop the writes.
+func TestRestartsInTurnOnReadinessCostNothing(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	before := c.epochOfAWrite(east, "acme")
+	c.cut()
+	reboot, restart := (*node).kill, (*node).crash
+	for _, round := range [][]func(*node){{reboot, reboot, reboot}, {restart, reboot, restart}, {reboot, restart, reboot}} {
+		for i, n := range c.nodes[east] {
+			round[i](n)
+			c.Run(time.Duration(2*i) * time.Second)
+			c.startNode(east, n, n.disk)
+			equal(c, "that it is ready", c.RunUntil(time.Minute, n.core.Ready), true)
+		}
+	}
+	equal(c, "the epoch in the cut", c.epochOfAWrite(east, "acme"), before)
+	c.reunite()
+	equal(c, "the epoch afterwards", c.epochOfAWrite(east, "acme"), before)
+	equal(c, "the losses", len(c.losses(east)), 0)
+}

@@ -34,10 +34,12 @@ Asking the former machine's clock too would not do: a pause of their common host
 
 **What that costs.** While one machine of a shard is missing, or is back on an unproved disk and has yet to catch up, a restart of another process counts as a power loss of the shard: an alarm, an epoch bump, and in a cut a `vouch region`.
 With the link up it needs no operator (`TestARestartBesideADeadMachineNeedsNoOperator`). The process waits 3 s for the third and not one, so that nodes which are started together do not pay this.
-One machine's failure, and restarts in turn on `/readyz`, cost nothing. Writes no longer wait 6 s after `vouch disks`.
+So two processes that restart together pay it if one returns over 3 s after the other, although no machine has stopped. A survivor whose other region is dead then waits for an operator too.
+One machine's failure, and restarts or reboots in turn on `/readyz`, cost nothing (`TestRestartsInTurnOnReadinessCostNothing`). Writes no longer wait 6 s after `vouch disks`.
 
 **What is still open.** Two voters can both be moved, be vouched for in a cut while the third is down, write, and both be started on their former machines, which have not rebooted. All three disks are then proved, and none knows of the write.
-They are, to the last byte, as after a restart of the three processes, and so are the other region and the witness. The only way to tell the operator would be to list a loss at every such restart, and in a cut to wait for a word.
+They are, to the last byte, as after a restart of the three processes, and so is the other region. So is a witness that was cut off too, or has restarted. One that heard them could in principle tell, if the directory sat on those machines, but nothing asks it.
+The only way to tell the operator in every case would be to list a loss at every such restart, and in a cut to wait for a word.
 We did not do that: the watermark exists to spare just that alarm, which would soon be cleared unread. `TestTwoFormerMachinesDoNotPassForCurrent` is expected to fail. Rebooting a former machine before its node runs there again avoids it.
 
 **What the word must cover.** The former *process* must have stopped. If it still runs, and reaches the absent voter, those two are a majority that never stopped. The two that are vouched for see the same as if both were dead,

@@ -18,6 +18,7 @@ begins another term when such a shard waits (`failover/takeover.go`), and the sh
 
 **A bump that only the shards remembered.** If both directories went back, and the shards did not, the directories counted the old bumps again, and those raised nothing. A shard that then lost a write used its epoch and `seq` again.
 A shard's leader now passes its count on (`ShardRaisedFor` in `lease/epoch_bump.go`). `TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain` shows it.
+A slow shard could still get its leader after the directory had proposed an old count, and took that for its bump. It now records its count at each possible loss, and only a higher one will do (`TestAnEpochBumpThatIsCountedAgainDoesNotExcuseAShard`).
 
 **What is still open.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. `TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump` shows it, and is expected to fail.
 Nothing that is left bounds the number of bumps, so no margin would be a proof. It needs no takeover: if both regions return on such disks, they count the same bumps again.

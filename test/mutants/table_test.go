@@ -599,6 +599,31 @@ var mutants = []mutant{
 		catcher{"internal/core/shard", "TestATakeoverPassesAnImportAndAnEpochBumpTogether"},
 	},
 	{
+		"let a repeated takeover stand in for an epoch bump",
+		[]edit{{"shard/takeover.go", "&& t.MayBeRepeated", "&& false"}},
+		catcher{"internal/core", "TestAShardThatLostItsTakeoverPassesItWhenTheOtherRegionReturns"},
+	},
+	{
+		"re-seed a survivor with no epoch bump",
+		[]edit{{"shard/takeover.go", "a.NeedsEpochBump = m.MayHaveTakenOver", "a.NeedsEpochBump = false"}},
+		catcher{"internal/core", "TestAShardThatLostItsTakeoverPassesItWhenTheOtherRegionReturns"},
+	},
+	{
+		"let no takeover stand in for an epoch bump",
+		[]edit{{"shard/takeover.go", "&& t.MayBeRepeated", ""}},
+		catcher{"internal/core", "TestATakeoverEndsAShardsWaitForAnEpochBump"},
+	},
+	{
+		"let a takeover stand in for an epoch bump with no margin",
+		[]edit{{"shard/takeover.go", "t.OldRecords || a.NeedsEpochBump", "t.OldRecords"}},
+		catcher{"internal/core", "TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm"},
+	},
+	{
+		"excuse a shard by an epoch bump that it had already",
+		[]edit{{"region/lease/epoch_bump.go", "share.proposal.count > used", "share.proposal.count > 0"}},
+		catcher{"internal/core", "TestAnEpochBumpThatIsCountedAgainDoesNotExcuseAShard"},
+	},
+	{
 		"count an epoch bump again that only the shards remember",
 		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}},
 		catcher{"internal/core", "TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain"},
@@ -655,7 +680,7 @@ var mutants = []mutant{
 	},
 	{
 		"forget a takeover that waits in the peer shard's log",
-		[]edit{{"shard/mirror/upkeep.go", "if s.takingOver {", "if false {"}},
+		[]edit{{"shard/mirror/upkeep.go", "s.takingOver || a.NeedsEpochBump", "a.NeedsEpochBump"}},
 		catcher{"internal/core", "TestATakeoverThatAShardHasYetToCommitIsNotForgotten"},
 	},
 	{
@@ -780,7 +805,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a shard that went back alone write under its old epochs",
-		[]edit{{"shard/takeover.go", "NeedsEpochBump = !c.shardState.Hollow", "NeedsEpochBump = false"}},
+		[]edit{{"shard/takeover.go", " || !c.shardState.Hollow", ""}},
 		catcher{"internal/core", "TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack"},
 	},
 	{

@@ -38,7 +38,8 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 	c.restated = true
 	if r.Lossy {
 		rc.losses.noteRestartLoss(c, r.Nonce)
-		c.shardState.NeedsEpochBump = !c.shardState.Hollow
+		c.shardState.NeedsEpochBump = c.shardState.NeedsEpochBump || !c.shardState.Hollow
+		c.shardState.EpochBumpsAtLoss = c.shardState.Outbox.EpochBumps
 	}
 }
 
@@ -125,7 +126,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		a.Outbox.StrandPast(peerShard.ForkOffset, ownership.Term(peerShard.Term))
 	case ownership.Reseed:
 		rc.beginReseed(c, peerShard)
-		a.NeedsEpochBump = false
+		a.NeedsEpochBump = m.MayHaveTakenOver // the peer shard's takeover passes only the epochs that it has heard of
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
@@ -156,7 +157,7 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 		term = term.NextRound(c.here)
 	}
 	forgotten := rc.missedTerms(c, term) * epochsPerTerm
-	if t.OnOneScale && (forgotten > 0 || t.OldRecords) {
+	if t.OnOneScale && (forgotten > 0 || t.OldRecords || a.NeedsEpochBump) {
 		forgotten = max(forgotten, c.marginToLevel(term))
 	}
 	if t.OldRecords {
@@ -164,6 +165,8 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 		a.PresumedCurrent = false // the operator has given up whatever only the peer shard has
 	}
 	rc.takeOver(c, term, t.Reason, loss, forgotten)
+	// The new term stands in for an epoch bump, unless the shard may have written in this very term, and forgotten that.
+	a.NeedsEpochBump = a.NeedsEpochBump && t.MayBeRepeated && !t.OldRecords
 }
 
 // takeOver claims every tenant of the other region in one entry. The fork offset is wherever the inbox is
@@ -178,7 +181,7 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	if !a.ForkOpen() {
 		a.ForkOffset = a.Inbox.End
 	}
-	a.Term, a.Phase, a.Halted, a.NeedsEpochBump = uint64(term), ownership.Phase_PHASE_SOUND, false, false
+	a.Term, a.Phase, a.Halted = uint64(term), ownership.Phase_PHASE_SOUND, false
 	c.state.Alarm, c.state.Loss = "", nil
 	c.state.OpenAtTakeover = c.state.StrandedOpen > 0
 	rc.confirm(c)

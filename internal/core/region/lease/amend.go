@@ -46,6 +46,8 @@ type amendment struct {
 	what string
 	// vouch says that it carries out a vouch.
 	vouch bool
+	// takesOver says that it begins a term.
+	takesOver bool
 	// notesDisksVouch says that it records the first word of its term for the disks.
 	notesDisksVouch bool
 	// word says that it rests on an operator's word, which makes the region present.
@@ -112,16 +114,16 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return &amendment{leaseRecord: c, what: "reinstated the other region"}
 	case k.mustRetake(now):
 		k.passShards(c.FailoverTerm)
-		return &amendment{leaseRecord: c, what: "took over again, in a term above the shards'"}
+		return &amendment{leaseRecord: c, what: "took over again, in a term above the shards'", takesOver: true}
 	case k.elected() && k.share.present(now) && k.voteRequest(now) != leasepb.VoteRequest_VOTE_REQUEST_NONE:
 		k.decide(now, c)
 		c.FailoverTerm.Elected, c.Voted, k.votedTerm = true, true, c.GetFailoverTerm().GetTerm()
-		return &amendment{leaseRecord: c, what: "took over, with the witness's vote", decides: k.order}
+		return &amendment{leaseRecord: c, what: "took over, with the witness's vote", takesOver: true, decides: k.order}
 	case k.overridden(now):
 		k.decide(now, c)
 		k.supposeDeposed(now, c)
 		c.Voted, c.Alone = false, true
-		return &amendment{leaseRecord: c, what: "took over, on an operator's word", word: true, decides: k.order}
+		return &amendment{leaseRecord: c, what: "took over, on an operator's word", takesOver: true, word: true, decides: k.order}
 	case k.mustNoteDisksVouch(c):
 		c.DisksVouchedIn = k.disksVouchedIn
 		return &amendment{leaseRecord: c, what: "an operator vouched for the survivor's disks", notesDisksVouch: true}
@@ -227,7 +229,10 @@ func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 		k.vouch, k.vouched, k.share.vouchedAt = false, now, proposed
 	}
 	if a.notesDisksVouch {
-		k.share.learnDisksVouch(disksVouch{a.leaseRecord.GetDisksVouchedIn(), proposed})
+		k.share.disksVouch.learn(termEvent{a.leaseRecord.GetDisksVouchedIn(), proposed})
+	}
+	if a.takesOver {
+		k.share.decision.learn(termEvent{a.leaseRecord.GetFailoverTerm().GetTerm(), proposed})
 	}
 	if a.rehearses != nil {
 		a.rehearses.rehearsed = true

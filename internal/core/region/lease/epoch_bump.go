@@ -78,11 +78,13 @@ func (s *share) learnProposal(p epochBumpProposal) {
 // EpochBumpSince returns a count of epoch bumps that nothing was written under before an instant, and asks the directory to have it agreed.
 // It is for a shard that may have forgotten writes though its directory stayed up. If the directory restarted too, its own proposal will do.
 // There is no such count until the region has proposed one. Call it on the loop, and again until the standing has the count.
-func (s *Service) EpochBumpSince(at machine.Instant) (count uint64, proposed bool) {
+//
+// The count is above one that the shard knows to have been used. Directories that forgot it may have proposed it again before the shard had a leader to say so.
+func (s *Service) EpochBumpSince(at machine.Instant, used uint64) (count uint64, proposed bool) {
 	share := &s.view.share
-	count, proposed = share.proposal.count, share.proposal.count != 0 && share.proposal.at > at
+	count, proposed = share.proposal.count, share.proposal.count > used && share.proposal.at > at
 	if !proposed {
-		count = max(count, share.failoverTerm.GetEpochBumps()) + 1
+		count = max(count, used, share.failoverTerm.GetEpochBumps()) + 1
 	}
 	share.wantedEpochBumps = max(share.wantedEpochBumps, count)
 	return count, proposed

@@ -111,7 +111,8 @@ func (s *Service) Standing() Standing {
 		AwaitsWitness: bulletin.GetAwaitsWitness(), AfterBlackout: bulletin.GetAfterBlackout(), HasMoved: bulletin.GetHasMoved(),
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(),
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(),
-		DisksVouched:   bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouchedAt(),
+		DisksVouched:   bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
+		DecidedAt: v.share.decision.in(failoverTerm.GetTerm()),
 	}
 }
 

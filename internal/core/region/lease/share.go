@@ -27,8 +27,8 @@ type share struct {
 	continuousUptime machine.Instant
 	// vouchedAt is no later than the last vouch for the region, or zero if none is known.
 	vouchedAt machine.Instant
-	// disksVouch is the latest that is known.
-	disksVouch disksVouch
+	// disksVouch is before any shard took over in its term on an operator's word for its disks, and decision before any did at all.
+	disksVouch, decision termEvent
 	// wantedEpochBumps is the highest count that any shard is known to have asked for. See EpochBumpSince.
 	wantedEpochBumps uint64
 	// proposal is the last that the region is known to have made.
@@ -89,6 +89,9 @@ func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share
 	if s.disksVouch.term != 0 {
 		offer.DisksVouchedIn, offer.DisksVouchAge = s.disksVouch.term, int64(now.Sub(s.disksVouch.at))
 	}
+	if s.decision.term != 0 {
+		offer.DecidedTerm, offer.DecisionAge = s.decision.term, int64(now.Sub(s.decision.at))
+	}
 	if s.vouchedAt != 0 {
 		offer.VouchAge = new(int64(now.Sub(s.vouchedAt)))
 	}
@@ -108,7 +111,8 @@ func (s *share) accept(offer *leasepb.Share) {
 	if left := time.Duration(offer.GetOverlapShownFor()); left > 0 {
 		s.overlapUntil = max(s.overlapUntil, asked.Add(discount(min(left, overlapShown))))
 	}
-	s.learnDisksVouch(disksVouch{offer.GetDisksVouchedIn(), asked.Add(-stretch(max(time.Duration(offer.GetDisksVouchAge()), 0)))})
+	s.decision.learn(termEvent{offer.GetDecidedTerm(), asked.Add(-stretch(max(time.Duration(offer.GetDecisionAge()), 0)))})
+	s.disksVouch.learn(termEvent{offer.GetDisksVouchedIn(), asked.Add(-stretch(max(time.Duration(offer.GetDisksVouchAge()), 0)))})
 	if offer.VouchAge != nil {
 		s.vouchedAt = max(s.vouchedAt, asked.Add(-stretch(max(time.Duration(offer.GetVouchAge()), 0))))
 	}

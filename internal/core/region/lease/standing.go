@@ -37,6 +37,8 @@ type Standing struct {
 	Vouched bool
 	// VouchedAt is no later than the operator last did so, or zero. The word covers only the replicas that were open by then.
 	VouchedAt machine.Instant
+	// DecidedAt is no later than this region decided on the term's takeover, or zero if that is not known.
+	DecidedAt machine.Instant
 	// DisksVouched says that shards may have taken over in this term on an operator's word for their disks.
 	DisksVouched bool
 	// DisksVouchedAt is before any did, or zero. Only a replica that was open by then may do so. See vouched_disks.go.

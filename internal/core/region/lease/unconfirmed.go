@@ -41,5 +41,5 @@ func (k *keeper) takeOverUnconfirmed(now machine.Instant, c *leasepb.LeaseRecord
 	c.EpochBumpOwed, c.Alone = true, true
 	k.decide(now, c)
 	k.supposeDeposed(now, c)
-	return &amendment{leaseRecord: c, what: "took over unconfirmed, on an operator's word", word: true, decides: k.order}
+	return &amendment{leaseRecord: c, what: "took over unconfirmed, on an operator's word", takesOver: true, word: true, decides: k.order}
 }

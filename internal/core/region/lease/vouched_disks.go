@@ -14,8 +14,8 @@ import (
 // opened later waits for an order that begins a new term. The word cannot begin one by itself: the other region may be only cut off,
 // and its own later takeover leaves out just one term. If the directory forgets the note, it goes on only in a new term or past an epoch bump.
 
-// disksVouch is a term, and an instant before any shard took over in it on an operator's word for its disks.
-type disksVouch struct {
+// termEvent is a term, and an instant no later than something that happens once in it.
+type termEvent struct {
 	term uint64
 	at   machine.Instant
 }
@@ -36,16 +36,16 @@ func (k *keeper) mustNoteDisksVouch(c *leasepb.LeaseRecord) bool {
 	return k.disksVouchedIn == c.GetFailoverTerm().GetTerm() && c.GetDisksVouchedIn() != k.disksVouchedIn
 }
 
-func (s *share) learnDisksVouch(v disksVouch) {
-	if v.term > s.disksVouch.term || v.term == s.disksVouch.term && v.at > s.disksVouch.at {
-		s.disksVouch = v
+func (e *termEvent) learn(other termEvent) {
+	if other.term > e.term || other.term == e.term && other.at > e.at {
+		*e = other
 	}
 }
 
-// disksVouchedAt returns the instant of the present term's note, or zero if none is known.
-func (s *share) disksVouchedAt() machine.Instant {
-	if s.disksVouch.term == 0 || s.disksVouch.term != s.failoverTerm.GetTerm() {
+// in returns the event's instant if it is of that term, and otherwise zero.
+func (e termEvent) in(term uint64) machine.Instant {
+	if e.term == 0 || e.term != term {
 		return 0
 	}
-	return s.disksVouch.at
+	return e.at
 }

@@ -64,6 +64,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
 	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding)
 	reconcile.LongBehind = s.beforeRestart.at != 0 && s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
+	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
 	if shard.Judge(a, reconcile) != ownership.CarryOn && !s.reconciling {
 		s.reconciling = true
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: reconcile}}, func(shard.Result) { s.reconciling = false })

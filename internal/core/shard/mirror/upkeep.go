@@ -179,7 +179,7 @@ func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
 	if standing.Vouched && standing.VouchedAt > s.lagProbes.opened && !standing.RemoteDirectoryUp {
 		return true
 	}
-	count, proposed := s.mirror.lease.EpochBumpSince(s.lagProbes.opened)
+	count, proposed := s.mirror.lease.EpochBumpSince(s.lagProbes.opened, s.shard.ShardState().EpochBumpsAtLoss)
 	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count
 }
 
@@ -206,8 +206,16 @@ func (s *stream) leftOut() bool {
 func (s *stream) takeOver(standing lease.Standing, takeover *shardpb.Takeover) {
 	takeover.Term, takeover.Reason = uint64(ownership.TermOf(standing.Term, standing.Survivor)), standing.Reason
 	takeover.Id, takeover.CountedFrom, takeover.OnOneScale = standing.Skip.ID, standing.Skip.From, true
+	takeover.MayBeRepeated = standing.DecidedAt <= s.lagProbes.opened
 	s.takingOver = true
 	s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
+}
+
+// mayHaveTakenOver reports whether this shard, if it has lost its records, may have written under a takeover that the peer shard lacks.
+func (s *stream) mayHaveTakenOver(peerShard *ownership.ShardState) bool {
+	standing := s.mirror.lease.Standing()
+	heard := ownership.Term(peerShard.Inbox.Head().Term).Number() >= standing.Term
+	return standing.Term == 0 || standing.Survivor == s.mirror.region && (standing.Deposed.Valid() || !heard)
 }
 
 func (s *stream) propose(c *shardpb.Command) {
@@ -217,8 +225,9 @@ func (s *stream) propose(c *shardpb.Command) {
 
 // ledAt is what the peer shard is told of how current this one's term is. A takeover that waits in the log, for hung disks
 // perhaps, will end that term whatever happens meanwhile, so nothing is said. A later leader commits or discards it first.
+// Nor is it while an epoch bump must yet pass a takeover that this shard may have forgotten.
 func (s *stream) ledAt() machine.Instant {
-	if s.takingOver {
+	if a := s.shard.ShardState(); s.takingOver || a.NeedsEpochBump && ownership.Term(a.Term).Number() < s.mirror.lease.Standing().Term {
 		return 0
 	}
 	return s.shard.LedAt()

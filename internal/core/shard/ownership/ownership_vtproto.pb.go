@@ -143,6 +143,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.ForgotNothing = m.ForgotNothing
 	r.ForgottenTerm = m.ForgottenTerm
 	r.NeedsEpochBump = m.NeedsEpochBump
+	r.EpochBumpsAtLoss = m.EpochBumpsAtLoss
 	r.SecondBank = m.SecondBank
 	r.PresumedCurrent = m.PresumedCurrent
 	if len(m.unknownFields) > 0 {
@@ -462,6 +463,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EpochBumpsAtLoss != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochBumpsAtLoss))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SecondBank {
 		i--
@@ -957,6 +965,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.SecondBank {
 		n += 3
+	}
+	if m.EpochBumpsAtLoss != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EpochBumpsAtLoss))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2158,6 +2169,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SecondBank = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumpsAtLoss", wireType)
+			}
+			m.EpochBumpsAtLoss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochBumpsAtLoss |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3481,6 +3511,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SecondBank = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumpsAtLoss", wireType)
+			}
+			m.EpochBumpsAtLoss = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochBumpsAtLoss |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

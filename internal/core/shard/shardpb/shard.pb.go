@@ -1568,9 +1568,11 @@ type Reconcile struct {
 	// Another founding of the peer shard's region may hold a lease, and its replicas of the shard have not surrendered.
 	OldLeaseMayRun bool `protobuf:"varint,70,opt,name=old_lease_may_run,json=oldLeaseMayRun,proto3" json:"old_lease_may_run,omitempty"`
 	// The peer shard has not had the whole outbox for about as long as a key is kept. See key_doubts.go.
-	LongBehind    bool `protobuf:"varint,440,opt,name=long_behind,json=longBehind,proto3" json:"long_behind,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LongBehind bool `protobuf:"varint,440,opt,name=long_behind,json=longBehind,proto3" json:"long_behind,omitempty"`
+	// This shard may have written under a takeover of its region's that the peer shard never heard of.
+	MayHaveTakenOver bool `protobuf:"varint,310,opt,name=may_have_taken_over,json=mayHaveTakenOver,proto3" json:"may_have_taken_over,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reconcile) Reset() {
@@ -1638,6 +1640,13 @@ func (x *Reconcile) GetLongBehind() bool {
 	return false
 }
 
+func (x *Reconcile) GetMayHaveTakenOver() bool {
+	if x != nil {
+		return x.MayHaveTakenOver
+	}
+	return false
+}
+
 // Vouch ends a wait without the peer shard's word.
 type Vouch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1695,7 +1704,9 @@ type Takeover struct {
 	// Set on an operator's word that these disks are all that is left. They may be older than epochs that were used.
 	OldRecords bool `protobuf:"varint,120,opt,name=old_records,json=oldRecords,proto3" json:"old_records,omitempty"`
 	// Its margins are counted as raise.go says. Only commands of earlier releases lack this.
-	OnOneScale    bool `protobuf:"varint,210,opt,name=on_one_scale,json=onOneScale,proto3" json:"on_one_scale,omitempty"`
+	OnOneScale bool `protobuf:"varint,210,opt,name=on_one_scale,json=onOneScale,proto3" json:"on_one_scale,omitempty"`
+	// It may have been decided before the shard last restarted, and so have been carried out once already.
+	MayBeRepeated bool `protobuf:"varint,310,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1775,6 +1786,13 @@ func (x *Takeover) GetOldRecords() bool {
 func (x *Takeover) GetOnOneScale() bool {
 	if x != nil {
 		return x.OnOneScale
+	}
+	return false
+}
+
+func (x *Takeover) GetMayBeRepeated() bool {
+	if x != nil {
+		return x.MayBeRepeated
 	}
 	return false
 }
@@ -5505,7 +5523,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"\xc8\x01\n" +
+	"outboxLost\"\xf8\x01\n" +
 	"\tReconcile\x12=\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\tpeerShard\x12\x12\n" +
@@ -5513,9 +5531,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\x12)\n" +
 	"\x11old_lease_may_run\x18F \x01(\bR\x0eoldLeaseMayRun\x12 \n" +
 	"\vlong_behind\x18\xb8\x03 \x01(\bR\n" +
-	"longBehind\")\n" +
+	"longBehind\x12.\n" +
+	"\x13may_have_taken_over\x18\xb6\x02 \x01(\bR\x10mayHaveTakenOver\")\n" +
 	"\x05Vouch\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xde\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x87\x02\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
@@ -5525,7 +5544,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vold_records\x18x \x01(\bR\n" +
 	"oldRecords\x12!\n" +
 	"\fon_one_scale\x18\xd2\x01 \x01(\bR\n" +
-	"onOneScale\":\n" +
+	"onOneScale\x12'\n" +
+	"\x0fmay_be_repeated\x18\xb6\x02 \x01(\bR\rmayBeRepeated\":\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\"\x96\x02\n" +

@@ -604,6 +604,7 @@ func (m *Reconcile) CloneVT() *Reconcile {
 	r.UndoLost = m.UndoLost
 	r.OldLeaseMayRun = m.OldLeaseMayRun
 	r.LongBehind = m.LongBehind
+	r.MayHaveTakenOver = m.MayHaveTakenOver
 	if rhs := m.PeerShard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
 			r.PeerShard = vtpb.CloneVT()
@@ -651,6 +652,7 @@ func (m *Takeover) CloneVT() *Takeover {
 	r.CountedFrom = m.CountedFrom
 	r.OldRecords = m.OldRecords
 	r.OnOneScale = m.OnOneScale
+	r.MayBeRepeated = m.MayBeRepeated
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3538,6 +3540,18 @@ func (m *Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.MayHaveTakenOver {
+		i--
+		if m.MayHaveTakenOver {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.OldLeaseMayRun {
 		i--
 		if m.OldLeaseMayRun {
@@ -3659,6 +3673,18 @@ func (m *Takeover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeRepeated {
+		i--
+		if m.MayBeRepeated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.OnOneScale {
 		i--
@@ -7846,6 +7872,9 @@ func (m *Reconcile) SizeVT() (n int) {
 	if m.OldLeaseMayRun {
 		n += 3
 	}
+	if m.MayHaveTakenOver {
+		n += 3
+	}
 	if m.LongBehind {
 		n += 3
 	}
@@ -7892,6 +7921,9 @@ func (m *Takeover) SizeVT() (n int) {
 		n += 3
 	}
 	if m.OnOneScale {
+		n += 3
+	}
+	if m.MayBeRepeated {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -12444,6 +12476,26 @@ func (m *Reconcile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OldLeaseMayRun = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveTakenOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveTakenOver = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LongBehind", wireType)
@@ -12706,6 +12758,26 @@ func (m *Takeover) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnOneScale = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeRepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeRepeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24291,6 +24363,26 @@ func (m *Reconcile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OldLeaseMayRun = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveTakenOver", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveTakenOver = bool(v != 0)
 		case 440:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LongBehind", wireType)
@@ -24557,6 +24649,26 @@ func (m *Takeover) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnOneScale = bool(v != 0)
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeRepeated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeRepeated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1554,8 +1554,11 @@ type Share struct {
 	// The last term in which the sender knows when the region's disks were first vouched for, or zero, and the nanoseconds since then, or more.
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	DisksVouchAge  int64  `protobuf:"varint,211,opt,name=disks_vouch_age,json=disksVouchAge,proto3" json:"disks_vouch_age,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Likewise for when the region decided on its takeover.
+	DecidedTerm   uint64 `protobuf:"varint,310,opt,name=decided_term,json=decidedTerm,proto3" json:"decided_term,omitempty"`
+	DecisionAge   int64  `protobuf:"varint,311,opt,name=decision_age,json=decisionAge,proto3" json:"decision_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
@@ -1661,6 +1664,20 @@ func (x *Share) GetDisksVouchedIn() uint64 {
 func (x *Share) GetDisksVouchAge() int64 {
 	if x != nil {
 		return x.DisksVouchAge
+	}
+	return 0
+}
+
+func (x *Share) GetDecidedTerm() uint64 {
+	if x != nil {
+		return x.DecidedTerm
+	}
+	return 0
+}
+
+func (x *Share) GetDecisionAge() int64 {
+	if x != nil {
+		return x.DecisionAge
 	}
 	return 0
 }
@@ -2101,7 +2118,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"shardsTerm\x12-\n" +
 	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\x80\x04\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xc8\x04\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
@@ -2113,7 +2130,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fproposal_age\x18\x8d\x01 \x01(\x03R\vproposalAge\x12+\n" +
 	"\x11overlap_shown_for\x18\x98\x02 \x01(\x03R\x0foverlapShownFor\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12'\n" +
-	"\x0fdisks_vouch_age\x18\xd3\x01 \x01(\x03R\rdisksVouchAgeB\f\n" +
+	"\x0fdisks_vouch_age\x18\xd3\x01 \x01(\x03R\rdisksVouchAge\x12\"\n" +
+	"\fdecided_term\x18\xb6\x02 \x01(\x04R\vdecidedTerm\x12\"\n" +
+	"\fdecision_age\x18\xb7\x02 \x01(\x03R\vdecisionAgeB\f\n" +
 	"\n" +
 	"_vouch_age\"\xdf\x06\n" +
 	"\bBulletin\x12*\n" +

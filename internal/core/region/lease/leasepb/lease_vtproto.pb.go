@@ -448,6 +448,8 @@ func (m *Share) CloneVT() *Share {
 	r.OverlapShownFor = m.OverlapShownFor
 	r.DisksVouchedIn = m.DisksVouchedIn
 	r.DisksVouchAge = m.DisksVouchAge
+	r.DecidedTerm = m.DecidedTerm
+	r.DecisionAge = m.DecisionAge
 	if rhs := m.VouchAge; rhs != nil {
 		tmpVal := *rhs
 		r.VouchAge = &tmpVal
@@ -2044,6 +2046,20 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DecisionAge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecisionAge))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.DecidedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedTerm))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.OverlapShownFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverlapShownFor))
 		i--
@@ -3098,6 +3114,12 @@ func (m *Share) SizeVT() (n int) {
 	}
 	if m.OverlapShownFor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OverlapShownFor))
+	}
+	if m.DecidedTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DecidedTerm))
+	}
+	if m.DecisionAge != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DecisionAge))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6947,6 +6969,44 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OverlapShownFor |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecidedTerm", wireType)
+			}
+			m.DecidedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecidedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DecisionAge", wireType)
+			}
+			m.DecisionAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DecisionAge |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
