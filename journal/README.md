@@ -287,6 +287,7 @@ what that cost and which test shows it.
 - [108. While an item was missing, two uses of an idempotency key passed for one write](bugs/108-a-missing-item-made-two-uses-of-a-key-one.md)
 - [113. Merges that could not succeed were retried for minutes](bugs/113-merges-were-retried-for-minutes.md)
 - [123. A lost takeover was made again, with no epoch bump](bugs/123-a-lost-takeover-was-made-again-with-no-bump.md)
+- [124. Processes that return seconds apart count as a possible loss](bugs/124-processes-that-return-apart-count-as-a-loss.md)
 - [112. An imported epoch did not fit its header](bugs/112-an-imported-epoch-did-not-fit-its-header.md)
 
 ## Old words and new

@@ -100,3 +100,21 @@ func TestRestartsInTurnOnReadinessCostNothing(t *testing.T) {
 	equal(c, "the epoch afterwards", c.epochOfAWrite(east, "acme"), before)
 	equal(c, "the losses", len(c.losses(east)), 0)
 }
+
+// No machine stops, but the first process that returns cannot know that the second will.
+func TestProcessesThatRestartSecondsApartInACutNeedNoOperator(t *testing.T) {
+	knownissue.Expect(t, 124, "never: east writes acme")
+	c := newCluster(t)
+	c.create("acme", east)
+	c.cut()
+	restarted := c.nodes[east][:2]
+	for _, n := range restarted {
+		n.crash()
+	}
+	for _, n := range restarted {
+		c.startNode(east, n, n.disk)
+		c.Run(5 * time.Second)
+	}
+	c.epochOfAWrite(east, "acme")
+	equal(c, "the losses", len(c.losses(east)), 0)
+}

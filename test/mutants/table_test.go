@@ -625,7 +625,7 @@ var mutants = []mutant{
 	},
 	{
 		"count an epoch bump again that only the shards remember",
-		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}},
+		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}, {"shard/takeover.go", "EpochBumpsAtLoss = c.shardState.Outbox.EpochBumps", "EpochBumpsAtLoss = 0"}},
 		catcher{"internal/core", "TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain"},
 	},
 	{
