@@ -178,3 +178,25 @@ func TestAFollowerWhoseDiskFillsBySmallWritesStaysUp(t *testing.T) {
 	c.Run(130 * time.Second)
 	equal(c, "the follower's failure", follower.machine.Failure, nil)
 }
+
+// A tiny record lies in a page, with its label, and every page is written twice. So it takes many times its bytes in the log.
+func TestAFollowerWhoseDiskFillsWithTinyRecordsStaysUp(t *testing.T) {
+	for name, keyBytes := range map[string]int{"short keys": 14, "long keys": 256} {
+		t.Run(name, func(t *testing.T) {
+			const diskBytes, perCommit = 6 << 20, 100
+			c, follower, _ := smallDisk(t, diskBytes)
+			leader, _ := c.leaderOf(east, "acme")
+			for i := 0; i < diskBytes/(keyBytes+10)/3; i += perCommit {
+				commit := put("acme", "a", "1", "")
+				for j := range perCommit - 1 {
+					commit.GetCommit().Ops = append(commit.GetCommit().Ops, &pb.Op{Key: fmt.Sprintf("%-*d", keyBytes, i+j), Value: []byte("1")})
+				}
+				if r := c.doAt(leader, commit); r.GetError() != nil {
+					t.Fatal(r.GetError())
+				}
+			}
+			c.checkpoint()
+			equal(c, "the follower's failure", follower.machine.Failure, nil)
+		})
+	}
+}

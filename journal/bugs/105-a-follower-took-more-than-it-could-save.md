@@ -11,6 +11,10 @@ The node that exited had not yet logged that its disk was nearly full.
 **Holes in that.** On a simulated disk whose room follows what is written, the follower still stopped. Its estimate left out four things, which it now counts: the old document that a write saves for its undo,
 the messages that it has taken in the same turn, the entries that were logged and not applied when the disk was measured, and the stride by which its log grows. [Compactions](120-a-compaction-took-a-checkpoints-room.md) were a fifth.
 
+Tiny records were a sixth, and [labels](13-a-returning-replica-was-erased-with-its-unsent-writes.md) made it worse. One lies in a page with its key twice over, and every page is written twice, so it takes some eight times its bytes in the log and not three.
+The store now counts what each unsaved key will take on the disk (`Store.Extra`), and a follower that others can spare expects new entries to swell as the last ones did (`TestAFollowerWhoseDiskFillsWithTinyRecordsStaysUp`).
+It counts a label for every key, so writes are refused a little sooner than they need be.
+
 **No estimate is enough.** What an entry leaves to save is known only once it is applied. A delete is a few bytes, and saves the whole document for its undo, and a checkpoint rewrites an unknown part of the index.
 A larger margin only moves the limit, since a follower that catches up takes any number of deletes at once. So a checkpoint that finds no room no longer ends the process. It removes what it wrote, and is tried again every 5 s
 (`noteRoom` in `replica/checkpoint.go`). What it was to save stays in memory and in the Raft log, and counts against the node's room and memory, so the replica soon takes and applies no more. The disk counts as full meanwhile, with its alarm.

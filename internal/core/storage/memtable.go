@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/core/storage/segments"
 )
 
 // indexBytes is about what the index and the order take for a key.
@@ -31,6 +33,8 @@ type extent struct {
 	// dropped is what has been deleted by range from all that lies beneath the memtable.
 	dropped ranges
 	size    int
+	// extra is about how many bytes more than that it will take on the disk.
+	extra int
 }
 
 // find returns a key's ref or zero, and its hash.
@@ -65,6 +69,7 @@ func (l *memtable) set(key, value []byte) {
 		l.index.add(slot{hash, k})
 		l.fresh = append(l.fresh, k)
 		l.written.size += indexBytes + itemHeader + len(key)
+		l.written.extra += max(0, segments.MostSavedBytes(len(key), len(value))-indexBytes-2*itemHeader-len(key)-len(value))
 	}
 	l.supersede(k, value)
 }

@@ -122,5 +122,6 @@ func (b Batch) Commit() {
 	defer b.space.mu.Unlock()
 	l := b.space.open()
 	b.space.store.unsaved.Add(int64(l.written.size - l.committed.size))
+	b.space.store.extra.Add(int64(l.written.extra - l.committed.extra))
 	l.committed = l.written
 }

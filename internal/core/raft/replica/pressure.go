@@ -52,7 +52,7 @@ func (h *Host) probeDisk() {
 	h.probing = true
 	was, stats := p, engine.Stats{}
 	p.accepted = h.accepted()
-	p.accepted.unapplied = h.unappliedBytes()
+	p.accepted.unapplied, p.accepted.extraCopies = h.unappliedBytes(), p.accepted.extraCopiesSince(was.accepted)
 	awaitsRoom := slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.checkpointer.awaitsRoom() })
 	var exhausted error
 	h.offLoop(func() error {
@@ -106,7 +106,7 @@ func (h *Host) tendRoom(p *Pressure) (err error) {
 	f := h.folder
 	if disk, unknown := f.fs.GetDiskUsage(f.dir); unknown == nil {
 		p.DiskFree, p.DiskTotal, p.ReserveBytes = disk.AvailBytes+h.reserve.held, disk.TotalBytes, h.reserve.held
-		p.DiskFull = diskFull(p.DiskFree-min(uint64(p.accepted.unsaved), p.DiskFree), p.DiskTotal, p.DiskFull)
+		p.DiskFull = diskFull(p.DiskFree-min(uint64(p.accepted.unsaved+p.accepted.extra-p.accepted.savedExtra), p.DiskFree), p.DiskTotal, p.DiskFull)
 		p.OnReserve, err = h.reserve.renew(disk)
 	}
 	return err

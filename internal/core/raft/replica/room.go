@@ -24,10 +24,24 @@ type accepted struct {
 	unapplied int64
 	// compacted is what compactions have written since then. What they free shows at the next measurement.
 	compacted int64
+	// extra and savedExtra are storage.Store.Extra.
+	extra, savedExtra int64
+	// extraCopies is how often the bytes that were last logged in any number have come to be extra. Only a measurement has it.
+	extraCopies int64
 }
 
 func (h *Host) accepted() accepted {
-	return accepted{unsaved: int64(h.store.Unsaved()), logged: h.proposedBytes.Load() + h.logs.appended.Load(), compacted: h.store.Engine().CompactedBytes()}
+	now := accepted{unsaved: int64(h.store.Unsaved()), logged: h.proposedBytes.Load() + h.logs.appended.Load(), compacted: h.store.Engine().CompactedBytes()}
+	now.extra, now.savedExtra = h.store.Extra()
+	return now
+}
+
+func (now accepted) extraCopiesSince(was accepted) int64 {
+	const fewBytes, most = 16 << 10, 32
+	if logged := now.logged - was.logged; logged > fewBytes {
+		return min((now.extra-was.extra+logged/2)/logged, most)
+	}
+	return was.extraCopies
 }
 
 func (h *Host) unappliedBytes() (bytes int64) {
@@ -76,7 +90,8 @@ func (h *Host) owed(p *Pressure) int64 {
 	now := h.accepted()
 	logged := now.logged - p.accepted.logged
 	// A small proposal can leave much to save, such as the undo of a delete.
-	return max(p.accepted.unsaved+DiskCopies*(p.accepted.unapplied+logged), now.unsaved+logged) + now.compacted - p.accepted.compacted
+	toSave := max(p.accepted.unsaved+DiskCopies*(p.accepted.unapplied+logged), now.unsaved+logged)
+	return toSave + now.extra - p.accepted.savedExtra + now.compacted - p.accepted.compacted
 }
 
 // spareForCompaction returns how many more bytes a compaction may write. It may take the floor, since nothing else can free a full disk,
@@ -196,8 +211,8 @@ func (g *Group) lacksRoomFor(m *raftpb.Message) bool {
 	floor, bytes := floorBytes(total), dataBytes(m.Entries)
 	needs := int64(DiskCopies * bytes)
 	left := h.Room().Inbox + floor/2 - needs - DiskCopies*h.steppedBytes - h.logs.growth()
-	// A write that replaces a record also saves the old document, for its undo.
-	if undo := int64(bytes) + h.steppedBytes; left-undo < floor/4 && g.othersHaveRoom(needs+undo) {
+	// A write that replaces a record also saves the old document, for its undo. And these records may be as tiny as the last ones.
+	if undo := (1 + h.pressure.Load().accepted.extraCopies) * (int64(bytes) + h.steppedBytes); left-undo < floor/4 && g.othersHaveRoom(needs+undo) {
 		return true
 	}
 	// To decline a new entry holds back the trims behind it too. So that is done only if it cannot fit even with one copy fewer.

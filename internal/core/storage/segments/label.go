@@ -30,6 +30,17 @@ const (
 	spaceBytes  = 2
 )
 
+// MostSavedBytes is about what a key and its value add to the files, if they have a label and share no prefix with their neighbours.
+// A page is written twice, and with it a value that is inline.
+func MostSavedBytes(keyBytes, valueBytes int) int {
+	const pageEntryBytes, locationBytes = 5, 14
+	labelled := keyLengthAt + keyBytes + valueBytes
+	if valueBytes <= mostInlineBytes {
+		return 2 * (pageEntryBytes + keyBytes + labelled)
+	}
+	return 2*(pageEntryBytes+keyBytes+locationBytes) + labelled
+}
+
 func (s *Space) labels(key []byte) bool { return s.store.labelled != nil && s.store.labelled(key) }
 
 // labelledKey returns where the key begins in a label, and where the label ends. It takes any bytes, and then may return any end.
