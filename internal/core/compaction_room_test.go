@@ -164,7 +164,7 @@ func TestAFollowerWhoseDiskFillsByWritesStaysUp(t *testing.T) {
 // What small writes add to the index is larger than they are.
 func TestAFollowerWhoseDiskFillsBySmallWritesStaysUp(t *testing.T) {
 	const diskBytes, documentBytes, perCommit = 12 << 20, 100, 100
-	c, follower, _ := smallDisk(t, diskBytes)
+	c, follower, capacity := smallDisk(t, diskBytes)
 	c.cut()
 	for i := range diskBytes / documentBytes / perCommit / 2 {
 		commit := put("acme", fmt.Sprint(c.Rand.Uint64()), c.noise(documentBytes), "")
@@ -184,7 +184,7 @@ func TestAFollowerWhoseDiskFillsWithTinyRecordsStaysUp(t *testing.T) {
 	for name, keyBytes := range map[string]int{"short keys": 14, "long keys": 256} {
 		t.Run(name, func(t *testing.T) {
 			const diskBytes, perCommit = 6 << 20, 100
-			c, follower, _ := smallDisk(t, diskBytes)
+			c, follower, capacity := smallDisk(t, diskBytes)
 			leader, _ := c.leaderOf(east, "acme")
 			for i := 0; i < diskBytes/(keyBytes+10)/3; i += perCommit {
 				commit := put("acme", "a", "1", "")
@@ -197,6 +197,7 @@ func TestAFollowerWhoseDiskFillsWithTinyRecordsStaysUp(t *testing.T) {
 			}
 			c.checkpoint()
 			equal(c, "the follower's failure", follower.machine.Failure, nil)
+			equal(c, "that a checkpoint waited for room", capacity.checkpointWaited(), false)
 		})
 	}
 }

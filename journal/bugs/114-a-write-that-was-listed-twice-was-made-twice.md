@@ -10,9 +10,16 @@ An incomplete item is not filed if the whole is there, and is superseded once th
 
 We found beside this that a returning disk's record was dropped if the ledger had any incomplete item for its write, even one without that record. It is now dropped only if that item has it (`shard/pieces_test.go`).
 
+**Three holes in the fix.** A rescued item now leaves a note for each of its records, with a hash of the name and its place in the log. That closes them all.
+
+- An operator forced the incomplete item of a record's last write. A later disk brought that write whole, with earlier ones, and the operator forced those in order. The last was left out, so the record ended with an older document.
+  It is now made after all if an earlier write has been replayed since its piece (`TestForcingWritesInOrderEndsWithTheLastThoughItsPieceWasMadeBefore`).
+- A lost delete was closed as made by an earlier delete of its record, though a put lay between the two (`TestALostDeleteIsNotTakenForAnEarlierOneOfItsRecord`).
+- An incomplete put that had been emptied no longer said which record it had, so the whole made it again (`TestAWholeWriteIsNotMadeAgainAfterItsPieceWasEmptied`).
+
 **The tests** are `TestAWriteThatIsFoundByItsLabelAndMadeUpFromItsRecordIsMadeOnce` and `TestAWriteThatOneDiskHasTrimmedAndALaterOneHasWholeIsMadeOnce`.
 
-**What it cost.** To judge an incomplete item, or to replay a rescued one, takes a few more reads of the ledger.
+**What it cost.** To judge an incomplete item, or to replay a rescued one, takes a few more reads of the ledger. The notes take about 70 bytes for each operation of a rescued write, and are never deleted.
 
-Two items stay apart if nothing shows that they are one write: the incomplete one was emptied before the whole arrived, a disk could not name its incarnation, or a delete that only a list of records showed is from before the disk's last incarnation.
+Two items stay apart if nothing shows that they are one write: the incomplete one was a delete or a takeover's, and was emptied before the whole arrived, a disk could not name its incarnation, or a delete that only a list of records showed is from before the disk's last incarnation.
 Each is then replayed only by force, and is shown beside its current record. To guess would drop a write.

@@ -1,5 +1,7 @@
 # 13. A returning replica was erased with its unsent writes
 
+Still open in part.
+
 **How it showed.** East took writes in a cut, started once with its volumes not mounted, and was re-seeded. Its real disks were then put back, and each was erased.
 One run lost 17,847 acknowledged writes that were on an undamaged disk. Founders that returned first on empty disks did the same, and so did a mistaken `vouch disks`.
 
@@ -46,6 +48,10 @@ That had three holes. A replica that had lost its state made no list. It now mak
 A delete that had been discarded was filed again by the next disk, and so was one whose item had been [emptied](88-deleted-documents-stayed-in-the-ledger.md). The ledger now keeps a hash of the record's name for each delete that it files.
 The tests are `TestADiskThatHasLostItsStateFilesItsTrimmedDeletes`, `TestAClosedWriteIsNotFiledAgainByADiskThatHasTrimmedIt` and `TestADeleteWhoseItemWasEmptiedIsNotFiledAgain`.
 
+It had two more, with tests in `internal/core/later_writes_test.go`. Only the shard's own records were compared with the list, and any delete of the record in the ledger was taken for the lost one.
+So if the ledger had a put that the lost delete had followed, a replay in order brought the record back. The leader now compares the ledger's puts with the list too, for which it reads the ledger once for each batch of lists.
+And a lost delete had the name of the entry after its disk's last, so it could be listed after the put that a newer disk had there. It now has that of the last.
+
 **A lost index.** The store now finds its index again if both manifests are lost ([bug 60](60-damage-to-one-thing-stopped-a-shard.md)). The search for writes used to stop at the first destroyed page. It now goes on beyond it, so a write is found if either its entry or its record is.
 
 The tests of these three are in `internal/core/lost_decisions_test.go` and `returning_test.go`. An entry of a quota or a move is some 80 bytes longer for each tenant, and the store has a new table.
@@ -57,11 +63,19 @@ The test is `TestAWriteThatDestroyedPagesOfAReturningDiskHideReachesTheLedger`.
 
 At first only the logs had labels, so a write was still lost if its entry had been trimmed or destroyed too. Records, items of the ledger, tenants' rows and settings now have them as well. The replica sets aside each version that it finds
 of a key which the index hides, if its offset is owed, and leaves out an item of which any version is closed for good. The tests are those of `internal/core/hidden_values_test.go`, and `TestATrimmedWriteThatBothRegionsHaveLostIsFiledFromADiskWithNoIndex`.
-A label takes 19 bytes and its key, on the disk and, for a value of up to 64 bytes, in the cache of the index too. A replica with a damaged index reads all its files up to four times. Values from before have no labels until they are written or moved.
+A label takes 19 bytes and its key, on the disk and, for a value of up to 64 bytes, in the cache of the index too. A replica with a damaged index reads all its files up to four times. On a simulated disk, with a tenant's name of 12 bytes and a key of 14, an order of 510 bytes went from 554 bytes to 602, and a record of one byte from 26 to 120.
+Values from before have no labels until they are written or moved.
 
 **A lost creation** was filed with the quota and the home that the first disk to return knew, and not at all if it had left every log. Such a replica now sets aside all its tenants, and the leader files the creation of each that it has neither
 in force nor in the ledger (`shard/lost_creations.go`). The settings no longer travel in the item. Both regions keep the latest of them in a table, by the tenant's [identity](64-a-name-mixed-two-tenants.md), and whoever creates that tenant again,
 by a replay or a retry, makes them. To amend the item would have missed the retry. Such a tenant is owned by the region that creates it until a failback, since only its owner can change a setting. The tests are in `internal/core/lost_creations_test.go`.
+
+Such a creation lost its epoch as it was filed. An imported tenant that had epoch 500,000,000,000,001 came back with 10,000,000,000,001. The item now says where its tenant began. A replay begins above that,
+and a tenant that has the name is raised past it, as past a stranded creation (`TestARescuedImportComesBackAboveItsEpoch`).
+
+**What is still open.** A record is created and deleted, and both regions lose that. A disk that has trimmed both entries returns, and then one that has only the put. The put is filed, and the delete is not, since
+nobody knew the record's name while there was a list to look it up in. To force the put brings the record back. A fix would keep every list in both regions for ever, and was not built.
+`TestTheLostDeleteOfARecordIsFiledThoughItsPutComesOnALaterDisk` is expected to fail. The same goes, in either order, for a disk that has lost its state, since its list speaks of a `seq` and a rescued put has none. A loss window covers both.
 
 **What no design can bring back.** A write is gone if no byte of it is left: a put that was overwritten and whose entry has left the files, or a delete whose entry has, on a disk that has lost the page where its record is missing.
 Nor can a list of records show a delete if the disk has lost its state, and both regions have lost every incarnation that its log's summary names. Nothing then tells a record that it deleted from one that it never had.

@@ -478,6 +478,21 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestADiskWithNoIndexAndNoEntriesFilesItsLostRecordsAndNoOthers"},
 	},
 	{
+		"repair: leave out a write whose piece an earlier one has undone",
+		[]edit{{"shard/pieces.go", "earlier.RemadeBy > piece.RemadeBy", "false"}},
+		catcher{"internal/core", "TestForcingWritesInOrderEndsWithTheLastThoughItsPieceWasMadeBefore"},
+	},
+	{
+		"repair: look for no lost delete of a put in the ledger",
+		[]edit{{"shard/lost_deletes.go", "if len(lists) > 0 {", "if len(lists) < 0 {"}},
+		catcher{"internal/core", "TestTheLostDeleteOfARecordThatOnlyTheLedgerHasIsFiledOnce"},
+	},
+	{
+		"repair: replay a rescued creation below its epoch",
+		[]edit{{"shard/creations.go", "max(item.Write.Epoch, item.BaseEpoch)", "item.Write.Epoch"}},
+		catcher{"internal/core", "TestARescuedImportComesBackAboveItsEpoch"},
+	},
+	{
 		"repair: make a whole write again after its incomplete item",
 		[]edit{{"shard/pieces.go", "return put.Key == op.Key", "return false"}},
 		catcher{"internal/core", "TestAWriteThatIsFoundByItsLabelAndMadeUpFromItsRecordIsMadeOnce"},

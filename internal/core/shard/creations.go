@@ -107,7 +107,7 @@ func (rs *resolver) replayCreation(c *change, name []byte, item *shardpb.Item, a
 		return
 	}
 	// The undone tenant may have been through every takeover and every raise.
-	used := item.Write.Epoch + c.epochsOfTakeovers()
+	used := max(item.Write.Epoch, item.BaseEpoch) + c.epochsOfTakeovers()
 	epoch := ownership.NextEpoch(used, c.here)
 	rs.handovers.appendCreation(c, &shardpb.Handover{Tenant: tenant, Home: homeOf(item), Owner: c.here, Epoch: epoch, Creation: identityOf(item.Write).creation}, done)
 	// An item of an earlier release may carry its tenant's quota, and a later home.

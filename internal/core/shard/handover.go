@@ -165,14 +165,20 @@ func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 	t := c.edit(h.Tenant)
 	t.home, t.owner, t.epoch = h.WasHome, h.WasOwner, h.WasEpoch
 	t.importedEpochs -= h.ImportedEpochs
-	undone, base := c.undone(h.Tenant)
+	var base uint64
 	if h.WasEpoch == 0 {
-		base = max(base, baseEpoch(t.firstEpoch, t.firstEpochBumps))
+		base = baseEpoch(t.firstEpoch, t.firstEpochBumps)
 		c.handoverBytes -= HandoverBytes(h.Tenant)
 		ef.ledger.unwatchCreated(c, h.Tenant)
 	}
 	ef.setHistory(c, h.Tenant, slices.DeleteFunc(c.history(h.Tenant), func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }))
-	c.set(c.named(tableUndoneEpochs, h.Tenant), binary.AppendUvarint(binary.AppendUvarint(nil, max(h.Epoch, undone)), base))
+	c.noteUndone(h.Tenant, h.Epoch, base)
+}
+
+// noteUndone is also for a creation that was lost, and has been rescued.
+func (c *change) noteUndone(tenant string, epoch, base uint64) {
+	hadEpoch, hadBase := c.undone(tenant)
+	c.set(c.named(tableUndoneEpochs, tenant), binary.AppendUvarint(binary.AppendUvarint(nil, max(epoch, hadEpoch)), max(base, hadBase)))
 }
 
 // undone returns the highest epoch that a tenant had here before it was undone, and the highest baseEpoch of its undone creations.

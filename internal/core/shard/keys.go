@@ -34,6 +34,7 @@ const (
 	tableDictionaries       table = 'd' // ID: dictionary
 	tableUndoneEpochs       table = 'e' // tenant: the highest of its epochs that was undone here, and the highest base
 	tableFiledDeletes       table = 'f' // hash of tenant and key, itemName: nothing; that item deletes that record
+	tableRescuedOps         table = 'g' // hash of tenant and key, region, offset in its log, itemName: nothing; that rescued item writes that record
 	tableHistory            table = 'h' // tenant: its latest epochs
 	tableIdempotencyRecords table = 'k' // generation, hash of tenant and idempotency key: idempotency record
 	tableEastLog            table = 'l' // offset: a run of Entry

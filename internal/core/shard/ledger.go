@@ -175,16 +175,20 @@ type filing struct {
 	lost     []*shardpb.Item   // decisions that a returning replica had, oldest first
 }
 
+func (f *filing) noteBase(tenant string, base uint64) {
+	if f.bases == nil {
+		f.bases = map[string]uint64{}
+	}
+	f.bases[tenant] = max(f.bases[tenant], base)
+}
+
 // fileReceived files an entry that came from the other region and that a takeover stranded.
 func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
 	item := l.file(c, c.shardState.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
 	if e.Kind == shardpb.Kind_KIND_CREATION {
-		if f.bases == nil {
-			f.bases = map[string]uint64{}
-		}
 		for _, h := range e.Handovers {
-			f.bases[h.Tenant] = max(f.bases[h.Tenant], baseEpoch(h.Epoch, e.EpochBumps))
+			f.noteBase(h.Tenant, baseEpoch(h.Epoch, e.EpochBumps))
 		}
 	}
 	if item != nil {

@@ -35,9 +35,9 @@ func sameCreation(a, b *shardpb.Item) bool {
 
 // setAsideTenant leaves out one whose entry was read, since an election may have overruled that.
 func (a *audit) setAsideTenant(name string, t *row) {
-	h := &shardpb.Handover{Tenant: name, Home: t.firstHome, Epoch: t.firstEpoch, Creation: t.creation}
+	h := &shardpb.Handover{Tenant: name, Home: t.firstHome, Epoch: t.firstEpoch, Creation: t.creation, ImportedEpochs: t.importedEpochs}
 	if name != uncreated && t.exists() && !a.created[creationOf(h)] {
-		a.setAside(a.withLogs(&shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Tenant: name, Handovers: []*shardpb.Handover{h}}))
+		a.setAside(a.withLogs(&shardpb.Entry{Kind: shardpb.Kind_KIND_CREATION, Tenant: name, EpochBumps: t.firstEpochBumps, Handovers: []*shardpb.Handover{h}}))
 	}
 }
 

@@ -20,6 +20,8 @@ import (
 // one of them, and did not have the record, then an entry that the group lacks deleted it, and the ledger gets that delete.
 //
 // A record that has been written again since is not among those. The delete would have no effect on it.
+//
+// The leader goes through the puts in its ledger in the same way. Or a replay of them all would bring back a record that had been deleted.
 
 const (
 	// listedKeys is the length of one list.
@@ -33,10 +35,20 @@ func hashRecordName(name string) uint64 {
 	return binary.BigEndian.Uint64(h[:])
 }
 
-func (a *audit) noteDeletes(e *shardpb.Entry) {
+// loggedRecord is a record's name, and the region whose log has a write of it.
+type loggedRecord struct {
+	name   string
+	origin pb.Region
+}
+
+// noteDeletes forgets a delete if its record is put again later, since it then says nothing of why that is missing.
+func (a *audit) noteDeletes(origin pb.Region, offset uint64, e *shardpb.Entry) {
 	for _, op := range e.Ops {
+		r := loggedRecord{e.Tenant + "\x00" + op.Key, origin}
 		if len(op.Value) == 0 {
-			a.deleted = append(a.deleted, e.Tenant+"\x00"+op.Key)
+			a.deletedAt[r] = max(a.deletedAt[r], offset)
+		} else if a.deletedAt[r] < offset {
+			delete(a.deletedAt, r)
 		}
 	}
 }
@@ -46,8 +58,11 @@ func (a *audit) noteDeletes(e *shardpb.Entry) {
 func (a *audit) auditKeys() {
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A takeover may have filed some.
 		log := a.own.Log(origin)
-		a.writesIn(origin, max(log.Common(a.group.Log(origin)), log.Trimmed)+1, func(_ uint64, e *shardpb.Entry) { a.noteDeletes(e) })
+		a.writesIn(origin, max(log.Common(a.group.Log(origin)), log.Trimmed)+1, func(offset uint64, e *shardpb.Entry) { a.noteDeletes(origin, offset, e) })
 		a.checked()
+	}
+	for r := range a.deletedAt {
+		a.deleted = append(a.deleted, r.name)
 	}
 	if slices.Sort(a.deleted); !a.stateless && !a.own.Damaged {
 		a.listKeys(&shardpb.KeyList{})
@@ -138,17 +153,21 @@ func speaksOf(list *shardpb.KeyList, rec record) bool {
 
 // lostDeletes returns items for the deletes that the lists among some items show, and that the ledger lacks. It reports whether
 // there may be more: it has found its most, or a record is damaged, and says who put it only once it has been repaired.
-func (r *reading) lostDeletes(items []*shardpb.Item) (deletes []*shardpb.Item, more bool) {
+// The arriving writes are about to be filed.
+func (r *reading) lostDeletes(items, arriving []*shardpb.Item) (deletes []*shardpb.Item, more bool) {
+	var lists []*shardpb.Item
 	for _, item := range items {
 		list := item.Keys
 		if list == nil || len(deletes) == mostLostDeletes {
 			continue
 		}
-		listed := slices.Sorted(slices.Values(list.Hashes))
+		if slices.Sort(list.Hashes); list.ThroughSeq == nil { // Otherwise only a seq tells which puts it had, and a rescued one has none.
+			lists = append(lists, item)
+		}
 		start, end := r.rangeOf(list)
 		r.check(storage.ScanPastDamage(r.from, start, end, func(key, value []byte, damage *engine.Damage) bool {
 			name := string(r.rest(key))
-			if _, kept := slices.BinarySearch(listed, hashRecordName(name)); kept {
+			if isListed(list, name) {
 				return true
 			}
 			more = more || damage != nil
@@ -161,7 +180,80 @@ func (r *reading) lostDeletes(items []*shardpb.Item) (deletes []*shardpb.Item, m
 			return r.err == nil && len(deletes) < mostLostDeletes
 		}))
 	}
+	if len(lists) > 0 {
+		deletes = r.addDeletesOfFiledPuts(deletes, lists, arriving)
+	}
 	return deletes, more || len(deletes) == mostLostDeletes
+}
+
+// isListed needs the hashes in order.
+func isListed(list *shardpb.KeyList, name string) bool {
+	_, listed := slices.BinarySearch(list.Hashes, hashRecordName(name))
+	return listed
+}
+
+func hasInForce(l *ownership.Log, at place) bool {
+	return l.Has(at.incarnation, at.offset) && l.StrandingOf(at.incarnation, at.offset) == nil
+}
+
+// addDeletesOfFiledPuts adds one for each record that an item puts, if a list's replica had that write and not the record, and the
+// ledger has no later delete. It reads through a source of its own, and passes over an item that is damaged.
+func (r *reading) addDeletesOfFiledPuts(deletes, lists, arriving []*shardpb.Item) []*shardpb.Item {
+	added := map[string]bool{}
+	for _, d := range deletes {
+		added[d.Write.Tenant+"\x00"+d.Write.Ops[0].Key] = true
+	}
+	visit := func(put *shardpb.Item) bool {
+		s, w, at := source{keys: r.keys, from: r.from}, put.Write, logPlace(put)
+		for _, item := range lists {
+			if isLostDelete(put) || put.MayBeInForce || !hasInForce(item.Known.Log(put.Origin), at) || hasInForce(r.view.Log(put.Origin), at) {
+				continue
+			}
+			s.loadOps(put)
+			for _, op := range w.Ops {
+				name, list := w.Tenant+"\x00"+op.Key, item.Keys
+				inRange := string(list.Start) <= name && (len(list.End) == 0 || name < string(list.End))
+				if len(op.Value) == 0 || !inRange || isListed(list, name) || added[name] || len(deletes) == mostLostDeletes {
+					continue
+				}
+				d := r.view.lostDelete(name, item.Known.Position(put.Origin, at.offset), item.Known)
+				if !s.deletesAfter(put, d) && s.err == nil {
+					d.FirstHome, d.Creation = s.tenantOf(put, r)
+					deletes, added[name] = append(deletes, d), true
+				}
+			}
+		}
+		return len(deletes) < mostLostDeletes
+	}
+	for _, put := range arriving {
+		visit(put)
+	}
+	start, end := r.table(tableLedger)
+	r.check(storage.ScanPastDamage(r.from, start, end, func(_, value []byte, damage *engine.Damage) bool {
+		put := &shardpb.Item{}
+		return damage != nil || put.UnmarshalVT(value) != nil || put.Write == nil || visit(put)
+	}))
+	return deletes
+}
+
+// deletesAfter reports whether the ledger has a lost delete already, or another that follows a put.
+func (s *source) deletesAfter(put, d *shardpb.Item) (has bool) {
+	s.deletesOf(d.Write.Tenant, d.Write.Ops[0].Key, func(other *shardpb.Item) {
+		has = has || other.Origin == put.Origin && logPlace(other).offset >= logPlace(put).offset || other.Origin == d.Origin && logPlace(other) == logPlace(d)
+	})
+	return has || s.get(s.namesakes(hashKey(d.Write.Tenant, replayKey(d)))) != nil
+}
+
+// tenantOf returns the tenant that an item was written to.
+func (s *source) tenantOf(item *shardpb.Item, now present) (firstHome pb.Region, creation uint64) {
+	to := writtenTo(item)
+	if !isRescued(item) {
+		to = now.storedRow(item.Write.Tenant).identity()
+		if undone := s.unmadeCreation(item, s.watchOf(item.Write.Tenant)); undone != nil {
+			to = identityOf(undone.Write)
+		}
+	}
+	return to.firstHome, to.creation
 }
 
 func (k keys) filedDeletes(tenant, key string) []byte {
@@ -212,7 +304,7 @@ func isLostDelete(item *shardpb.Item) bool {
 }
 
 // deleteOf returns the delete of a record that a replica lacked, or nil if its logs never had that record in force. The item sorts
-// after that replica's writes, and is the same request whichever replica it comes from.
+// with that replica's last write and before any later one, and is the same request whichever replica it comes from.
 func (v *view) deleteOf(name string, rec record, known *ownership.ShardState) *shardpb.Item {
 	if !rec.origin.Valid() {
 		return nil // It is a stand-in, or damaged.
@@ -221,11 +313,15 @@ func (v *view) deleteOf(name string, rec record, known *ownership.ShardState) *s
 	if !log.Has(put.Incarnation, put.Offset) || log.StrandingOf(put.Incarnation, put.Offset) != nil {
 		return nil
 	}
+	return v.lostDelete(name, put, known)
+}
+
+func (v *view) lostDelete(name string, put ownership.Position, known *ownership.ShardState) *shardpb.Item {
 	tenant, key, _ := strings.Cut(name, "\x00")
 	item := placedItem(v.lastLacked(known), &shardpb.Entry{
 		Tenant: tenant, Ops: []*pb.Op{{Key: key}}, Fingerprint: xxh3.HashString("delete " + put.ETag() + key), Incomplete: true,
 	})
-	item.Write.Incarnation, item.Offset = item.LogOffset+1, item.Write.Fingerprint
+	item.Write.Incarnation, item.Offset = item.LogOffset, item.Write.Fingerprint
 	return item
 }
 

@@ -107,8 +107,9 @@ type audit struct {
 	opless map[string]*shardpb.Item
 	// created has the creations that are known from a log.
 	created map[creation]bool
-	// deleted has the records whose deletes are known from a log.
-	deleted []string
+	// deletedAt has the records whose deletes are known from a log, each with its last offset. deleted has their names, in order.
+	deletedAt map[loggedRecord]uint64
+	deleted   []string
 	// stateless says that the logs are described by a summary, which may be of a later state than the keys.
 	// endUnknown says that a destroyed page may hide their last entries.
 	stateless, endUnknown bool
@@ -124,6 +125,7 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 	a := &audit{group: s.decodeState(holdings), yield: yield, unreadable: map[ownership.Position]bool{}, found: map[foundWrite]bool{}}
 	a.orders, a.resolvedAt, a.created = map[place]uint64{}, map[string]place{}, map[creation]bool{}
 	a.old, a.summary, a.foundRequests, a.opless = old, s.decodeState(old.Summary), map[uint64]bool{}, map[string]*shardpb.Item{}
+	a.deletedAt = map[loggedRecord]uint64{}
 	a.source = source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
 	// A command has no place until it has been applied.
 	loaded := old.Entries != nil && a.survives(s.Load()) && s.work.holes == nil
@@ -424,7 +426,7 @@ func (a *audit) setAside(item *shardpb.Item) {
 	if a.checked() {
 		a.decompress(item)
 		a.checked()
-		a.noteDeletes(item.Write)
+		a.noteDeletes(item.Origin, item.LogOffset, item.Write)
 		a.yield(a.orderOf(item), codec.Encode(item))
 	}
 }
@@ -485,8 +487,12 @@ func (a *audit) withLogs(e *shardpb.Entry) *shardpb.Item {
 // placedItem makes a rescued item of a write or a creation. Its name sorts by its offset. A place without an incarnation is in no log,
 // and so says nothing of whether the write is in force.
 func placedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
-	return &shardpb.Item{Origin: p.Origin, Offset: p.Incarnation, LogIncarnation: p.Incarnation, LogOffset: p.Offset, MayBeInForce: p.Incarnation == 0, Write: &shardpb.Entry{
+	item := &shardpb.Item{Origin: p.Origin, Offset: p.Incarnation, LogIncarnation: p.Incarnation, LogOffset: p.Offset, MayBeInForce: p.Incarnation == 0, Write: &shardpb.Entry{
 		Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: p.Offset, Term: uint64(p.Term), Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Handovers: e.Handovers,
 		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete,
 	}}
+	if isCreation(item) {
+		item.BaseEpoch = baseEpoch(e.Handovers[0].Epoch, e.EpochBumps) + e.Handovers[0].ImportedEpochs
+	}
+	return item
 }

@@ -60,9 +60,43 @@ func (s *source) ledgerEpochs(tenant string) (epochs []uint64) {
 	return epochs
 }
 
-// leadsUpTo reports whether a rescued write lies in the entries that a lost delete stands for.
-func leadsUpTo(whole, lostDelete *shardpb.Item) bool {
-	return isPlaced(whole) && whole.Origin == lostDelete.Origin && whole.LogIncarnation == lostDelete.LogIncarnation && whole.LogOffset <= lostDelete.LogOffset
+func (k keys) rescuedOps(item *shardpb.Item, key string, offset uint64) []byte {
+	h := hashKey(item.Write.Tenant, key)
+	return binary.BigEndian.AppendUint64(append(append(k.start(tableRescuedOps, len(h)+9), h[:]...), byte(item.Origin)), offset)
+}
+
+// noteRescuedOps is for a new item. The notes order the rescued writes of one record. A lost delete has no place of its own among them.
+func (c *change) noteRescuedOps(item *shardpb.Item) {
+	if isPlaced(item) && !isLostDelete(item) {
+		for _, op := range item.Write.Ops {
+			c.set(append(c.rescuedOps(item, op.Key, item.LogOffset), nameOf(item)...), nil)
+		}
+	}
+}
+
+// anyRescuedOp reports whether a record is written by a rescued item that passes a test, from one offset of an item's log and before another.
+func (s *source) anyRescuedOp(item *shardpb.Item, key string, from, to uint64, test func(name []byte) bool) (found bool) {
+	start := s.rescuedOps(item, key, from)
+	s.scan(start, s.rescuedOps(item, key, to), func(note, _ []byte) bool {
+		found = test(note[len(start):])
+		return !found && s.err == nil
+	})
+	return found
+}
+
+// leadsUpTo reports whether a rescued write lies in the entries that a lost delete stands for, and is the last of those that is known to write the record.
+func (s *source) leadsUpTo(whole, lostDelete *shardpb.Item) bool {
+	return isPlaced(whole) && whole.Origin == lostDelete.Origin && whole.LogIncarnation == lostDelete.LogIncarnation && whole.LogOffset <= lostDelete.LogOffset &&
+		!s.anyRescuedOp(whole, lostDelete.Write.Ops[0].Key, whole.LogOffset+1, lostDelete.LogOffset+1, func([]byte) bool { return true })
+}
+
+// undidPiece reports whether a write from before a whole one has been replayed over the record that its piece had made.
+// That happens if an operator forces, in order, the writes that a later disk brings. The whole must then be made after all.
+func (s *source) undidPiece(whole, piece *shardpb.Item, key string) bool {
+	return s.anyRescuedOp(whole, key, 0, whole.LogOffset, func(name []byte) bool {
+		earlier := &shardpb.Item{}
+		return s.load(s.item(name), earlier) && earlier.RemadeBy > piece.RemadeBy
+	})
 }
 
 // wholeOf returns the item that a replica has added for all of an incomplete write, or nil.
@@ -72,7 +106,7 @@ func (s *source) wholeOf(piece *shardpb.Item) (whole *shardpb.Item) {
 	}
 	if isLostDelete(piece) {
 		s.deletesOf(piece.Write.Tenant, piece.Write.Ops[0].Key, func(other *shardpb.Item) {
-			if !other.Write.Incomplete && leadsUpTo(other, piece) {
+			if !other.Write.Incomplete && s.leadsUpTo(other, piece) {
 				whole = other
 			}
 		})
@@ -103,16 +137,22 @@ func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
 	}
 	var made []*pb.Op
 	s.sharingPlace(whole, func(piece *shardpb.Item) {
-		if piece.Write.Incomplete && piece.RemadeBy != 0 {
-			if s.loadOps(piece); len(piece.Write.Ops) > 0 && hasPuts(whole.Write.Ops, piece.Write.Ops) {
-				made, last = append(made, piece.Write.Ops...), piece
-			}
+		if !piece.Write.Incomplete || piece.RemadeBy == 0 {
+			return
+		}
+		if s.loadOps(piece); piece.Emptied && isRescued(piece) && !piece.MayBeInForce && !whole.MayBeInForce {
+			piece.Write.Ops = slices.DeleteFunc(slices.Clone(whole.Write.Ops), func(op *pb.Op) bool { // Its notes say which record it had.
+				return !s.anyRescuedOp(piece, op.Key, piece.LogOffset, piece.LogOffset+1, func(name []byte) bool { return slices.Equal(name, nameOf(piece)) })
+			})
+		}
+		if len(piece.Write.Ops) > 0 && hasPuts(whole.Write.Ops, piece.Write.Ops) {
+			made, last = append(made, slices.DeleteFunc(piece.Write.Ops, func(op *pb.Op) bool { return s.undidPiece(whole, piece, op.Key) })...), piece
 		}
 	})
 	for _, op := range whole.Write.Ops {
 		if len(op.Value) == 0 {
 			s.deletesOf(whole.Write.Tenant, op.Key, func(piece *shardpb.Item) {
-				if isLostDelete(piece) && piece.RemadeBy != 0 && leadsUpTo(whole, piece) {
+				if isLostDelete(piece) && piece.RemadeBy != 0 && s.leadsUpTo(whole, piece) && !s.undidPiece(whole, piece, op.Key) {
 					made, last = append(made, op), piece
 				}
 			})

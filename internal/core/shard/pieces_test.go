@@ -3,6 +3,7 @@ package shard
 import (
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -25,5 +26,30 @@ func TestARecordIsFiledIfTheIncompleteItemOfItsWriteLacksIt(t *testing.T) {
 		if !west.look(func(r *reading) { has = r.has(record) }) || has != want {
 			t.Fatalf("that the ledger has %q is %v", ops[i].Key, has)
 		}
+	}
+}
+
+func TestAWholeWriteIsNotMadeAgainAfterItsPieceWasEmptied(t *testing.T) {
+	east, west := peerShards(t)
+	east.put("a", "1")
+	salvage, _ := east.ReadSalvage(pb.East, east.ShardState().Outbox.End, nil, nil)
+	whole := salvage.Entries[0]
+	whole.Seq = 0
+	piece := &shardpb.Entry{Tenant: whole.Tenant, Ops: whole.Ops, Fingerprint: 7, Incomplete: true}
+	fileAndForce := func(e *shardpb.Entry, offset uint64) {
+		item := placedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 100}, e.CloneVT())
+		item.Offset = offset
+		east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{item}}}})
+		for _, listed := range east.ledger() {
+			east.resolve(&pb.ResolveRequest{Id: listed.Id, Force: true})
+		}
+		east.deliver(west, east.ShardState().Outbox.End)
+	}
+	fileAndForce(piece, 7)
+	east.waitAndEmpty(25, west.ShardState().Inbox.End)
+	east.waitAndEmpty(25, west.ShardState().Inbox.End)
+	fileAndForce(whole, 9)
+	if items := east.ledger(); !items[0].Emptied || items[1].State != superseded {
+		t.Fatalf("the ledger is %v", items)
 	}
 }

@@ -89,7 +89,9 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 		return nil
 	}
 	to := cmp.Or(command.Scope, command.ProposedFor)
-	return []*shardpb.Item{{Write: e, Origin: here, Offset: command.Id, FirstHome: to.GetFirstHome(), Creation: to.GetCreation()}}
+	return []*shardpb.Item{{
+		Write: e, Origin: here, Offset: command.Id, FirstHome: to.GetFirstHome(), Creation: to.GetCreation(), BaseEpoch: command.GetCreate().GetAfterEpoch(),
+	}}
 }
 
 func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
@@ -183,7 +185,7 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.has), had > 0
 			others = slices.DeleteFunc(others, func(item *shardpb.Item) bool { return isCreation(item) && r.hasCreation(item) })
 			if settled = (agreed || len(rescue.Items)+len(others) == 0) && r.decompressRescued(rescue); settled {
-				deletes, moreDeletes := r.lostDeletes(others)
+				deletes, moreDeletes := r.lostDeletes(others, rescue.Items)
 				rescue.Items = slices.Concat(r.view.lostCreations(others), rescue.Items, deletes)
 				rescue.Decisions, rescue.Deferred = r.lostDecisions(others)
 				more = moreDeletes || len(rescue.Decisions)+len(rescue.Deferred) > 0
@@ -361,16 +363,30 @@ func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 			c.restated = true
 			stamp(item.Write, itemPosition(item))
 			l.addItem(c, item)
+			c.noteRescuedOps(item)
+			if item.BaseEpoch != 0 {
+				c.noteUndone(item.Write.Tenant, beganAt(item), item.BaseEpoch)
+			}
 		}
 	}
 }
 
-// noteRescued has the tenants' owner close the items that their clients have already made again, and make the lost decisions.
+// beganAt returns the first epoch of a rescued creation's tenant. A command tells only which one it was to begin after.
+func beganAt(creation *shardpb.Item) uint64 {
+	return max(creation.Write.Handovers[0].Epoch, creation.BaseEpoch)
+}
+
+// noteRescued has the tenants' owner close the items that their clients have already made again, make the lost decisions,
+// and raise a tenant past a rescued creation of its name.
 func (l *ledger) noteRescued(c *change, f *filing, e *shardpb.Entry) {
 	if f.lost = append(append(f.lost, e.Decisions...), e.Deferred...); e.Kind == shardpb.Kind_KIND_CREATION { // It may have crossed those.
 		f.lost = append(f.lost, c.deferredFor(e.Handovers[0])...)
 	}
 	for _, rescued := range e.Rescued {
+		if rescued.BaseEpoch != 0 {
+			f.rivals = append(f.rivals, &shardpb.Handover{Tenant: rescued.Write.Tenant, Epoch: beganAt(rescued)})
+			f.noteBase(rescued.Write.Tenant, rescued.BaseEpoch)
+		}
 		if item := (&shardpb.Item{}); c.load(c.item(nameOf(rescued)), item) && item.State == open {
 			l.noteIfDecided(c, f, item)
 		}

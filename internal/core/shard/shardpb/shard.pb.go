@@ -3533,10 +3533,12 @@ type Item struct {
 	// It is closed, and has given up its operations and its undo.
 	Emptied bool `protobuf:"varint,181,opt,name=emptied,proto3" json:"emptied,omitempty"`
 	// Set if it is no write, but a decision, a tenant or a list of keys that a replica has set aside: the two logs of that replica. It is never in the ledger.
-	Known         *ownership.ShardState `protobuf:"bytes,210,opt,name=known,proto3" json:"known,omitempty"`
-	Keys          *KeyList              `protobuf:"bytes,211,opt,name=keys,proto3" json:"keys,omitempty"`
-	FirstHome     homeportv1.Region     `protobuf:"varint,213,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
-	Creation      uint64                `protobuf:"fixed64,182,opt,name=creation,proto3" json:"creation,omitempty"`
+	Known     *ownership.ShardState `protobuf:"bytes,210,opt,name=known,proto3" json:"known,omitempty"`
+	Keys      *KeyList              `protobuf:"bytes,211,opt,name=keys,proto3" json:"keys,omitempty"`
+	FirstHome homeportv1.Region     `protobuf:"varint,213,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	Creation  uint64                `protobuf:"fixed64,182,opt,name=creation,proto3" json:"creation,omitempty"`
+	// Of a rescued creation, whose own epoch is that of its filing: where its tenant began, as baseEpoch gives it.
+	BaseEpoch     uint64 `protobuf:"varint,431,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3707,6 +3709,13 @@ func (x *Item) GetFirstHome() homeportv1.Region {
 func (x *Item) GetCreation() uint64 {
 	if x != nil {
 		return x.Creation
+	}
+	return 0
+}
+
+func (x *Item) GetBaseEpoch() uint64 {
+	if x != nil {
+		return x.BaseEpoch
 	}
 	return 0
 }
@@ -5712,7 +5721,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\"1\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xb6\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd6\x06\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -5737,7 +5746,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04keys\x18\xd3\x01 \x01(\v2\x17.homeport.shard.KeyListR\x04keys\x123\n" +
 	"\n" +
 	"first_home\x18\xd5\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
-	"\bcreation\x18\xb6\x01 \x01(\x06R\bcreationB\x16\n" +
+	"\bcreation\x18\xb6\x01 \x01(\x06R\bcreation\x12\x1e\n" +
+	"\n" +
+	"base_epoch\x18\xaf\x03 \x01(\x04R\tbaseEpochB\x16\n" +
 	"\x14_stranded_discard_byJ\x06\b\xd4\x01\x10\xd5\x01\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +

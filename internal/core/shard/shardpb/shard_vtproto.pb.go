@@ -1320,6 +1320,7 @@ func (m *Item) CloneVT() *Item {
 	r.Keys = m.Keys.CloneVT()
 	r.FirstHome = m.FirstHome
 	r.Creation = m.Creation
+	r.BaseEpoch = m.BaseEpoch
 	if rhs := m.ReplayOf; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -5338,6 +5339,13 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseEpoch))
+		i--
+		dAtA[i] = 0x1a
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.FirstHome != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstHome))
 		i--
@@ -8657,6 +8665,9 @@ func (m *Item) SizeVT() (n int) {
 	}
 	if m.FirstHome != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstHome))
+	}
+	if m.BaseEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BaseEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17330,6 +17341,25 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstHome |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseEpoch", wireType)
+			}
+			m.BaseEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -29225,6 +29255,25 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstHome |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 431:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseEpoch", wireType)
+			}
+			m.BaseEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
