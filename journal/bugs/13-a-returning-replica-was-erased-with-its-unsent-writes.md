@@ -66,6 +66,9 @@ of a key which the index hides, if its offset is owed, and leaves out an item of
 A label takes 19 bytes and its key, on the disk and, for a value of up to 64 bytes, in the cache of the index too. A replica with a damaged index reads all its files up to four times. On a simulated disk, with a tenant's name of 12 bytes and a key of 14, an order of 510 bytes went from 554 bytes to 602, and a record of one byte from 26 to 120.
 Values from before have no labels until they are written or moved.
 
+A disk that had lost its summary too filed writes that were in force and had been overwritten, though no loss was listed (seed 1000431028). The leader now leaves out an entry with no incarnation if its own log has the same request
+at that offset (`TestAnEntryWithNoIncarnationIsNotFiledIfTheLogHasItsRequestThere`). If it has trimmed that, nothing can tell, and the item has `may_be_in_force`.
+
 **A lost creation** was filed with the quota and the home that the first disk to return knew, and not at all if it had left every log. Such a replica now sets aside all its tenants, and the leader files the creation of each that it has neither
 in force nor in the ledger (`shard/lost_creations.go`). The settings no longer travel in the item. Both regions keep the latest of them in a table, by the tenant's [identity](64-a-name-mixed-two-tenants.md), and whoever creates that tenant again,
 by a replay or a retry, makes them. To amend the item would have missed the retry. Such a tenant is owned by the region that creates it until a failback, since only its owner can change a setting. The tests are in `internal/core/lost_creations_test.go`.

@@ -53,3 +53,19 @@ func TestAWholeWriteIsNotMadeAgainAfterItsPieceWasEmptied(t *testing.T) {
 		t.Fatalf("the ledger is %v", items)
 	}
 }
+
+// A disk with neither an index nor a summary cannot name the incarnations of its entries. This one's record has been overwritten since.
+func TestAnEntryWithNoIncarnationIsNotFiledIfTheLogHasItsRequestThere(t *testing.T) {
+	east, _ := peerShards(t)
+	east.put("a", "1")
+	offset := east.ShardState().Outbox.End
+	salvage, _ := east.ReadSalvage(pb.East, offset, nil, nil)
+	east.put("a", "2")
+	for at, want := range map[uint64]bool{offset: true, offset + 1: false, offset + 2: false} {
+		var has bool
+		found := placedItem(ownership.Position{Origin: pb.East, Offset: at}, salvage.Entries[0])
+		if !east.look(func(r *reading) { has = r.has(found) }) || has != want {
+			t.Fatalf("that the shard has the write at offset %d is %v", at, has)
+		}
+	}
+}

@@ -223,7 +223,7 @@ func (r *reading) has(item *shardpb.Item) (has bool) {
 	if isCreation(item) && r.hasCreation(item) {
 		return true
 	}
-	if accountsFor(r.view.Log(item.Origin), item.LogIncarnation, item.LogOffset) || item.LogIncarnation == 0 && r.showsWrite(item) {
+	if accountsFor(r.view.Log(item.Origin), item.LogIncarnation, item.LogOffset) || item.LogIncarnation == 0 && (r.showsWrite(item) || r.logsWrite(item)) {
 		return true
 	}
 	if s := (source{keys: r.keys, from: r.from}); s.wholeOf(item) != nil { // A damaged item must not hold this one up.
@@ -256,6 +256,16 @@ func (r *reading) showsWrite(item *shardpb.Item) bool {
 		now := parseRecord(s.get(s.record(w.Tenant, op.Key)))
 		return now.origin != item.Origin || now.place() != itemPlace{w.Epoch, w.Seq, item.LogOffset} || !bytes.Equal(now.compressed, op.Value)
 	})
+}
+
+// logsWrite reports whether the log accounts for the same request at an item's offset. It too reads through a source of its own.
+func (r *reading) logsWrite(item *shardpb.Item) bool {
+	s, log, e := source{keys: r.keys, from: r.from}, r.view.Log(item.Origin), &shardpb.Entry{}
+	if item.Write.Incomplete || item.LogOffset <= log.Trimmed || item.LogOffset > log.End || !accountsFor(log, log.SpanAt(item.LogOffset).Incarnation, item.LogOffset) {
+		return false
+	}
+	s.check(e.UnmarshalVT(s.itemAt(&cursor{series: s.log(item.Origin)}, item.LogOffset)))
+	return s.err == nil && e.Kind == shardpb.Kind_KIND_WRITE && len(e.Ops) > 0 && !e.Incomplete && requestOf(e) == requestOf(item.Write)
 }
 
 // mayYetArrive reports whether an item is of the other region's log, and that region may still have it to send.
