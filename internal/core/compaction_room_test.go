@@ -164,7 +164,7 @@ func TestAFollowerWhoseDiskFillsByWritesStaysUp(t *testing.T) {
 // What small writes add to the index is larger than they are.
 func TestAFollowerWhoseDiskFillsBySmallWritesStaysUp(t *testing.T) {
 	const diskBytes, documentBytes, perCommit = 12 << 20, 100, 100
-	c, follower, capacity := smallDisk(t, diskBytes)
+	c, follower, _ := smallDisk(t, diskBytes)
 	c.cut()
 	for i := range diskBytes / documentBytes / perCommit / 2 {
 		commit := put("acme", fmt.Sprint(c.Rand.Uint64()), c.noise(documentBytes), "")

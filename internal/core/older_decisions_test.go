@@ -172,3 +172,46 @@ func TestTheQuotaOfALostCreationIsSetThoughAnOlderDiskReturnedFirst(t *testing.T
 	c.converge()
 	c.wantQuota("shop", 1<<30)
 }
+
+// loseToOldDisks has East decide in a cut, and go back to disks that have all that West has. It returns the newer ones.
+func (c *cluster) loseToOldDisks(decide func()) []*memfs.FS {
+	c.cut()
+	old := c.disks(east)
+	decide()
+	disks := c.disks(east)
+	c.restartWith(east, old)
+	c.heal()
+	c.converge()
+	return disks
+}
+
+// Three disks that return together are a shard, whose entries are stranded. By then no watch remembers the later decision.
+func TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether(t *testing.T) {
+	for name, lose := range map[string]func(*cluster, func()) []*memfs.FS{
+		"in a cut": (*cluster).loseInACut, "in both regions": (*cluster).loseInBothRegions, "with no takeover": (*cluster).loseToOldDisks,
+	} {
+		for _, later := range []string{"no quota is set", "another is set", "it is lifted"} {
+			t.Run(name+"/"+later, func(t *testing.T) {
+				c := stocked(t)
+				disks := lose(c, func() {
+					c.must(east, setQuota("acme", new(uint64(4<<30))))
+					c.must(east, setQuota("acme", new(uint64(2<<30))))
+				})
+				want := uint64(2 << 30)
+				switch c.checkpoint(); later {
+				case "another is set":
+					want = 3 << 30
+					c.must(west, setQuota("acme", &want))
+				case "it is lifted":
+					want = 0
+					c.must(west, setQuota("acme", nil))
+				}
+				c.converge()
+				c.restartWith(east, disks)
+				c.Run(time.Minute)
+				c.converge()
+				c.wantQuota("acme", want)
+			})
+		}
+	}
+}

@@ -19,6 +19,10 @@ Two older tests had demanded that answer. They now demand `unavailable`, that th
 **Another.** If the tenant's creation was stranded too, its quota was dropped, and the replay of the creation brought the tenant back without one. The survivor now keeps such a setting
 [until that tenant is created again](13-a-returning-replica-was-erased-with-its-unsent-writes.md), by a `rescue` entry (`TestAQuotaThatWasStrandedWithItsTenantsCreationIsSetWhenThatIsReplayed`).
 
+**A third.** East set a quota in a cut, lost its disks, and was re-seeded. A later quota was acknowledged. Then all three of East's former disks returned together, as a shard, and their entry was stranded.
+The old quota was set again, since only the tenant's watch knew of later changes, and that had ended with the re-seed. A stranded setting is now also compared with the decision in force, and yields to one of a later term,
+or of the same term and a later epoch bump (`decidedSince` in `shard/decisions.go`, `TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether`). A decision is two bytes longer.
+
 A quota or a home that was set in a cut is out of force from the takeover until the deposed region is back, as a stranded write is. A takeover names at most 20 such tenants of a shard, but counts and restores them all.
 
 **The tests.** Those of `decisions_test.go`, in `internal/core` and in `internal/core/shard`.

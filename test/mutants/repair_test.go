@@ -478,6 +478,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestADiskWithNoIndexAndNoEntriesFilesItsLostRecordsAndNoOthers"},
 	},
 	{
+		"repair: restore a stranded quota over a later one",
+		[]edit{{"shard/decisions.go", " && !c.decidedSince(stranded, stranded.Tenant)", ""}},
+		catcher{"internal/core", "TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether"},
+	},
+	{
 		"repair: leave out a write whose piece an earlier one has undone",
 		[]edit{{"shard/pieces.go", "earlier.RemadeBy > piece.RemadeBy", "false"}},
 		catcher{"internal/core", "TestForcingWritesInOrderEndsWithTheLastThoughItsPieceWasMadeBefore"},

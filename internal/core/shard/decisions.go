@@ -85,7 +85,7 @@ func (l *ledger) countSettings(c *change, e *shardpb.Entry, sign int64) {
 // restoreSettings makes a stranded change of a quota or of homes again. The entry has its term.
 func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 	if rs.deferSettings(c, stranded); stranded.Kind == shardpb.Kind_KIND_QUOTA {
-		if c.mayRestore(stranded.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetQuotas) {
+		if c.mayRestore(stranded.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetQuotas) && !c.decidedSince(stranded, stranded.Tenant) {
 			was := c.current(stranded.Tenant).quota.maxBytes()
 			rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: stranded.Tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true, Settings: stranded.Settings})
 		}
@@ -93,7 +93,8 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 	}
 	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true, Settings: stranded.Settings}
 	for _, h := range stranded.Handovers {
-		if t := c.current(h.Tenant); h.Owner == h.WasOwner && t.home != h.Home && c.mayRestore(h.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetMoves) {
+		if t := c.current(h.Tenant); h.Owner == h.WasOwner && t.home != h.Home && c.mayRestore(h.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetMoves) &&
+			!c.decidedSince(stranded, h.Tenant) {
 			e.Handovers = append(e.Handovers, t.handOver(h.Tenant, h.Home, t.owner, t.epoch))
 		}
 	}
@@ -114,6 +115,18 @@ func (rs *resolver) deferSettings(c *change, stranded *shardpb.Entry) {
 	if len(e.Deferred) > 0 {
 		rs.outbox.append(c, e)
 	}
+}
+
+// decidedSince reports whether a tenant's setting was decided after a takeover or a loss that came after a stranded entry. A watch does not
+// always know: the entry may be from disks that return long after their region has gone on without them.
+func (s *source) decidedSince(stranded *shardpb.Entry, tenant string) bool {
+	now := s.decisionOn(&shardpb.Setting{Tenant: tenant, Kind: stranded.Kind})
+	i := slices.IndexFunc(stranded.Settings, func(setting *shardpb.Setting) bool { return setting.Tenant == tenant })
+	if i < 0 { // The entry is from before settings were listed.
+		return now.GetTerm() > stranded.Term
+	}
+	was := stranded.Settings[i].Decision
+	return cmp.Or(cmp.Compare(now.GetTerm(), was.GetTerm()), cmp.Compare(now.GetEpochBumps(), was.GetEpochBumps())) > 0
 }
 
 // mayRestore reports whether a tenant is surely the one that had a setting changed in some term, and has had no such change since.

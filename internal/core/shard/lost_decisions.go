@@ -85,7 +85,7 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 			s.Decision.Again = this
 		} else {
 			t := c.current(tenant)
-			s.Decision, this.Serial = this, s.Was.GetSerial()+1
+			s.Decision, this.Serial, this.EpochBumps = this, s.Was.GetSerial()+1, max(a.Outbox.EpochBumps, a.Inbox.EpochBumps, s.Was.GetEpochBumps())
 			this.FirstHome, this.Creation, this.MaxBytes, this.Home = t.firstHome, t.creation, e.MaxBytes, cmp.Or(homes[tenant], t.home)
 		}
 		e.Settings = append(e.Settings, s)

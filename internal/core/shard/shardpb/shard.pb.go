@@ -2937,10 +2937,12 @@ type Decision struct {
 	// The entry that last made it again, if any. It has no serial.
 	Again *Decision `protobuf:"bytes,6,opt,name=again,proto3" json:"again,omitempty"`
 	// The tenant that it was for, and the quota or the home that it chose. Decisions of earlier releases lack these.
-	FirstHome     homeportv1.Region `protobuf:"varint,7,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
-	Creation      uint64            `protobuf:"fixed64,8,opt,name=creation,proto3" json:"creation,omitempty"`
-	MaxBytes      *uint64           `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
-	Home          homeportv1.Region `protobuf:"varint,10,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
+	FirstHome homeportv1.Region `protobuf:"varint,7,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
+	Creation  uint64            `protobuf:"fixed64,8,opt,name=creation,proto3" json:"creation,omitempty"`
+	MaxBytes  *uint64           `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	Home      homeportv1.Region `protobuf:"varint,10,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
+	// The epoch bumps that either log had counted. A loss of disks brings one, so they order the decisions of a term's rival histories.
+	EpochBumps    uint64 `protobuf:"varint,11,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3043,6 +3045,13 @@ func (x *Decision) GetHome() homeportv1.Region {
 		return x.Home
 	}
 	return homeportv1.Region(0)
+}
+
+func (x *Decision) GetEpochBumps() uint64 {
+	if x != nil {
+		return x.EpochBumps
+	}
+	return 0
 }
 
 // KeyList has all the records that a replica had in a range of keys. See lost_deletes.go.
@@ -5667,7 +5676,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
 	"\bdecision\x18\x03 \x01(\v2\x18.homeport.shard.DecisionR\bdecision\x12*\n" +
-	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xf6\x02\n" +
+	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\x97\x03\n" +
 	"\bDecision\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -5680,7 +5689,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bcreation\x18\b \x01(\x06R\bcreation\x12 \n" +
 	"\tmax_bytes\x18\t \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
 	"\x04home\x18\n" +
-	" \x01(\x0e2\x13.homeport.v1.RegionR\x04homeB\f\n" +
+	" \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
+	"\vepoch_bumps\x18\v \x01(\x04R\n" +
+	"epochBumpsB\f\n" +
 	"\n" +
 	"_max_bytes\"\xba\x01\n" +
 	"\aKeyList\x12\x14\n" +

@@ -1122,6 +1122,7 @@ func (m *Decision) CloneVT() *Decision {
 	r.FirstHome = m.FirstHome
 	r.Creation = m.Creation
 	r.Home = m.Home
+	r.EpochBumps = m.EpochBumps
 	if rhs := m.MaxBytes; rhs != nil {
 		tmpVal := *rhs
 		r.MaxBytes = &tmpVal
@@ -4870,6 +4871,11 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochBumps))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Home != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Home))
 		i--
@@ -8426,6 +8432,9 @@ func (m *Decision) SizeVT() (n int) {
 	}
 	if m.Home != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Home))
+	}
+	if m.EpochBumps != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochBumps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15796,6 +15805,25 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Home |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumps", wireType)
+			}
+			m.EpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -27707,6 +27735,25 @@ func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Home |= homeportv1.Region(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EpochBumps", wireType)
+			}
+			m.EpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
