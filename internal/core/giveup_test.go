@@ -250,3 +250,38 @@ func TestALossIsListedThoughNeitherRegionHasAnythingOfAShardThatIsGivenUp(t *tes
 	c.start(east)
 	c.givesUpOnAWord("")
 }
+
+// West's last writes have crossed the link, and are only in East's Raft logs. So is one of East's own.
+func TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog(t *testing.T) {
+	for _, emptied := range []bool{false, true} {
+		for restarts := range 2 {
+			t.Run(fmt.Sprint("West's disks are empty: ", emptied, ", restarts: ", restarts), func(t *testing.T) {
+				c := stockedWithBadIndexes(t)
+				c.create("zeta", west)
+				c.converge()
+				for range restarts {
+					c.restartWith(east, c.disks(east))
+					c.converge()
+				}
+				old := c.disks(west)
+				c.pushOutOfTheRaftLog()
+				c.checkpoint()
+				for _, key := range []string{"x", "y"} {
+					c.must(west, put("zeta", key, scrambled(key), ""))
+					c.must(east, put("acme", key, scrambled(key), ""))
+					c.converge()
+				}
+				c.spoilManifestsAndFooters()
+				if emptied {
+					old = nil
+				}
+				c.restartWith(west, old)
+				c.start(east)
+				c.givesUpOnAWord("")
+				for _, tenant := range []string{"acme", "zeta"} {
+					c.wantKept(tenant, map[string]string{"x": scrambled("x"), "y": scrambled("y")})
+				}
+			})
+		}
+	}
+}

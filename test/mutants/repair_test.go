@@ -308,6 +308,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestALossIsListedThoughNeitherRegionHasAnythingOfAShardThatIsGivenUp"},
 	},
 	{
+		"repair: take an entry of an earlier founding of the group for one of the same term",
+		[]edit{{"raft/replica/rescue.go", "w.FirstRestartId != 0 && ", "false && "}},
+		catcher{"internal/core", "TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog"},
+	},
+	{
 		"repair: give up a damaged shard on a word that was meant for a missing machine",
 		[]edit{{"frontdoor/router/entry.go", "r.Mirror.VouchDisks()", "r.Mirror.VouchDisks()\nr.Mirror.VouchDamage()"}},
 		catcher{"internal/core", "TestReplicasThatCannotBeMergedGiveEveryRecordToTheLedgerAtAWord"},

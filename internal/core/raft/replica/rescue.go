@@ -59,8 +59,13 @@ func endTerm(a *replicapb.Applied) {
 	a.TermEnds = append(ends, &replicapb.Position{Term: a.Term, Index: a.Index})
 }
 
-// inHistory reports whether an entry is known to be one of those that a leader has applied, or will.
-func inHistory(a *replicapb.Applied, p *replicapb.Position) bool {
+// inHistory reports whether a write's entry is known to be one of those that a leader has applied, or will. A group that has
+// formed afresh uses the same terms again, so they say nothing of an entry whose history began with another Restart.
+func inHistory(a *replicapb.Applied, w *replicapb.GivenUp) bool {
+	p := w.Entry
+	if p == nil || w.FirstRestartId != 0 && !slices.Contains(a.Lineage, w.FirstRestartId) {
+		return false
+	}
 	return p.GetTerm() == a.Term ||
 		slices.ContainsFunc(a.TermEnds, func(end *replicapb.Position) bool { return end.Term == p.GetTerm() && end.Index >= p.GetIndex() })
 }
@@ -107,16 +112,25 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 	lm.rescue.busy = true
 	lm.host.offLoop(func() (err error) {
 		var found []*fragment
+		firstRestartIDs := map[*fragment]uint32{}
+		add := func(k *replicapb.Kept, more []*fragment, whole bool) {
+			found, read.whole = append(found, more...), read.whole && whole
+			for _, f := range more {
+				if len(k.Lineage) > 0 {
+					firstRestartIDs[f] = k.Lineage[0]
+				}
+			}
+		}
 		for _, k := range keptFor(stretches, givenUp, overtaken) {
 			more, whole := reader.readKept(lm.id, k)
-			found, read.whole = append(found, more...), read.whole && whole
+			add(k, more, whole)
 		}
 		intact := slices.Clip(found)
 		for _, k := range stretches {
 			more, whole := reader.salvage(lm.id, k, intact)
-			found, read.whole = append(found, more...), read.whole && whole
+			add(k, more, whole)
 		}
-		read.unsent, err = extractWrites(state, found)
+		read.unsent, err = extractWrites(state, found, firstRestartIDs)
 		return err
 	}, func(err error) {
 		if lm.rescue = read; err != nil {
@@ -126,11 +140,12 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 }
 
 // extractWrites returns the writes of each run of consecutive entries that has any. It blocks.
-func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.GivenUp, err error) {
+func extractWrites(state Rescuer, fragments []*fragment, firstRestartIDs map[*fragment]uint32) (unsent [][]*replicapb.GivenUp, err error) {
 	slices.SortStableFunc(fragments, func(a, b *fragment) int { return cmp.Compare(a.first, b.first) })
 	type source struct {
-		fragment int
-		entry    *replicapb.Position
+		fragment       int
+		entry          *replicapb.Position
+		firstRestartID uint32
 	}
 	var proposals []Proposal
 	var sources []source
@@ -140,7 +155,7 @@ func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.
 			run = i
 		}
 		for _, e := range f.entries {
-			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}}
+			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}, firstRestartIDs[f]}
 			yieldProposals(e, func(data []byte) bool {
 				if len(data) > 0 { // or else it is lost
 					proposals, sources = append(proposals, Proposal{order, data}), append(sources, from)
@@ -153,7 +168,7 @@ func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.
 	unsent = make([][]*replicapb.GivenUp, len(fragments))
 	err = state.Extract(proposals, func(proposal int, write []byte) {
 		from := sources[proposal]
-		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write})
+		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write, FirstRestartId: from.firstRestartID})
 	})
 	return slices.DeleteFunc(unsent, func(writes []*replicapb.GivenUp) bool { return len(writes) == 0 }), err
 }
@@ -191,7 +206,7 @@ func (lm *logMender) handOver(leader string, writes []*replicapb.GivenUp, answer
 func (lm *logMender) answerRescue(given []*replicapb.GivenUp, answer func(*replicapb.GapReply)) {
 	var lost [][]byte
 	for _, w := range given {
-		if (w.Entry == nil || !inHistory(lm.applied, w.Entry)) && !overruled(lm.applied, w.Source) {
+		if !inHistory(lm.applied, w) && !overruled(lm.applied, w.Source) {
 			lost = append(lost, w.Write)
 		}
 	}

@@ -2586,9 +2586,11 @@ type GivenUp struct {
 	Entry *Position `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	Write []byte    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	// Of a write that was set aside: the entry that accepted it, if that is known.
-	Source        *Source `protobuf:"bytes,210,opt,name=source,proto3" json:"source,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Source *Source `protobuf:"bytes,210,opt,name=source,proto3" json:"source,omitempty"`
+	// The first restart ID that is known of the entry's history, or zero.
+	FirstRestartId uint32 `protobuf:"fixed32,211,opt,name=first_restart_id,json=firstRestartId,proto3" json:"first_restart_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GivenUp) Reset() {
@@ -2640,6 +2642,13 @@ func (x *GivenUp) GetSource() *Source {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *GivenUp) GetFirstRestartId() uint32 {
+	if x != nil {
+		return x.FirstRestartId
+	}
+	return 0
 }
 
 // GapReply has some of those entries, or none.
@@ -2978,11 +2987,12 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"termBefore\x12(\n" +
 	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\x124\n" +
 	"\bgiven_up\x18\n" +
-	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUp\"\x84\x01\n" +
+	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUp\"\xaf\x01\n" +
 	"\aGivenUp\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.homeport.replica.PositionR\x05entry\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x121\n" +
-	"\x06source\x18\xd2\x01 \x01(\v2\x18.homeport.replica.SourceR\x06source\"\xae\x01\n" +
+	"\x06source\x18\xd2\x01 \x01(\v2\x18.homeport.replica.SourceR\x06source\x12)\n" +
+	"\x10first_restart_id\x18\xd3\x01 \x01(\aR\x0efirstRestartId\"\xae\x01\n" +
 	"\bGapReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +

@@ -850,6 +850,7 @@ func (m *GivenUp) CloneVT() *GivenUp {
 	r := new(GivenUp)
 	r.Entry = m.Entry.CloneVT()
 	r.Source = m.Source.CloneVT()
+	r.FirstRestartId = m.FirstRestartId
 	if rhs := m.Write; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3272,6 +3273,14 @@ func (m *GivenUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FirstRestartId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.FirstRestartId))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9d
+	}
 	if m.Source != nil {
 		size, err := m.Source.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4314,6 +4323,9 @@ func (m *GivenUp) SizeVT() (n int) {
 	if m.Source != nil {
 		l = m.Source.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FirstRestartId != 0 {
+		n += 6
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10135,6 +10147,16 @@ func (m *GivenUp) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 211:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstRestartId", wireType)
+			}
+			m.FirstRestartId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FirstRestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
