@@ -534,7 +534,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: rescue writes that the group has applied",
-		[]edit{{"raft/replica/rescue.go", "(w.Entry == nil || !inHistory(lm.applied, w.Entry)) &&", "true &&"}},
+		[]edit{{"raft/replica/rescue.go", "!inHistory(lm.applied, w) &&", "true &&"}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem"},
 	},
 	{
