@@ -50,7 +50,7 @@ func TestAFolderOfAnEarlierFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	}
 	before := contents()
 	_, err := Open(c.Start("a", machine.Peer{Site: machine.East, Address: "elsewhere"}, 0), c.config(a))
-	if err == nil || !strings.Contains(err.Error(), "has format 11, which is too old") {
+	if err == nil || !strings.Contains(err.Error(), "has format 12, which is too old") {
 		t.Errorf("got %v, want the folder refused as too old", err)
 	}
 	if !bytes.Equal(contents(), before) {
