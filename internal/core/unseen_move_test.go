@@ -28,6 +28,7 @@ func (c *cluster) readdress(nodes []*node) (former, moved []*node) {
 }
 
 // moveOnAWord moves all of East while West cannot hear it. A vouch then gets it the witness's lease again, so that nothing but the witness can stop it.
+// That word is false in a story which then starts the former machines before the regions have met. Such a story asks for more than is promised.
 func (c *cluster) moveOnAWord() (former, moved []*node) {
 	c.Helper()
 	former, moved = c.readdress(c.nodes[east])

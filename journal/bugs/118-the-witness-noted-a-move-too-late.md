@@ -6,6 +6,10 @@
 
 **Fix.** From when a region asks as one that waits until it asks as one that is confirmed, the witness notes no new seats of the other region, and grants nothing to a directory that has left the noted ones (`hearMove` in `witness/boot.go`). By then it has read which founding counts.
 
-**Tests.** `TestNoMoveIsNotedWhileTheOtherRegionActsOnTheFormerSeats` in `witness`, and `TestTheWitnessServesNoMoveThatItFirstHearsOfWhileWestWaits` in `internal/core`.
+That left a hole. Two directories that wait are told where each region last sat, and the witness took that only from asks that it granted. It could have noted a move without granting anything: just after its own restart, or while East was deposed.
+It then let a second cluster start, and East got a lease beside that, from the witness or by taking over on a true word. Random partitions around a second founding showed the first form.
+Now the witness takes those seats from every ask that it believes and whose term is current. While the other region waits, it also serves no move back to seats that it knew before.
+
+**Tests.** `seats_test.go` in `witness`. In `internal/core`, `TestTheWitnessServesNoMoveThatItFirstHearsOfWhileWestWaits`, `TestASecondClusterWaitsForAnEastThatARestartedWitnessHasYetToServe` and `TestASecondClusterWaitsForASurvivorWhoseWordTheWitnessRecorded`.
 
 **Cost.** A region that moved while the witness was out of reach gets no lease from it while the other region waits to be confirmed. The link, or `vouch region`, ends that.

@@ -6,6 +6,6 @@
 
 **Fix.** It believes only a leader that a roll call has shown to have had no successor when it heard of the fork (`ledSinceFork` in `replica/rival.go`).
 
-**Test.** `TestOnlyALaterRestartIDListsTheForkOfAReplicaThatHasMovedAway`.
+**Tests.** `TestOnlyALaterRestartIDListsTheForkOfAReplicaThatHasMovedAway`, and `TestALeaderAnswersForAForkOnlyAfterARollCall` for the leader's side.
 
 **Cost.** Such a replica stays for one more round of questions. Reports have two more fields.

@@ -28,7 +28,7 @@ The lease that a region had as it moved is waited out ([bug 117](117-a-lease-out
 
 Both regions may start on old or empty disks, and then confirm each other. Only the witness can know of a move that both have forgotten (`lease/blackout.go`):
 
-- Two directories that wait deal with each other only once the witness has answered, and last saw each region's lease where its directory now sits. That memory does not expire, since a survivor needs nobody. The leases of a witness that has restarted are waited out.
+- Two directories that wait deal with each other only once the witness has answered, and last saw each region where its directory now sits. That memory does not expire, since a survivor needs nobody. The leases of a witness that has restarted are waited out, except by a new cluster that it answers at once.
 - What it has told them stays true while they wait ([bug 118](118-the-witness-noted-a-move-too-late.md)). Afterwards it serves no East that sits elsewhere than the one which West deals with.
 
 If two Easts do come to write, that ends when the first reaches West. West answers that it keeps to a rival, and the first East then takes no lease, its own or the witness's, and records that (`supplanted`). It writes until its lease runs out, which is 3.25 s by default.
@@ -38,7 +38,7 @@ The takeover for a re-seed is in no failover term, so West's directory can forge
 A shard that has ever been through a re-seed ([bug 116](116-a-later-failover-hid-a-re-seed.md)) puts that bump off, and so takes no writes, until it has met its peer shard in the founding that its directory now names (`awaitsFounding` in `mirror/upkeep.go`).
 The first East writes alone meanwhile, under raised epochs, as after any takeover that was forgotten. The directory could not enforce this itself without waiting for every shard after each restart.
 
-**Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `second_cluster_test.go`, `unseen_move_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml`, `model/copies.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
+**Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `second_cluster_test.go`, `unheard_cluster_test.go`, `unseen_move_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml`, `model/copies.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
 
 **Cost.** [The runbook](../../docs/runbooks/needs-a-human.md) has each wait and its end.
 
@@ -49,13 +49,18 @@ The first East writes alone meanwhile, under raised epochs, as after any takeove
 - Out of contact, a second dead machine of the directory is not replaced, and a second is not drained. Two changes of address then stop writes until a vouch.
 - A region that starts on other machines than it last ran on waits until its last lease is over, and for as long as the witness hears the earlier machines write.
 - After an epoch bump, a shard that has been through a re-seed takes no writes until it has met its peer shard, unless the same leader has already met it in that founding.
-- With a witness, a new cluster and one that has lost power in both regions wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted.
+- With a witness, a new cluster and one that has lost power in both regions wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted. A new cluster whose witness is late starts 5.25 s after that.
 - The lease record, a founding, the ask and the answers have more fields.
 
 **What is left.** East has moved, grants its own lease, and is out of everyone's reach. Its former machines and West start on disks from before the move, or on empty ones. Either there are two sites, or East is the survivor and the witness has been restarted and has not heard it since.
 Both then write until the first East reaches West. [No fix is possible](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) that leaves a power loss of both regions and a plain cut without an operator.
 `TestASecondClusterOnOldDisksMakesNoSecondWriterBetweenTwoSites` shows it, and is expected to fail.
-A witness that is restarted while a second cluster on *empty* disks waits for it also lets that start during the last seconds of the first East's lease. That restart is the operator's word that the first East is stopped.
+
+The same holds if *both* regions have moved and give each other their leases, and the witness has restarted or has heard of neither move. The first cluster then says only that it cannot reach the witness.
+`TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved` is expected to fail too.
+
+A cluster on *empty* disks waits out no earlier lease if the witness answers it at once, or if there is none. It has a lease 2.75 s after it starts, and a first East that lost its renewals at that moment has its own for half a second more, by default.
+Only a tenant that is created again in that time has two writers. `TestANewClusterThatStartsWithTheWitnessWaitsOutItsLeases` shows the two leases, and is expected to fail. Making every new cluster wait 5.25 s would close this form. That was not built.
 
 **What the operator is told.** Each side says what it cannot rule out. A region that has ever moved, and renews its own lease out of contact, has the alarm that it "once ran on other machines", and that those may be writing.
 After old disks, the second cluster has the alarm that the regions "restarted together", until its possible losses are cleared. One on empty disks has no alarm, since it is a new cluster for all that it can know.

@@ -21,7 +21,9 @@ The machines that start have the same disks and get the same messages in 3 as in
 - Whatever a drain waits to see, such as the former machines' disks being erased, says nothing of copies.
 - A region that has ever moved could stop in every cut. That gives up 2, for good. A word that no copies exist could lift it, but is the same promise that the runbook asks for now.
 
-A witness that has run throughout does tell 3 from 1, and is asked. One that has restarted, and does not hear a survivor, is as it would be if all three sites had lost power.
+A witness that has heard of the move and has run since does tell 3 from 1, and is asked. One that has restarted, and does not hear the moved machines, is as it would be if all three sites had lost power.
+Nor can those machines be made to stop whenever they miss the witness. In 2 they may be a survivor on the true word that West and the witness are down. Or both regions have moved, and only the witness has died, which must stop nobody.
+A survivor that has moved and took over by a *vote* could be made to stop without the witness. It would then need a word, which brings the case back.
 
 **An earlier boot of the witness** that answers after it was replaced knows nothing of later moves. But it then runs beside its successor, at one address, and is heard only by machines on old or empty disks. That is a copy of the witness, and so the case above:
 West sees just what it would if East had never moved and had lost its disks. The survivor has the same alarm.

@@ -48,6 +48,26 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestASecondClusterWaitsOutTheLeasesOfAWitnessThatHasRestarted"},
 	},
 	{
+		"identity: let a new cluster trust a witness that restarted while it waited",
+		[]edit{{"region/lease/blackout.go", " && k.witnessSince.Sub(k.began) < contactTimeout", ""}},
+		catcher{"internal/core", "TestANewClusterThatWaitedForTheWitnessWaitsOutItsLeases"},
+	},
+	{
+		"identity: overlook where a region sits until the witness grants it a lease",
+		[]edit{{"region/witness/boot.go", "case len(ask.GetSeats()) > 0 &&", "case false &&"}},
+		catcher{"internal/core", "TestASecondClusterWaitsForAnEastThatARestartedWitnessHasYetToServe"},
+	},
+	{
+		"identity: let the witness serve a move back to former seats while the other region waits",
+		[]edit{{"region/witness/boot.go", "case held && lease.HasQuorumBeyond(", "case false && lease.HasQuorumBeyond("}},
+		catcher{"internal/core/region/witness", "TestNoMoveBackIsServedWhileTheOtherRegionWaits"},
+	},
+	{
+		"identity: answer for a fork without a roll call",
+		[]edit{{"raft/replica/rival.go", " && hs.LedAt() >= heard.at", ""}},
+		catcher{"internal/core/raft/replica", "TestALeaderAnswersForAForkOnlyAfterARollCall"},
+	},
+	{
 		"identity: let the witness serve a founding that the other region has forgotten",
 		[]edit{{"region/witness/boot.go", "return forgotten ||", "return forgotten && false ||"}},
 		catcher{"internal/core", "TestTheWitnessServesNoEastThatWestHasForgotten"},
@@ -80,7 +100,7 @@ var identityMutants = []mutant{
 	{
 		"identity: overlook a survivor that was replaced and still runs",
 		[]edit{{"region/witness/boot.go", "!ask.GetWaiting() && t.IsSurvivor(r)", "false && t.IsSurvivor(r)"}},
-		catcher{"internal/core", "TestASecondClusterWaitsForASurvivorThatARestartedWitnessHears"},
+		catcher{"internal/core/region/witness", "TestASurvivorThatIsNotServedStillCountsAsAWriter"},
 	},
 	{
 		"identity: propose a parcel's batch as often as it comes",

@@ -510,6 +510,34 @@ func TestOnlyALaterRestartIDListsTheForkOfAReplicaThatHasMovedAway(t *testing.T)
 	}
 }
 
+// A leader that is cut off cannot show that it has no successor, whatever the roll calls from before the fork have shown.
+func TestALeaderAnswersForAForkOnlyAfterARollCall(t *testing.T) {
+	c, _, _, _ := armed(t, 0)
+	leader := c.leader(0).group
+	hear := func(nonce uint64) {
+		r := &replicapb.Report{Forked: true, Nonce: nonce}
+		leader.verifier.reports["moved"] = r
+		leader.historian.hearOfFork("moved", r)
+	}
+	want := func(when string, led bool) {
+		t.Helper()
+		if leader.lead == nil || leader.historian.ledSinceFork("moved") != led {
+			t.Fatalf("%s, that it has led since the fork is not %v\n%s", when, led, c)
+		}
+	}
+	want("before any report", false)
+	hear(1)
+	want("at the report", false)
+	c.Run(100 * time.Millisecond)
+	want("after a roll call", true)
+
+	c.isolate(c.node(leader.host.name))
+	c.Run(20 * time.Millisecond)
+	hear(2)
+	c.Run(100 * time.Millisecond)
+	want("cut off from before a later fork", false)
+}
+
 // The watermark is the only evidence that the disk is old, so it must not be cleared before the log says so too.
 func TestAnOldDiskIsRememberedThoughItsProcessDiesAtOnce(t *testing.T) {
 	for name, kill := range map[string]func(*cluster, ...*node){"a crash": (*cluster).killProcess, "a power loss": (*cluster).kill} {

@@ -11,7 +11,7 @@ import (
 //  3. To those machines, both regions have lost power, or the cluster is new. They write, and so does the first East.
 //
 // Only the witness can tell them otherwise. So a directory that waits deals with another that waits only once the witness has answered,
-// and last saw each region's lease where that region's directory now sits. It is not enough that the first East has fallen silent,
+// and last heard each region's confirmed directory on the machines that now ask. It is not enough that the first East has fallen silent,
 // since a survivor grants its own lease, and any other may reach the witness again.
 //
 // Between two sites nothing can tell them, nor can a witness that has restarted and does not hear the first East. The status
@@ -27,12 +27,13 @@ func (k *keeper) awaitsWitness(remoteSeats []string) bool {
 }
 
 // blackoutHolds reports whether it keeps this directory from being confirmed. A witness that has just started knows nothing of the
-// leases that its last boot gave, so those are waited out, unless the cluster is new and has no tenant to write.
+// leases that its last boot gave, so those are waited out. A new cluster has no tenant to write, and does without that if the witness answered it at once.
 func (k *keeper) blackoutHolds(now machine.Instant) bool {
 	if !k.remoteWaits || k.twoSites() || k.confirmedDown() {
 		return false
 	}
-	leasesOver := k.leaseRecord.GetIncarnation() == 0 || now.Sub(k.witnessSince) >= Longest.WaitOut()
+	startedTogether := k.leaseRecord.GetIncarnation() == 0 && k.witnessSince.Sub(k.began) < contactTimeout
+	leasesOver := startedTogether || now.Sub(k.witnessSince) >= Longest.WaitOut()
 	return !leasesOver || k.awaitsWitness(k.leaseRecord.GetRemoteFounding().GetSeats())
 }
 

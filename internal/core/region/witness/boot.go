@@ -53,7 +53,7 @@ type side struct {
 	waited machine.Instant
 	// seats are all that the region's directories have told this boot of, sorted. See lease/seats.go.
 	seats []string
-	// writerSeats are those of the region's founding that was last seen to have a lease, which is over by writerUntil.
+	// writerSeats are those of the region's founding that was last seen to be able to get a lease. Any that it had is over by writerUntil.
 	writerSeats []string
 	writerUntil machine.Instant
 }
@@ -124,11 +124,18 @@ func (l *boot) disowned(r pb.Region, ask *leasepb.Ask) bool {
 
 // hearMove notes an ask's seats, and returns them if it has. It notes no new ones while the other region waits, since that acts on
 // those that it has been told of, and may be about to deal with a second founding there. A directory that has left them gets no lease meanwhile.
+//
+// The asker counts as the region's writer even if it is granted nothing now. It may be granted a lease later, or take over on a word and grant its own.
 func (l *boot) hearMove(r pb.Region, ask *leasepb.Ask) (noted []string, mayHold bool) {
 	s, f := l.side(r), ask.GetFounding()
 	isNew := func(seat string) bool { return !slices.Contains(s.seats, seat) }
-	if l.side(r.Other()).waited != 0 && len(s.seats) > 0 && !f.GetOnWord() && slices.ContainsFunc(f.GetSeats(), isNew) {
+	switch held := l.side(r.Other()).waited != 0 && !f.GetOnWord(); {
+	case held && lease.HasQuorumBeyond(ask.GetSeats(), s.writerSeats):
+		return nil, false
+	case held && len(s.seats) > 0 && slices.ContainsFunc(f.GetSeats(), isNew):
 		return nil, !lease.HasQuorumBeyond(ask.GetSeats(), s.seats)
+	case len(ask.GetSeats()) > 0 && !l.failoverTerm.Outranks(ask.GetLeaseRecord().GetFailoverTerm()):
+		s.writerSeats = ask.GetSeats()
 	}
 	return s.noteSeats(f.GetSeats()), true
 }

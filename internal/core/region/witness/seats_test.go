@@ -36,3 +36,38 @@ func TestNoMoveIsNotedWhileTheOtherRegionActsOnTheFormerSeats(t *testing.T) {
 		t.Fatalf("after West was confirmed, East's move was answered with %v", a)
 	}
 }
+
+// East's first seats are not new to the witness. But West, which waits, has been told that East sits at the second, where copies may now start.
+func TestNoMoveBackIsServedWhileTheOtherRegionWaits(t *testing.T) {
+	c := newCourt()
+	l := c.register(1)
+	tell := func(seats ...string) *leasepb.WitnessAnswer {
+		ask := c.write(l, pb.East, 0)
+		ask.Seats, ask.Founding = seats, &leasepb.Founding{Incarnation: 7, Seats: seats}
+		return l.answer(c.now, pb.East, ask)
+	}
+	tell("a", "b", "c")
+	tell("d", "e", "f")
+	waiting := c.write(l, pb.West, 0)
+	waiting.Waiting = true
+	l.answer(c.now, pb.West, waiting)
+	if a := tell("a", "b", "c"); len(a.GetSeats()) > 0 || a.GetGranted() {
+		t.Fatalf("while West waits, East's move back was answered with %v", a)
+	}
+	c.ask(l, pb.West, 0)
+	if a := tell("a", "b", "c"); !a.GetGranted() {
+		t.Fatalf("after West was confirmed, East's move back was answered with %v", a)
+	}
+}
+
+// A survivor grants its own lease, whether or not the witness believes it or answers it.
+func TestASurvivorThatIsNotServedStillCountsAsAWriter(t *testing.T) {
+	c, l := newCourt(), newBoot(1)
+	survivor, waiting := c.write(l, pb.East, 0), c.write(l, pb.East, 0)
+	survivor.Seats, survivor.LeaseRecord.FailoverTerm = []string{"d", "e", "f"}, &leasepb.FailoverTerm{Term: 2, Survivor: pb.East}
+	l.noteSurvivor(c.now, pb.East, survivor)
+	waiting.Seats, waiting.Waiting = []string{"a", "b", "c"}, true
+	if a := l.answer(c.now, pb.East, waiting); a.GetNamesakeOutstanding() <= 0 || len(a.GetWriterSeats()) != 3 {
+		t.Fatalf("a directory on other machines was answered with %v", a)
+	}
+}

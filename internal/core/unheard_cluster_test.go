@@ -1,0 +1,122 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
+)
+
+// The witness is restarted while a cluster on empty disks waits for it. Its last boot gave the first East a lease a moment before.
+func TestANewClusterThatWaitedForTheWitnessWaitsOutItsLeases(t *testing.T) {
+	for name, misses := range map[string]func(secondCluster, machine.Peer) bool{
+		"it did not answer": secondCluster.isSecond,
+		"it refused":        func(secondCluster, machine.Peer) bool { return false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := prepareSecondCluster(newCluster(t, manualFailover), true)
+			c.start()
+			c.isolate(func(p machine.Peer) bool { return misses(c, p) })
+			c.demandOneLease(15 * time.Second)
+			equal(c.cluster, "that the first East holds a lease", holdsLease(c.later), true)
+			c.bootWitnessAgain()
+			c.isolate(c.isFirst)
+			c.demandOneLease(15 * time.Second)
+			equal(c.cluster, "that the second East holds a lease", holdsLease(c.founders), true)
+		})
+	}
+}
+
+// The witness restarts at the very moment at which the cluster on empty disks starts.
+func TestANewClusterThatStartsWithTheWitnessWaitsOutItsLeases(t *testing.T) {
+	knownissue.Expect(t, 26, "that both clusters hold a lease is true")
+	c := prepareSecondCluster(newCluster(t, manualFailover), true)
+	c.start()
+	c.bootWitnessAgain()
+	c.isolate(c.isFirst)
+	c.demandOneLease(15 * time.Second)
+}
+
+// A restarted witness hears the first East and West in turn, and so has granted nothing when the second cluster asks it.
+// It can serve the first East as soon as that reaches it again.
+func TestASecondClusterWaitsForAnEastThatARestartedWitnessHasYetToServe(t *testing.T) {
+	first := newCluster(t, manualFailover)
+	first.create("acme", east)
+	first.Run(5 * time.Second)
+	oldEast, oldWest := first.disks(east), first.disks(west)
+	founders, later := first.readdressFounders()
+	c := secondCluster{cluster: first, founders: founders, later: later}
+	c.bootWitnessAgain()
+	for _, misses := range []func(machine.Peer) bool{c.isSecond, c.isFirst} {
+		c.isolate(misses)
+		c.Run(2 * time.Second)
+	}
+	c.copyBeside(founders, later, oldEast)
+	c.restartWith(west, oldWest)
+	c.isolate(c.isFirst)
+	c.Run(5 * time.Second)
+	c.isolate(c.isSecond)
+	c.demandOneLease(20 * time.Second)
+	equal(c.cluster, "that the first East holds a lease", holdsLease(later), true)
+}
+
+// East moves while it is deposed, and so has no lease from the witness. It then takes over on a true word, which the witness
+// records. That is the last that the witness hears of it.
+func TestASecondClusterWaitsForASurvivorWhoseWordTheWitnessRecorded(t *testing.T) {
+	first := newCluster(t, manualFailover)
+	first.create("acme", east)
+	first.Run(5 * time.Second)
+	oldEast, oldWest := first.disks(east), first.disks(west)
+	first.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	first.must(west, failover(east))
+	founders, later := first.readdressFounders()
+	c := secondCluster{cluster: first, founders: founders, later: later}
+	equal(first, "who is deposed", c.status(east).Deposed, east)
+	c.kill(west)
+	c.Run(10 * time.Second)
+	c.Sent = nil
+	c.Blocked = func(from, to machine.Peer) bool {
+		return to.Site == machine.Witness && slices.ContainsFunc(later, func(n *node) bool { return n.core.Vitals().Standing.Deposed == west })
+	}
+	c.must(east, confirmDown(west))
+	c.Run(10 * time.Second)
+	equal(first, "that the first East holds a lease", holdsLease(later), true)
+	c.copyBeside(founders, later, oldEast)
+	c.restartWith(west, oldWest)
+	c.isolate(c.isFirst)
+	c.demandOneLease(40 * time.Second)
+}
+
+// Both regions have moved, and give each other their leases. The witness has restarted, and hears only their former machines.
+func TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved(t *testing.T) {
+	knownissue.Expect(t, 26, "acknowledged a write under epoch 1, after one under")
+	c := newCluster(t)
+	c.create("acme", east)
+	c.Run(5 * time.Second)
+	old := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}
+	former, later := map[pb.Region][]*node{}, []*node{}
+	for _, region := range []pb.Region{east, west} {
+		for _, n := range c.nodes[region] {
+			former[region], later = append(former[region], &node{name: n.name, peer: n.peer, machine: n.machine}), append(later, n)
+			n.crash()
+			n.peer.Address = "later-" + n.peer.Address
+			c.startNode(region, n, n.disk)
+			c.Run(8 * time.Second)
+			c.Cleanup(n.kill)
+		}
+	}
+	c.Blocked = func(from, to machine.Peer) bool { return isAt(later, from) != isAt(later, to) }
+	c.bootWitnessAgain()
+	c.nodes[east], c.nodes[west] = former[east], former[west]
+	for _, region := range []pb.Region{east, west} {
+		for i, n := range former[region] {
+			c.startNode(region, n, old[region][i])
+		}
+	}
+	var epoch uint64
+	c.writeThrough(30*time.Second, &epoch, later[0], former[east][0])
+}
