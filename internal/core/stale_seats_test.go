@@ -161,6 +161,7 @@ func TestADirectoryThatMissedATakeoverLetsNoReseedPassTheWitness(t *testing.T) {
 	}
 	c.startWestBeside(later)
 	c.Run(20 * time.Second)
+	equal(c, "that West has taken the tenant", c.tenant(west, tenant).GetOwner() == west, false)
 	mended = true
 	c.Run(20 * time.Second)
 	inWest := c.doAt(c.nodes[west][0], put(tenant, "x", "1", "")).GetCommit()

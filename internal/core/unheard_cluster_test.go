@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -119,4 +120,85 @@ func TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved(t *testi
 	}
 	var epoch uint64
 	c.writeThrough(30*time.Second, &epoch, later[0], former[east][0])
+}
+
+// East moves during a cut and stops, and copies of its disks take its place. They are cut off in turn, and West forgets them and meets the first East.
+func TestAWestThatHasForgottenTheSecondEastDoesNotReviveTheFirst(t *testing.T) {
+	for name, configure := range map[string]func(*core.Config){"two sites": twoSites, "a witness": manualFailover} {
+		t.Run(name, func(t *testing.T) {
+			onOldAndEmptyDisks(t, func(t *testing.T, empty bool) {
+				c := secondCluster{cluster: newCluster(t, configure)}
+				c.create("acme", east)
+				c.Run(5 * time.Second)
+				oldEast, oldWest := c.disks(east), c.disks(west)
+				if empty {
+					oldWest = nil
+				}
+				c.cut()
+				c.founders, c.later = c.readdressFounders()
+				c.copyBeside(c.founders, c.later, oldEast)
+				c.converge()
+				c.Run(10 * time.Second)
+
+				c.kill(west)
+				c.Blocked = func(from, to machine.Peer) bool {
+					return from.Site != machine.Witness && to.Site != machine.Witness && isAt(c.founders, from) != isAt(c.founders, to)
+				}
+				c.nodes[east] = c.later // so that West's settings name those
+				c.restartWith(west, oldWest)
+				c.nodes[east] = c.founders
+				c.demandOneLease(30 * time.Second)
+				equal(c.cluster, "that the second East holds a lease", holdsLease(c.founders), true)
+				equal(c.cluster, "that the first says why it waits", c.later[0].hasAlarm(c.cluster, "has moved its directory"), true)
+
+				for _, n := range c.later {
+					n.kill()
+				}
+				c.heal()
+				c.restartWith(west, c.disks(west))
+				c.converge()
+			})
+		})
+	}
+}
+
+func TestAnUnseenMoveThatMeetsARestartedWestEndsOnAWordForEither(t *testing.T) {
+	for _, region := range []pb.Region{east, west} {
+		t.Run(region.Name(), func(t *testing.T) {
+			c := newCluster(t, twoSites)
+			c.create("acme", east)
+			c.kill(west)
+			c.readdressFounders()
+			c.start(west)
+			c.Run(15 * time.Second)
+			equal(c, "that East holds a lease", holdsLease(c.nodes[east]), false)
+			c.must(region, vouch("region"))
+			c.converge()
+			c.must(east, put("acme", "x", "1", ""))
+		})
+	}
+}
+
+// The first East was cut off from everyone, and was replaced. West comes back on disks from before that, and reaches only the first East.
+// To those two, West has lost power while the witness was down. But the witness serves the second East.
+func TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced(t *testing.T) {
+	knownissue.Expect(t, 26, "acknowledged a write under epoch [0-9]+, after one under")
+	c := newCluster(t, manualFailover)
+	c.create("acme", east)
+	founders, later := c.readdressFounders()
+	oldWest := c.disks(west)
+	c.foundBeside(founders, later)
+	c.Blocked = func(from, to machine.Peer) bool { return isAt(later, from) != isAt(later, to) }
+	c.awaitOwner("acme", west)
+	c.converge()
+	c.failBack("acme")
+
+	c.kill(west)
+	withSecond := func(p machine.Peer) bool { return p.Site == machine.Witness || isAt(founders, p) }
+	c.Blocked = func(from, to machine.Peer) bool { return withSecond(from) != withSecond(to) }
+	c.nodes[east] = later // so that West's settings name those
+	c.restartWith(west, oldWest)
+	c.nodes[east] = founders
+	var epoch uint64
+	c.writeThrough(30*time.Second, &epoch, founders[0], later[0])
 }

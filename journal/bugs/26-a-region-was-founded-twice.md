@@ -19,6 +19,7 @@ A shard takes over for a re-seed only once its directory names the peer shard's 
 The other region cannot tell a loss of disks from a move that it has not heard of, so the region that moves must keep its seats true (`lease/seats.go`):
 
 - It keeps the seats that the other region has recorded, those that it has told of without an answer, and those that the witness has noted. A directory that could have a quorum without any one of these sets grants itself no lease. Unless that set is only the witness's, it takes none from the witness either.
+- Having moved so, it takes no new incarnation of the other region's directory, which may have dealt with the former machines and forgotten that (`mayHaveSuccessor`). Both Easts used to write then, under one epoch.
 - It makes no move that the other region has not heard of, and that would cost it its lease, by itself, to replace a dead machine or for a drain. A change of address cannot be held back.
 
 Former machines that start on *copies* of their disks look like a power loss, after which nothing is re-seeded. So the witness notes the seats of each region's last lease holder, or survivor. A directory that waits to be confirmed,
@@ -46,7 +47,7 @@ The first East writes alone meanwhile, under raised epochs, as after any takeove
 - A stranger waits 6 s and the named founding is then taken over, even with `manual-failover` if the stranger's disks are empty or it was itself replaced. One that has lost power since is known by its seats. Between two sites that needs `failover --confirm-down`.
 - If one region loses all its disks and the other restarts on unproved disks before they meet, with no witness that ran throughout, an operator must give that word too. The operators of the simulator and of the lease's random faults give it in that state alone.
 - A region that has moved its directory unseen and then lost power is a stranger. With `manual-failover`, between two sites, or if both regions lost power, it waits for `vouch region` or a failover.
-- Out of contact, a second dead machine of the directory is not replaced, and a second is not drained. Two changes of address then stop writes until a vouch.
+- Out of contact, a second dead machine of the directory is not replaced, and a second is not drained. Two changes of address then stop writes until a vouch. If the other region loses power or its disks before it has heard of them, both wait for one.
 - A region that starts on other machines than it last ran on waits until its last lease is over, and for as long as the witness hears the earlier machines write.
 - After an epoch bump, a shard that has been through a re-seed takes no writes until it has met its peer shard, unless the same leader has already met it in that founding.
 - With a witness, a new cluster and one that has lost power in both regions wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted. A new cluster whose witness is late starts 5.25 s after that.
@@ -58,6 +59,10 @@ Both then write until the first East reaches West. [No fix is possible](../findi
 
 The same holds if *both* regions have moved and give each other their leases, and the witness has restarted or has heard of neither move. The first cluster then says only that it cannot reach the witness.
 `TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved` is expected to fail too.
+
+A first East that was *replaced* may still run, cut off, or only be frozen. West then comes back on old or empty disks, and reaches it but neither the second East nor a witness. West grants it a lease, while the second East has the witness's or its own. Only the possible loss is reported.
+If West does reach the witness, that stops the second East, whose last lease may overlap the first's. `TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced` is expected to fail.
+Those two see what they would if West had lost power while the witness was down, so the only fix is the first of those that failed, below.
 
 A cluster on *empty* disks waits out no earlier lease if the witness answers it at once, or if there is none. It has a lease 2.75 s after it starts, and a first East that lost its renewals at that moment has its own for half a second more, by default.
 Only a tenant that is created again in that time has two writers. `TestANewClusterThatStartsWithTheWitnessWaitsOutItsLeases` shows the two leases, and is expected to fail. Making every new cluster wait 5.25 s would close this form. That was not built.

@@ -63,6 +63,16 @@ var identityMutants = []mutant{
 		catcher{"internal/core/region/witness", "TestNoMoveBackIsServedWhileTheOtherRegionWaits"},
 	},
 	{
+		"identity: have an unseen move recorded by a region that may have forgotten a successor",
+		[]edit{{"region/lease/founding.go", " || k.mayHaveSuccessor()", ""}},
+		catcher{"internal/core", "TestAWestThatHasForgottenTheSecondEastDoesNotReviveTheFirst"},
+	},
+	{
+		"identity: re-seed a founding that the directory has not met",
+		[]edit{{"region/lease/founding.go", "b.GetRemoteFounding().GetIncarnation() == incarnation && !b.GetPredecessorLingers()", "b != nil"}},
+		catcher{"internal/core", "TestADirectoryThatMissedATakeoverLetsNoReseedPassTheWitness"},
+	},
+	{
 		"identity: answer for a fork without a roll call",
 		[]edit{{"raft/replica/rival.go", " && hs.LedAt() >= heard.at", ""}},
 		catcher{"internal/core/raft/replica", "TestALeaderAnswersForAForkOnlyAfterARollCall"},

@@ -152,7 +152,7 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(standing.HasMoved && !standing.LinkUp, "%[1]s once ran on other machines, and now renews its own lease; if those and %[2]s have been started on old or empty disks, "+
 		"they may be writing the same tenants. Start no such disks while %[1]s runs here", here, other)
 	raise(standing.MovedUnseen && !standing.RemoteDirectoryUp, "%[1]s has moved its directory off the machines that %[2]s knows, and takes no writes until %[2]s has heard of that; "+
-		"mend the link or start %[2]s, or if the former machines will not be started on empty or older disks until then, see `homeport vouch`", here, other)
+		"mend the link; if %[2]s is down or has restarted, and the former machines are not started on empty or older disks before the two meet, see `homeport vouch`", here, other)
 	raise(standing.NamesakeMayRun, "a region was started again on other machines, and no change of credentials is acknowledged while its former ones may run; "+
 		"stop those, and see `homeport vouch replaced --region %s`", here)
 	raise(standing.Deposed.Valid(), "%s was taken over and is not yet reinstated", standing.Deposed.Name())

@@ -184,7 +184,7 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 
 // mayReplace reports whether the answerer may take the named founding's place. One that still answers keeps it.
 func (k *keeper) mayReplace(now machine.Instant) bool {
-	if k.answererWaits && k.awaitsWitness(k.answerer.GetSeats()) {
+	if k.answererWaits && k.awaitsWitness(k.answerer.GetSeats()) || k.mayHaveSuccessor() {
 		return false
 	}
 	if !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) {

@@ -34,6 +34,18 @@ func (k *keeper) isUnseen(seats []string) bool {
 	return HasQuorumBeyond(seats, k.leaseRecord.GetKnownSeats()) || HasQuorumBeyond(seats, k.leaseRecord.GetToldSeats())
 }
 
+// mayHaveSuccessor reports whether another founding may have taken this one's place, which the answerer could have forgotten:
+//
+//  1. East moves during a cut, and so stops. Its former machines start, and West deals with them. They write.
+//  2. They are cut off in turn, and West comes back on old or empty disks.
+//  3. If West met the first East and recorded its move, that would write too.
+//
+// So a directory that has moved unseen takes no new incarnation of the other region's without a word for either region. One that is
+// deposed could be given no true word, and goes on.
+func (k *keeper) mayHaveSuccessor() bool {
+	return !k.waiting() && k.isUnseen(k.seats) && !k.answerer.GetOnWord() && k.share.failoverTerm.Deposed() != k.region
+}
+
 // witnessedSeats returns all that the witness has heard the other region's directory to have, or nil if it cannot say.
 func (k *keeper) witnessedSeats() []string {
 	if !k.waiting() || k.config.Witness == "" || k.twoSites() {
