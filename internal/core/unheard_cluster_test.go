@@ -202,3 +202,18 @@ func TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced(t *testing.T
 	var epoch uint64
 	c.writeThrough(30*time.Second, &epoch, founders[0], later[0])
 }
+
+// Disks that are current have forgotten no move, so there is no former lease to wait out.
+func TestARegionGoesOnSoonAfterAVouchForItsDisks(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	disks := c.disks(east)
+	c.kill(east)
+	running := c.nodes[east][:2]
+	for i, n := range running {
+		c.startNode(east, n, disks[i])
+	}
+	c.Run(5 * time.Second)
+	equal(c, "that the word is taken", c.doAt(running[0], vouch("disks")).GetError() == nil, true)
+	equal(c, "that East soon has a lease", c.RunUntil(2*time.Second, func() bool { return holdsLease(running) }), true)
+}

@@ -14,6 +14,8 @@ type wishes struct {
 	vouch bool
 	// disksVouched says that an operator has spoken for the region's disks. See unconfirmed.go.
 	disksVouched bool
+	// followsDisksVouch says that this node heard that word just before it came to lead, as when the directory had waited for it.
+	followsDisksVouch bool
 	// disksVouchedIn is the term in which that word last came to a survivor. See vouched_disks.go.
 	disksVouchedIn uint64
 	// settled is a term under which every shard has settled, except those that had no leader, if leaderless is set.

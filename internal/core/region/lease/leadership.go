@@ -49,6 +49,7 @@ func (s *Service) leadership() *leadership {
 	}
 	if s.leading == nil {
 		s.leading = &leadership{s: s, keeper: newKeeper(s.config, &s.view, s.m.Now()), raftTerm: status.RaftTerm}
+		s.leading.keeper.followsDisksVouch = s.m.Now() < s.disksVouchLasts
 	}
 	s.leading.refresh()
 	return s.leading

@@ -86,10 +86,11 @@ func (k *keeper) amendSeats(c *leasepb.LeaseRecord) bool {
 
 // formerLeaseOver reports whether a directory that waits has outwaited the lease which its region had as it made such a move. That was
 // before this leadership, which needed a machine that the move had left in place. A region that is deposed has been waited out.
+// Disks that are vouched for, as current or as all that is left, have forgotten no move to machines that still run.
 // If it cannot have granted that lease itself, the other region and the witness say when theirs are over, which is usually long ago.
 func (k *keeper) formerLeaseOver(now machine.Instant) bool {
 	isNew := k.leaseRecord.GetIncarnation() == 0 && !k.remoteEstablished
-	if isNew || k.share.failoverTerm.Deposed() == k.region || now.Sub(k.began) >= Longest.WaitOut() {
+	if isNew || k.disksVouched || k.followsDisksVouch || k.share.failoverTerm.Deposed() == k.region || now.Sub(k.began) >= Longest.WaitOut() {
 		return true
 	}
 	witnessed := k.witness.GetActive() && k.remoteSettings.HasWitness() && !k.share.failoverTerm.IsSurvivor(k.region)

@@ -52,8 +52,10 @@ type Service struct {
 	published atomic.Pointer[view]
 	// leading is nil unless this node leads the directory.
 	leading *leadership
-	backlog backlog
-	lapses  uint64
+	// disksVouchLasts is until when an operator's word for the disks is fresh.
+	disksVouchLasts machine.Instant
+	backlog         backlog
+	lapses          uint64
 
 	proposals proposals
 	// witnessUnanswered counts the pings to the witness since it last answered one.

@@ -21,8 +21,9 @@ type termEvent struct {
 }
 
 // VouchDisks is an operator's word that this region's disks are current, or all that is left. It does nothing except at the
-// directory's leader. For a directory that waits it ends with that leadership, as any restart of the directory ends that.
+// directory's leader, or at one that it is about to elect. For a directory that waits it ends with that leadership, as any restart of the directory ends that.
 func (s *Service) VouchDisks() {
+	s.disksVouchLasts = s.m.Now().Add(WordLasts)
 	if l := s.leadership(); l != nil {
 		l.keeper.disksVouched = true
 		if l.keeper.current() && l.keeper.isSurvivor() {
