@@ -73,6 +73,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestADirectoryThatMissedATakeoverLetsNoReseedPassTheWitness"},
 	},
 	{
+		"identity: let a shard surrender for whichever founding its node has heard from",
+		[]edit{{"shard/mirror/hello.go", "Founding: s.founding(),", "Founding: s.mirror.lease.Founding(),"}},
+		catcher{"internal/core", "TestTheEmptyShardsOfASecondFoundingDoNotSurrenderForTheFirst"},
+	},
+	{
 		"identity: answer for a fork without a roll call",
 		[]edit{{"raft/replica/rival.go", " && hs.LedAt() >= heard.at", ""}},
 		catcher{"internal/core/raft/replica", "TestALeaderAnswersForAForkOnlyAfterARollCall"},

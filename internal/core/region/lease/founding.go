@@ -286,6 +286,12 @@ func (s *Service) Founding() uint64 {
 	return s.published.Load().share.bulletin.GetFounding().GetIncarnation()
 }
 
+// FoundingIsNear reports whether that is the directory whose map this node has, as far as their seats show. Call it on the loop.
+func (s *Service) FoundingIsNear() bool {
+	seats := s.view.share.bulletin.GetFounding().GetSeats()
+	return slices.ContainsFunc(directoryPeers(s.directory.Near()), func(p machine.Peer) bool { return slices.Contains(seats, p.Address) })
+}
+
 // Disowns reports whether an incarnation is known not to speak for the other region. Safe from any goroutine.
 func (s *Service) Disowns(incarnation uint64) bool {
 	return slices.Contains(s.published.Load().share.bulletin.GetDisowned(), incarnation)

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"slices"
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
@@ -32,9 +33,20 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.shard.ShardState().PeerIncarnation, IsReply: isReply, Expected: s.expected(),
 		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
-		CannotSeed: s.shard.CannotSeed(), Founding: s.mirror.lease.Founding(),
+		CannotSeed: s.shard.CannotSeed(), Founding: s.founding(),
 		Losses: shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
 	}
+}
+
+// founding returns the founding for which the shard speaks. When two foundings of a region meet, a node may hear from the
+// winner's directory while it still leads a shard of the loser's. That shard's surrender names no founding, so no takeover answers it.
+func (s *stream) founding() uint64 {
+	if a := s.shard.ShardState(); a.Phase == ownership.Phase_PHASE_SURRENDERED && !a.Damaged {
+		if placed, _ := s.mirror.placed(); !slices.Contains(placed, replica.GroupID(s.shard.ID)) || !s.mirror.lease.FoundingIsNear() {
+			return 0
+		}
+	}
+	return s.mirror.lease.Founding()
 }
 
 // hearHello takes its sender for the peer shard, and has the shard act on the peer shard's state.
