@@ -35,7 +35,7 @@ func TestAFolderIsRefusedToAllButItsOwner(t *testing.T) {
 	refused("a", machine.East, "test", "has format 99")
 }
 
-// Commands in a log of format 11 would not all apply as they did when they were acknowledged.
+// Commands in a log of format 12 would not all apply as they did when they were acknowledged.
 func TestAFolderOfAnEarlierFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	c := running(t, 1, 1)
 	a := c.node("a")
