@@ -290,6 +290,7 @@ what that cost and which test shows it.
 - [124. Processes that return seconds apart count as a possible loss](bugs/124-processes-that-return-apart-count-as-a-loss.md)
 - [112. An imported epoch did not fit its header](bugs/112-an-imported-epoch-did-not-fit-its-header.md)
 - [125. A second founding's shard surrendered for the first](bugs/125-a-second-foundings-shard-surrendered-for-the-first.md)
+- [126. Disks that were put back undid later writes that both regions had](bugs/126-disks-that-were-put-back-undid-later-writes.md)
 
 ## Old words and new
 
