@@ -9,6 +9,8 @@ It held them for a deposed region only from its own takeover on.
 **The fix.** A region that has been taken over writes no more, so the writes that were retried are those of its last hour of writing. In a cut a generation of records now begins only with its first record (`shard/idempotency.go`).
 The last five that were used therefore stay, however long the region waits, and its takeover holds them. Their keys expire for clients as before.
 
-**The tests.** `TestARivalClosesTheRetryOfAWriteThatItMadeHoursBefore`, `TestARivalClosesTheRetriesOfItsLastHourOfWrites` and `TestAKeyThatIsKeptForTheLedgerInACutStillExpires`, in `internal/core/shard`.
+**A hole in the fix.** The hold began with the first tick after the takeover. A write that came before that tick began a generation, and dropped the oldest of the five. That write now begins the hold.
+
+**The tests.** `TestARivalClosesTheRetryOfAWriteThatItMadeHoursBefore`, `TestARivalThatWritesAsSoonAsItTakesOverClosesTheRetriesOfItsLastHour`, `TestARivalClosesTheRetriesOfItsLastHourOfWrites` and `TestAKeyThatIsKeptForTheLedgerInACutStillExpires`, in `internal/core/shard`.
 
 **What it cost.** A shard that stops writing in a cut keeps five generations of records until the cut ends, which is what it has while it writes. The shard's state has two new fields.

@@ -200,6 +200,9 @@ func (c *change) nextGeneration() {
 }
 
 func (c *change) beginPostponedGeneration() {
+	if c.shardState.ForkOpen() {
+		c.holdGenerations() // no tick may have come since the takeover
+	}
 	c.state.IdempotencyGeneration++
 	for _, end := range c.state.GenerationEnds {
 		end.Skipped--

@@ -284,3 +284,27 @@ func TestAKeyThatIsKeptForTheLedgerInACutStillExpires(t *testing.T) {
 		}
 	}
 }
+
+// The generations are held by a tick, and a write may come between the takeover and that.
+func TestARivalThatWritesAsSoonAsItTakesOverClosesTheRetriesOfItsLastHour(t *testing.T) {
+	s := newLedgerStory(t, 0)
+	east, west := s.owner, s.peer
+	east.write("held")
+	s.pass(152*time.Minute, false, nil)
+	var keys []string
+	for i := range 15 {
+		s.pass(4*time.Minute, false, nil)
+		keys = append(keys, fmt.Sprint("key-", i))
+		east.write(keys[i])
+	}
+	west.takeOverIn(2)
+	for _, key := range keys {
+		west.write(key)
+	}
+	s.pass(240*time.Minute, false, nil)
+	east.takeOverIn(3)
+	east.write("at once")
+	s.pass(4*time.Minute, false, nil)
+	west.rejoin(east)
+	s.require(len(east.ledger()) == len(keys) && len(s.openItems()) == 0, "%d of %d items are open", len(s.openItems()), len(east.ledger()))
+}
