@@ -149,6 +149,17 @@ func TestAPowerLossRefusesRepeatsOnlyAfterALongSilenceAndUntilItsLossIsCleared(t
 	}
 }
 
+func TestARepeatIsAnsweredAfterAShortBlackout(t *testing.T) {
+	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	first := c.must(east, hourlyJob()).GetCommit()
+	c.converge()
+	c.restartWith(west, c.disks(west))
+	c.restartWith(east, c.disks(east))
+	c.converge()
+	equal(c, "the answer to a repeat", c.must(east, hourlyJob()).GetCommit().Token, first.Token)
+}
+
 // No process has run through the lost stretch, so both regions are just as after a blackout of a minute. A possible loss is listed.
 func TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
 	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")

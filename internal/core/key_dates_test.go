@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,4 +54,48 @@ func TestAKeyThatWasHeldUpOnItsWayIsNotTakenForYoung(t *testing.T) {
 	c.must(west, confirmWitnessStoppedToo(east))
 	c.awaitOwner("acme", west)
 	c.expect(pb.Code_CODE_UNAVAILABLE, west, hourlyJob())
+}
+
+// The first use of the key is in a parcel, which the witness passes on only after East has used the key again.
+func TestAKeyThatTheWitnessHeldUpIsNotTakenForYoung(t *testing.T) {
+	c := newCluster(t, manualFailover, func(config *core.Config) { config.Shards, config.LogRetention = 1, 3*time.Hour })
+	c.create("acme", east)
+	c.create("bolt", east)
+	c.converge()
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.must(east, hourlyJob())
+	c.must(east, put("acme", "a", "2", ""))
+	c.begin(east, move(west, "bolt"))
+	c.eventually("East gives bolt up", func() bool { return c.tenant(east, "bolt").GetOwner() == west })
+	c.sever()
+	var parcel []byte
+	cut, isParcel := c.Blocked, false
+	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if isParcel = topic == machine.TopicParcel && to.Site == machine.West; isParcel && parcel == nil {
+			parcel = slices.Clone(body)
+		}
+	}
+	c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || isParcel }
+	c.Run(80 * time.Minute)
+	equal(c, "the seq of the second use", c.must(east, hourlyJob()).GetCommit().Seq, 3)
+
+	c.kill(east)
+	c.Sent, c.Blocked = nil, cut
+	for _, n := range c.nodes[west] {
+		c.witness.Send(n.peer, machine.TopicParcel, slices.Clone(parcel))
+	}
+	c.Run(time.Second)
+	equal(c, "the seq in West", c.tenant(west, "acme").Seq, 2)
+	c.must(west, failover(east))
+	c.awaitOwner("acme", west)
+	c.expect(pb.Code_CODE_UNAVAILABLE, west, hourlyJob())
+}
+
+func TestTheRepeatOfAWriteThatTheWitnessPassedOnIsAnsweredAfterATakeover(t *testing.T) {
+	c := cutBehind(t, hourlyJob())
+	c.awaitOwner("acme", west)
+	c.Run(5 * time.Minute)
+	c.kill(east)
+	c.awaitOwner("bolt", west)
+	equal(c, "the seq of the repeat", c.must(west, hourlyJob()).GetCommit().Seq, 1)
 }

@@ -50,7 +50,8 @@ but the other knows when it last had all of its log. If that was 58 minutes ago 
 
 | What went wrong | Now |
 |---|---|
-| A batch that had waited, in a frozen region for instance, made its keys seem young | The receiver's leader tells the second clock how long ago it may have been sent. A batch that the witness carries with a move is still undated |
+| A batch that had waited, in a frozen region for instance, made its keys seem young | The receiver's leader tells the second clock how long ago it may have been sent. |
+| So did a batch that the witness carried with a move, and had held back | It counts as sent when the receiver last had all of that log. That errs toward too old, by up to the lag, so after a takeover its repeats may be refused that much sooner |
 | The Go client went on retrying a refused repeat for as long as its deadline allowed, and so until the key had expired and the write was made again | It gives up on a write that may have been applied after 55 minutes |
 | Only the refused client knew of the refusal | The status has an alarm |
 
@@ -65,6 +66,7 @@ The first case looks just like a short blackout, and no calendar can be trusted.
 | The survivor goes by each key's age at the time of the repeat, and tells nobody | Tried. It then lets keys be used again that the deposed region still has, and the model of the ledger found the same bug after the next takeover |
 | A survivor's doubts outlast a rejoin that reports a loss | Tried. Both regions then refused young keys for an hour after a re-seed, and old disks that report no such loss were still not covered |
 | A takeover lets every received key expire that is over an hour old | Tried. That is not enough: West takes over when the key is 63 minutes old and uses it again, and East then takes over with the key |
+| A possible loss is marked unless its stretch can be shown to be short | Tried. It closes the case of the blackout. But after both regions lose power for a moment, the repeat of a write that is seconds old is refused until an operator clears the loss, which breaks the promise of an hour. `TestARepeatIsAnsweredAfterAShortBlackout` shows that. A `vouch` would cost the same after every power loss in a cut, and was not tried |
 | The owner keeps every key that it may have sent | Not built. It cannot tell a lost write from a lost acknowledgement, so a key first used as a cut begins would not expire in that cut. `TestTwoStrandedUsesOfOneKeyAreTwoWrites` requires that it does. Keeping all for a deposed region is bug 59 |
 
 **Only a refusal could close it.** Say a survivor was down, and is sent a write under a key that it has. If it was down for a minute, that is a repeat, and must write nothing. If it was down for two hours, it may be the retry of a second use, and must be written.

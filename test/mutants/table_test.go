@@ -1301,6 +1301,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAKeyThatWasHeldUpOnItsWayIsNotTakenForYoung"},
 	},
 	{
+		"take a key that the witness held up for young",
+		[]edit{{"shard/mirror/parcel.go", "uint64(s.lagProbes.lag(s.m.Now())/time.Second)", "0"}},
+		catcher{"internal/core", "TestAKeyThatTheWitnessHeldUpIsNotTakenForYoung"},
+	},
+	{
 		"answer from a key that a lost write may have used again",
 		[]edit{{"shard/takeover.go", "c.doubtKeysBeforeLoss()", ""}},
 		catcher{"internal/core", "TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey"},

@@ -143,7 +143,8 @@ func (s *stream) takeParcel(from string, contents *mirrorpb.ParcelContents) {
 	case b.Term != a.Term || b.InboxKey != a.InboxKey || b.First != a.Inbox.End+1:
 		receipt()
 	default:
-		s.unpacking = true
+		// Nothing says how long the witness kept it. But its entries were made after this shard last had all of that log.
+		s.unpacking, b.LateSeconds = true, uint64(s.lagProbes.lag(s.m.Now())/time.Second)
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: b}}, func(shard.Result) {
 			s.unpacking = false
 			receipt()
