@@ -1,12 +1,16 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
 )
@@ -225,5 +229,152 @@ func TestAMoveThatACutCaughtOutlivesARestartAndANewLeader(t *testing.T) {
 	c.Run(time.Minute)
 	if c.do(west, put("acme", "a", "1", "")).GetCommit() == nil {
 		t.Error("a minute into the second cut, the tenant has no writer")
+	}
+}
+
+// East's shard loses a move whose parcel the witness holds. Something then befalls West's shard, with entries crossing the link or not,
+// and the parcel is delivered in a second cut.
+func TestAHeldParcelMakesNoSecondWriterWhateverBefallsTheReceiver(t *testing.T) {
+	type fault func(c *cluster, machines []*node, putBack func())
+	restart := func(stop func(*node), disk func(*node) *memfs.FS) fault {
+		return func(c *cluster, machines []*node, _ func()) {
+			for _, n := range machines {
+				stop(n)
+			}
+			for _, n := range machines {
+				c.startNode(west, n, disk(n))
+			}
+		}
+	}
+	same, empty := func(n *node) *memfs.FS { return n.disk }, func(*node) *memfs.FS { return memfs.NewCrashable() }
+	for name, befall := range map[string]fault{
+		"its processes restart": restart((*node).crash, same),
+		"it loses power":        restart((*node).kill, same),
+		"it loses its disks":    restart((*node).kill, empty),
+		"it is on old disks":    func(_ *cluster, _ []*node, putBack func()) { putBack() },
+		"it is re-seeded, and then on old disks": func(c *cluster, machines []*node, putBack func()) {
+			restart((*node).kill, empty)(c, machines, nil)
+			c.Run(20 * time.Second)
+			putBack()
+		},
+		"it takes over, and is then on old disks": func(c *cluster, _ []*node, putBack func()) {
+			c.do(west, failover(east))
+			c.Run(20 * time.Second)
+			putBack()
+		},
+	} {
+		for _, crossing := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", entries cross: ", crossing), func(t *testing.T) {
+				c := newClusterOf(t, 6, manualFailover, func(config *core.Config) { config.Shards = 4 })
+				tenant, senders := c.tenantApartFromTheDirectory(east)
+				receivers := nodesHolding(c, west, replica.GroupID(pb.ShardOf(tenant, c.config.Shards)))
+				c.create(tenant, east)
+				putBackEast, putBackWest := c.copyDisksOf(east, senders), c.copyDisksOf(west, receivers)
+				var (
+					parcel []byte
+					last   machine.Topic
+				)
+				c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+					if last = topic; topic == machine.TopicParcel && to.Site == machine.West && len(body) > len(parcel) {
+						parcel = slices.Clone(body)
+					}
+				}
+				c.Blocked = func(_, _ machine.Peer) bool { return last == machine.TopicMirror }
+				c.must(east, put(tenant, "a", noise(0, 1<<10), ""))
+				c.begin(east, move(west, tenant))
+				c.eventually("East gives the tenant up", func() bool { return c.tenant(east, tenant).GetOwner() == west })
+				c.sever()
+				cut := c.Blocked
+				c.Blocked = func(from, to machine.Peer) bool {
+					return cut(from, to) || last == machine.TopicParcel && to.Site == machine.West
+				}
+				c.eventually("a parcel is sent", func() bool { return len(parcel) > 500 })
+
+				putBackEast()
+				c.Blocked = func(from, _ machine.Peer) bool {
+					return last == machine.TopicMirror && !crossing || last == machine.TopicCall && from.Site == machine.East
+				}
+				c.Run(30 * time.Second)
+				befall(c, receivers, putBackWest)
+				c.Run(30 * time.Second)
+				c.sever()
+				for _, n := range receivers {
+					c.witness.Send(n.peer, machine.TopicParcel, slices.Clone(parcel))
+				}
+				c.Run(time.Second)
+				write := put(tenant, "a", "1", "")
+				if c.do(west, write.CloneVT()).GetCommit() != nil && c.do(east, write).GetCommit() != nil {
+					t.Fatal("both regions write the tenant")
+				}
+			})
+		}
+	}
+}
+
+// West's shard returns on disks from the moment when it formed. They have its keys, and list no loss, since they had nothing to lose.
+// None of East's entries has ever crossed, so East's shard can lose its disks and begin again without a re-seed.
+// It then lacks West's first entry, and for that reason alone West draws another inbox key.
+func TestAParcelIsRefusedByDisksFromWhenTheShardFormed(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover, func(config *core.Config) { config.Shards = 4 })
+	const id = 2 // it has no machine in common with the directory, and East creates its tenants
+	tenant := "a"
+	for pb.ShardOf(tenant, c.config.Shards) != id {
+		tenant += "a"
+	}
+	senders, receivers := nodesHolding(c, east, id), nodesHolding(c, west, id)
+	var (
+		parcel []byte
+		last   machine.Topic
+		held   bool
+	)
+	c.Sent = func(_ machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if last, held = topic, topic == machine.TopicParcel && to.Site == machine.West && len(body) > 500; held {
+			parcel = slices.Clone(body)
+		}
+	}
+	empty := func(region pb.Region, machines []*node) {
+		for _, n := range machines {
+			n.kill()
+			c.startNode(region, n, memfs.NewCrashable())
+		}
+	}
+	begin := func() {
+		c.Run(30 * time.Second)
+		c.must(east, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: tenant, Home: east}}})
+		c.must(east, put(tenant, "a", noise(0, 1<<10), ""))
+	}
+
+	c.Blocked = func(from, _ machine.Peer) bool { return last == machine.TopicMirror && from.Site == machine.East }
+	empty(east, senders)
+	empty(west, receivers)
+	c.RunUntil(time.Minute, func() (formed bool) {
+		receivers[0].core.Replicas(func(s *shard.Shard) bool {
+			formed = formed || s.ID == id && s.ShardState().GetInboxKey() != 0
+			return true
+		})
+		return formed
+	})
+	putBackWest := c.copyDisksOf(west, receivers)
+	begin()
+	c.begin(east, move(west, tenant))
+	c.eventually("East gives the tenant up", func() bool { return c.tenant(east, tenant).GetOwner() == west })
+	c.sever()
+	cut := c.Blocked
+	c.Blocked = func(from, to machine.Peer) bool { return cut(from, to) || held }
+	c.eventually("a parcel is sent", func() bool { return parcel != nil })
+
+	empty(east, senders)
+	c.Blocked = func(_, _ machine.Peer) bool { return last == machine.TopicMirror }
+	begin()
+	putBackWest()
+	c.Run(30 * time.Second)
+	c.sever()
+	for _, n := range receivers {
+		c.witness.Send(n.peer, machine.TopicParcel, slices.Clone(parcel))
+	}
+	c.Run(time.Second)
+	write := put(tenant, "a", "1", "")
+	if c.do(west, write.CloneVT()).GetCommit() != nil && c.do(east, write).GetCommit() != nil {
+		t.Fatal("both regions write the tenant")
 	}
 }

@@ -15,11 +15,12 @@ A new sender had none of them, and a new receiver had another address and anothe
 
 **A hole in the first fix.** The seal derived from the token key alone, so a parcel could be opened for ever. East's shard lost a move with its disks, and West shut that run out with a new inbox key. West then returned on disks with the old key,
 the witness delivered the parcel, and both regions wrote the tenant. A restart on disks that may be old always lists a new loss, so it now changes the seal.
+Disks from the moment when the shard formed list none. But they are confirmed only by a peer shard that lacks their first entry, and that makes them draw another inbox key.
 
 **What was rejected.** A receipt could tell the inbox key. But that key is drawn anew to [shut out the sender's earlier runs](27-a-shard-was-confirmed-by-a-peer-that-had-more-to-come.md), and one that still ran could then ask for it, and hand over a tenant that its successor writes.
 So one case still waits for the heal or a failover: the shard restarts as a whole after the move, meets its peer shard too briefly to deliver it, and changes leader in a second cut. To record the newer key would only narrow that, since the cut may begin before it is recorded.
 A receiver that restarts in the cut on disks that may be old gets no parcel either, even if it is vouched for. The status names the tenants. Between two sites [no design avoids the wait](../decisions/what-no-design-can-do.md).
 
-**Tests.** `internal/core/parcel_test.go`, and a planted bug. `TestAMoveThatACutCaughtOutlivesARestartAndANewLeader` is expected to fail.
+**Tests.** `internal/core/parcel_test.go`, and two planted bugs. `TestAMoveThatACutCaughtOutlivesARestartAndANewLeader` is expected to fail.
 
 **Cost.** A new leader waits its own 10 s before it sends. The witness sees which shard a parcel is for. A hello no longer carries a key, and a move's command and record each have a new field.

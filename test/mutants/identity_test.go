@@ -128,6 +128,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAParcelOfAMoveThatWasLostMakesNoSecondWriter"},
 	},
 	{
+		"identity: keep the inbox key for a peer shard that is confirmed and still lacks entries",
+		[]edit{{"shard/mirror/hello.go", " && !peerShard.Regaining()", ""}},
+		catcher{"internal/core", "TestAParcelIsRefusedByDisksFromWhenTheShardFormed"},
+	},
+	{
 		"identity: trust the seats on disks that may be old",
 		[]edit{{"region/lease/founding.go", "return !witnessed && !k.confirmedDown()", "return witnessed && false"}},
 		catcher{"internal/core", "TestOldDisksDoNotTakeASecondFoundingForTheFirst"},
