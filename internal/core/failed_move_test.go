@@ -215,3 +215,33 @@ func TestAMoveThatFailedDoesNotRunAgainThoughItsCancellationWasLost(t *testing.T
 	}
 	c.ended(east, o, map[pb.Region]string{east: "failed", west: "done"}[home])
 }
+
+// One shard has moved its tenant, and the other is held up. West's copy of the first then loses its disks, and East takes that tenant back to re-seed it.
+func TestAMoveIsNotDoneIfAReseedTookTenantsBackWhileItRan(t *testing.T) {
+	c := newClusterOf(t, 6, manualFailover, func(c *core.Config) { c.Shards = 4 })
+	early, machines := c.tenantApartFromTheDirectory(west)
+	late := tenantApartFrom(c, west, machines)
+	c.create(early, east)
+	c.create(late, east)
+	holdUp := nodesHolding(c, west, replica.GroupID(pb.ShardOf(late, c.config.Shards)))
+	var last machine.Topic
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) { last = topic }
+	c.Blocked = func(_, to machine.Peer) bool {
+		return last == machine.TopicMirror && slices.ContainsFunc(holdUp, func(n *node) bool { return n.peer == to })
+	}
+	o := c.begin(east, move(west, early, late))
+	c.poll(east, getOperation(o.Id), func(r *pb.Response) bool { return r.GetOperation().GetDone() == 1 })
+	for _, n := range machines {
+		n.kill()
+	}
+	for _, n := range machines {
+		c.startNode(west, n, memfs.NewCrashable())
+	}
+	c.awaitOwner(early, east)
+	equal(c, "its state", c.must(east, getOperation(o.Id)).GetOperation().State, "running")
+	c.heal()
+	c.converge()
+	equal(c, "the owner", c.tenant(east, early).Owner, east)
+	equal(c, "the tenants that it counts", c.ended(east, o, "failed").Done, 2)
+	c.done(east, c.begin(east, failback(west)), 1)
+}

@@ -22,14 +22,18 @@ After a takeover the operation waits for the rejoin, and then asks each shard th
 A first fix had the shard cancel the order, and failed the operation at once. That was lost if the whole region returned on old disks before the entry had crossed.
 Refusing every order after a restart on unproved disks would close that too, but would fail a move that a power loss had only interrupted.
 
-**A hole in the fix.** `homeport move`, `failback` and `bench` followed such an operation until the rejoin, so for ever if the region was dead. They now end with an error that names it.
+**Holes in the fix.** `homeport move`, `failback` and `bench` followed such an operation until the rejoin, so for ever if the region was dead. They now end with an error that names it.
 Nothing had demanded that a waiting operation ends at all. The simulator now does, after every recovery.
+
+A shard that had answered was never asked again. While the operation waited for another, that shard could take its tenants back to re-seed its peer shard, which the directory does not hear of, and the operation still ended `done`.
+An operation of several shards now ends with a survey of their terms, and fails as in the table's third row.
 
 **What cannot be known.** A shard's memory is bounded. If it has had 64 later orders, as it may under a directory on old disks or while the operation awaits a rejoin, the operation ends in a new state, `unknown`, where it used to say `failed`.
 So does a change of homes alone that may have been lost with its disks, since a disk that returns would make it again. And if both regions return on disks from before a cancellation, it is [lost like any write of which no copy is left](../findings/loose-ends-moves.md#a-failure-that-both-regions-have-lost), and a possible loss is listed.
 
-**Tests.** `internal/core/failed_move_test.go`, and four planted bugs. [The checker](../../docs/testing.md) no longer excuses a `failed` that a takeover cut short, or that met one region's old disks.
+**Tests.** `internal/core/failed_move_test.go`, and five planted bugs. [The checker](../../docs/testing.md) no longer excuses a `failed` that a takeover cut short, or that met one region's old disks.
 Three tests had waited for `failed` while the other region could not know of it, and now wait for the backlog or the heal first. One had demanded `failed` of a move that was done.
 
 **Cost.** A move that gives up stays `running` until its backlog has drained, and one that a takeover cut short until the deposed region has rejoined, on empty disks if need be. The latter does not count towards the 64 operations that may run at once.
-A shard that finds nothing to move now adds a `move` entry with no tenants to its log. An entry, a command, a shard's state and an operation's record have new fields.
+An operation of several shards is `done` one survey later, and only while each of them has a leader.
+A shard that finds nothing to move now adds a `move` entry with no tenants to its log. An entry, a command, a shard's state and status, and an operation's record have new fields.

@@ -1946,7 +1946,9 @@ type ShardStatus struct {
 	// Its leader has writes to commit, and has committed none for three seconds.
 	Stalled bool `protobuf:"varint,61,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Names the last takeover that it carried out, if that one left out terms. A forgotten takeover may have had the same term.
-	TakeoverId    uint64 `protobuf:"fixed64,62,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
+	TakeoverId uint64 `protobuf:"fixed64,62,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
+	// The term in full, which a re-seed raises too. It is for the nodes' own use.
+	ExactTerm     uint64 `protobuf:"varint,63,opt,name=exact_term,json=exactTerm,proto3" json:"exact_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2159,6 +2161,13 @@ func (x *ShardStatus) GetStalled() bool {
 func (x *ShardStatus) GetTakeoverId() uint64 {
 	if x != nil {
 		return x.TakeoverId
+	}
+	return 0
+}
+
+func (x *ShardStatus) GetExactTerm() uint64 {
+	if x != nil {
+		return x.ExactTerm
 	}
 	return 0
 }
@@ -3959,7 +3968,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xf8\x06\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\x97\a\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -3991,7 +4000,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x18tenants_in_transit_names\x18  \x03(\tR\x15tenantsInTransitNames\x12\x18\n" +
 	"\astalled\x18= \x01(\bR\astalled\x12\x1f\n" +
 	"\vtakeover_id\x18> \x01(\x06R\n" +
-	"takeoverId\"\xef\x01\n" +
+	"takeoverId\x12\x1d\n" +
+	"\n" +
+	"exact_term\x18? \x01(\x04R\texactTerm\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +

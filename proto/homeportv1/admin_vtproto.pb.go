@@ -601,6 +601,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.TenantsInTransit = m.TenantsInTransit
 	r.Stalled = m.Stalled
 	r.TakeoverId = m.TakeoverId
+	r.ExactTerm = m.ExactTerm
 	if rhs := m.TenantsInTransitNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2797,6 +2798,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExactTerm))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.TakeoverId != 0 {
 		i -= 8
@@ -5192,6 +5200,9 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.TakeoverId != 0 {
 		n += 10
+	}
+	if m.ExactTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExactTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10298,6 +10309,25 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TakeoverId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactTerm", wireType)
+			}
+			m.ExactTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18446,6 +18476,25 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.TakeoverId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactTerm", wireType)
+			}
+			m.ExactTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExactTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

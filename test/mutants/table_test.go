@@ -709,6 +709,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAMoveThatATakeoverCaughtInTransitSaysWhatBecameOfIt"},
 	},
 	{
+		"call a move done without asking again the shards that answered early",
+		[]edit{{"region/failover/move.go", "case !j.reviewed && len(j.tenants) != 1:", "case false:"}},
+		catcher{"internal/core", "TestAMoveIsNotDoneIfAReseedTookTenantsBackWhileItRan"},
+	},
+	{
 		"report a failure that the other region lacks",
 		[]edit{{"shard/orders.go", "r.Tenants, r.Response = 0, ", "r.Tenants, r.Offset, r.Response = 0, 0, "}},
 		catcher{"internal/core", "TestAMoveThatFailedDoesNotRunAgainThoughItsCancellationWasLost"},

@@ -230,7 +230,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 		Tenants: uint64(s.census.all), TenantsOwned: uint64(s.census.owned), TenantsAway: uint64(s.census.away),
 		StrandedOpen: s.state.StrandedOpen - s.state.CreationsOpen, CreationsOpen: s.state.CreationsOpen,
 		LossesOpen: openLosses(s.state.Losses), Alarm: s.state.Alarm,
-		Ruler: ownership.Term(a.Term).Founder(), TakeoverId: a.TakeoverId, BacklogEvents: a.Outbox.End - s.KnownDelivered(),
+		Ruler: ownership.Term(a.Term).Founder(), TakeoverId: a.TakeoverId, ExactTerm: a.Term, BacklogEvents: a.Outbox.End - s.KnownDelivered(),
 	}
 	if s.status.Leading {
 		report.Leader, report.Stalled = s.m.Self().Name, s.group.Stalled()

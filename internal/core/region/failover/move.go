@@ -27,6 +27,9 @@ type progress struct {
 	tenants map[uint32][]string
 	tries   map[uint32]*try
 	busy    int
+	// review is the survey that follows the last shard's answer, and reviewed says that every shard concerned was in it.
+	review   try
+	reviewed bool
 }
 
 // try is how one shard is getting on.
@@ -76,12 +79,50 @@ func (l *leadership) advance(j *job) {
 		j.end(stateUnknown, j.record.GetForgotten())
 	case j.record.GetRefusal() != "":
 		j.end(stateFailed, j.record.GetRefusal())
+	case !j.reviewed && len(j.tenants) != 1: // a single shard has only just answered
+		l.reviewShards(j)
 	default:
 		// Tenants may have been created or moved since the dry run counted them.
 		j.record.Operation.Total = j.record.GetOperation().GetDone()
 		j.end(stateDone, "")
 	}
 	l.save(j)
+}
+
+// reviewShards asks the shards for their terms once all have answered. One may have answered long before the last, and have taken
+// its tenants back since, to re-seed its peer shard. The directory hears of no such takeover.
+func (l *leadership) reviewShards(j *job) {
+	if j.review.busy || l.m.Now().Sub(j.review.ended) < tickEvery {
+		return
+	}
+	j.review.busy = true
+	l.shards.Survey(func(shards []*pb.ShardStatus) {
+		l.m.Soon(func() {
+			if l.over() || !j.running() {
+				return
+			}
+			j.review, j.reviewed = try{ended: l.m.Now()}, true
+			for i, report := range shards {
+				switch shard := uint32(i); {
+				case j.order(shard).Since.Term == 0: // the order does not concern it
+				case report != nil:
+					j.noteTakenBack(shard, ownership.Term(report.GetExactTerm()))
+				case j.reviewed:
+					j.reviewed = false
+					j.wait(fmt.Sprintf("shard %d did its part, but has no leader to say that this still stands", shard))
+				}
+			}
+			l.advance(j)
+		})
+	})
+}
+
+// noteTakenBack fails the operation if a shard that did its part has since been taken over by the side that is not the target.
+func (j *job) noteTakenBack(shard uint32, term ownership.Term) {
+	if since := j.order(shard).Since.Term; since != 0 && term > since && term.Survivor() != j.record.GetTo() {
+		why := fmt.Sprintf("shard %d did its part, but %s has since taken its tenants over; a failback will bring them home", shard, term.Survivor().Name())
+		j.record.Refusal = cmp.Or(j.record.GetRefusal(), why)
+	}
 }
 
 func describeTakeover(standing lease.Standing) string {
@@ -140,10 +181,7 @@ func (j *job) answered(now machine.Instant, shard uint32, tenants uint64, term o
 	case err == nil:
 		o.Done += tenants
 		o.Total, o.Detail = max(o.GetTotal(), o.GetDone()), ""
-		if takenOver && term.Survivor() != j.record.GetTo() {
-			why := fmt.Sprintf("shard %d did its part, but %s has since taken its tenants over; a failback will bring them home", shard, term.Survivor().Name())
-			j.record.Refusal = cmp.Or(j.record.GetRefusal(), why)
-		}
+		j.noteTakenBack(shard, term)
 	case err.GetCode() == pb.Code_CODE_NOT_FOUND:
 		why := fmt.Sprintf("shard %d cannot tell whether it moved its tenants: %s; see where they are, and order again", shard, err.GetDetail())
 		j.record.Forgotten = cmp.Or(j.record.GetForgotten(), why)
