@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -97,6 +98,46 @@ func TestACompactionLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
 	equal(c, "the follower's failure", follower.machine.Failure, nil)
 	equal(c, "that a checkpoint waited for room", capacity.checkpointWaited(), false)
 	equal(c, "that the garbage was reclaimed in the end", follower.bytesUnder(c.config.Dir) < used+freeBytes-1<<20, true)
+}
+
+// The snapshot of one shard fits on the disk, but not beside what the other has yet to save.
+func TestASnapshotLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
+	const documentBytes, freeBytes = 100_000, 3_000_000
+	c := newCluster(t, func(config *core.Config) {
+		config.Shards, config.MemoryBytes, config.LogRetention = 2, 16<<20, time.Second
+	})
+	other := "bolt"
+	for i := 0; pb.ShardOf(other, 2) == pb.ShardOf("acme", 2); i++ {
+		other = fmt.Sprint("bolt", i)
+	}
+	c.create("acme", east)
+	c.create(other, east)
+	follower := c.nodes[east][2]
+	follower.crash()
+	c.Run(70 * time.Second) // The log is no longer kept for it.
+	for i := range 150 {
+		c.must(east, put("acme", fmt.Sprint(i%20), c.noise(documentBytes), ""))
+	}
+	c.Run(130 * time.Second)
+
+	c.dropFrom(east, func(topic machine.Topic, body []byte) bool {
+		return topic == machine.TopicSnapshot && len(body) > documentBytes/2
+	})
+	capacity := &diskBound{bytes: 1 << 30, total: 8 << 20}
+	c.boundDisk(follower, capacity)
+	c.Run(10 * time.Second)
+	for i := range 3 {
+		c.must(east, put(other, fmt.Sprint(i), c.noise(documentBytes), ""))
+	}
+	c.Run(2 * time.Second)
+	capacity.bytes = follower.bytesUnder(c.config.Dir) + freeBytes
+	c.Run(2 * time.Second)
+	c.heal()
+	c.Run(2 * time.Minute)
+	equal(c, "the follower's failure", follower.machine.Failure, nil)
+	equal(c, "that a checkpoint waited for room", capacity.checkpointWaited(), false)
+	capacity.bytes += freeBytes
+	c.eventually("the follower is ready", follower.core.Ready)
 }
 
 // Each of these deletes is a few bytes in the log, and leaves megabytes to save for its undo.

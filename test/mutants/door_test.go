@@ -93,6 +93,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
 	},
 	{
+		"door: take a snapshot into room that is promised",
+		[]edit{{"raft/replica/snapshot_room.go", " - h.owed(p)", ""}},
+		catcher{"internal/core", "TestASnapshotLeavesTheRoomThatACheckpointNeeds"},
+	},
+	{
 		"door: take a follower's room for what its last heartbeat said",
 		[]edit{{"raft/replica/room.go", "left := roomiest.roomLeft()", "left := roomiest.room.Room"}},
 		catcher{"internal/core", "TestALeaderCountsWhatItsFollowersHaveYetToMeasure"},

@@ -16,7 +16,7 @@ import (
 // as much left as this leaves, so that a replica which fits on the leader's disk fits on one of the same size.
 func (h *Host) roomForSnapshots() (room int64, known bool) {
 	p := h.pressure.Load()
-	room = int64(p.DiskFree) - int64(leastFreeBytes(p.DiskTotal)/2)
+	room = int64(p.DiskFree) - h.owed(p) - int64(leastFreeBytes(p.DiskTotal)/2)
 	for _, g := range h.sorted {
 		if in := g.snapshotter.incoming; in != nil && in.builder != nil {
 			room -= max(int64(in.offer.Bytes)-in.bytes, 0)
