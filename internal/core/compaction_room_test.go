@@ -176,6 +176,26 @@ func TestAFollowerWithLittleRoomOutlivesDeletesOfLargeRecords(t *testing.T) {
 	}
 }
 
+// Only the checkpoint says that this disk is full, so no measurement can say that it no longer is.
+func TestADiskThatCannotBeMeasuredIsNotFullOnceItsCheckpointIsSaved(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	n, full := c.nodes[east][2], false
+	n.fault = func(op errorfs.Op) error {
+		if full && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, "copies/store") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	c.restartNode(east, n)
+	c.Run(5 * time.Second)
+	full = true
+	c.must(east, put("acme", "a", "1", ""))
+	c.eventually("the alarm", func() bool { return c.hasAlarm(east, "full") })
+	full = false
+	c.eventually("the end of the alarm", func() bool { return !c.hasAlarm(east, "full") })
+}
+
 // Some of the writes replace a record, whose old document is then saved too.
 func TestAFollowerWhoseDiskFillsByWritesStaysUp(t *testing.T) {
 	const diskBytes, documentBytes = 12 << 20, 300_000

@@ -18,6 +18,7 @@ It counts a label for every key, so writes are refused a little sooner than they
 **No estimate is enough.** What an entry leaves to save is known only once it is applied. A delete is a few bytes, and saves the whole document for its undo, and a checkpoint rewrites an unknown part of the index.
 A larger margin only moves the limit, since a follower that catches up takes any number of deletes at once. So a checkpoint that finds no room no longer ends the process. It removes what it wrote, and is tried again every 5 s
 (`noteRoom` in `replica/checkpoint.go`). What it was to save stays in memory and in the Raft log, and counts against the node's room and memory, so the replica soon takes and applies no more. The disk counts as full meanwhile, with its alarm.
+At first only a measurement ended that, so a disk that cannot be measured stayed full until its node restarted.
 
 We did not refuse a checkpoint beforehand by an estimate of its size. That could hold back one that fits, and that would have freed the disk. A Raft log that finds no room still ends the process, as [the runbook](../../docs/runbooks/disk-filling.md) says.
 

@@ -59,7 +59,7 @@ func (h *Host) probeDisk() {
 		stats = h.store.Engine().Stats()
 		p.Debt, p.Strained = stats.Debt, stats.Debt >= engine.StrainedDebt
 		err := h.tendRoom(&p)
-		p.DiskFull = p.DiskFull || awaitsRoom // a quota need not show in the measurement
+		p.DiskFull = p.DiskFull && p.DiskTotal > 0 || awaitsRoom // a quota need not show in the measurement, and there may be none
 		if p.OnReserve && !was.OnReserve {
 			exhausted = h.reserve.demandRoom()
 		}
