@@ -245,6 +245,14 @@ var violations = []struct {
 		s.renames(pb.Code_CODE_LOST)
 		s.a3.Request.GetCommit().Ops[0] = put("a", "9")
 	}},
+	{ruleLedger, "a write is in the ledger under two tokens that no client has", func(s *story) {
+		s.renames(pb.Code_CODE_LOST)
+		s.inBoth(func(e *ending) {
+			twin := e.ledger[0].CloneVT()
+			twin.Id, twin.Token = "twin", "a third"
+			e.ledger, e.takeover.StrandedWrites = append(e.ledger, twin), 2
+		})
+	}},
 	{ruleLedger, "an incomplete item has another token and another key", func(s *story) {
 		s.renames(pb.Code_CODE_LOST)
 		s.itemHasKey("k9", true)

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"slices"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -106,13 +107,17 @@ func (t *tenant) renamedTo(item *pb.StrandedWrite) *Call {
 }
 
 func (t *tenant) placeLedger() {
+	renamed := map[*Call]*write{}
 	for _, item := range t.ledger {
-		if twin := t.tokens[item.Token]; twin != nil {
+		call := t.renamedTo(item)
+		if twin := cmp.Or(t.tokens[item.Token], renamed[call]); twin != nil {
 			t.violate(ruleLedger, "a write is in the ledger twice", twin, item)
 			continue
 		}
 		w := t.newWrite(item.Epoch, item.Seq, t.wholeOps(item), stranded)
-		w.item, t.tokens[item.Token] = item, w
+		if w.item, t.tokens[item.Token] = item, w; call != nil {
+			renamed[call] = w
+		}
 		t.Stranded++
 	}
 }
