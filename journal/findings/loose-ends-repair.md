@@ -50,9 +50,3 @@ The client's token then reads as `lost`, and a loss window is listed.
 
 That answer is true, and it asks for what `stranded` would: to write it again. So the checker was wrong. It now matches such an item by its epoch, `seq` and operations, but only if no client has the item's token and the client's own reads as `lost`
 (`renamedTo` in `test/history/order.go`). That in turn needs lost disks and a listed loss, so a token that is changed for no reason is still caught.
-
-## A replica whose files were ruined again and again filed writes that were in force
-
-Seed 1091007086 fails on `98c866a7`, and we have not mended it. One node's log and store are ruined several times in four seconds, and its replica is then erased as if it had missed a restart.
-Six writes from its Raft log reach the ledger with `outcome_unknown` and `may_be_in_force`, though no loss is listed that could have taken them. Those that we looked at were closed as `superseded`, and the run breaks no other rule.
-We suspect that the damage had taken every record of the group's first restart ID (`lineageOf` in `replica/kept.go`), so that the replica could not tell that its entries were of the same history.

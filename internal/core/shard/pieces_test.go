@@ -69,3 +69,26 @@ func TestAnEntryWithNoIncarnationIsNotFiledIfTheLogHasItsRequestThere(t *testing
 		}
 	}
 }
+
+// The same disk has lost the entry too, so the item is made up from a record.
+func TestARecordWithNoIncarnationIsNotFiledIfTheLogHasItsWriteThere(t *testing.T) {
+	east, _ := peerShards(t)
+	east.put("a", "1")
+	offset := east.ShardState().Outbox.End
+	east.put("a", "2")
+	for name, change := range map[string]func(*shardpb.Item){
+		"nothing":      func(*shardpb.Item) {},
+		"its offset":   func(item *shardpb.Item) { item.LogOffset++ },
+		"its tenant":   func(item *shardpb.Item) { item.Write.Tenant += "x" },
+		"its epoch":    func(item *shardpb.Item) { item.Write.Epoch++ },
+		"its seq":      func(item *shardpb.Item) { item.Write.Seq++ },
+		"its document": func(item *shardpb.Item) { item.Write.Ops[0].Value = []byte("3") },
+	} {
+		salvage, _ := east.ReadSalvage(pb.East, offset, nil, nil)
+		e, has := salvage.Entries[0], false
+		found := placedItem(ownership.Position{Origin: pb.East, Offset: offset}, &shardpb.Entry{Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Ops: e.Ops, Incomplete: true})
+		if change(found); !east.look(func(r *reading) { has = r.has(found) }) || has != (name == "nothing") {
+			t.Errorf("with %s changed, that the shard has the write is %v", name, has)
+		}
+	}
+}

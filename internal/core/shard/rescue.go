@@ -258,14 +258,21 @@ func (r *reading) showsWrite(item *shardpb.Item) bool {
 	})
 }
 
-// logsWrite reports whether the log accounts for the same request at an item's offset. It too reads through a source of its own.
+// logsWrite reports whether the log accounts for the same request at an item's offset. An item that was made up from a record
+// has no request, and is known as showsWrite knows it. It too reads through a source of its own.
 func (r *reading) logsWrite(item *shardpb.Item) bool {
 	s, log, e := source{keys: r.keys, from: r.from}, r.view.Log(item.Origin), &shardpb.Entry{}
-	if item.Write.Incomplete || item.LogOffset <= log.Trimmed || item.LogOffset > log.End || !accountsFor(log, log.SpanAt(item.LogOffset).Incarnation, item.LogOffset) {
+	if item.LogOffset <= log.Trimmed || item.LogOffset > log.End || !accountsFor(log, log.SpanAt(item.LogOffset).Incarnation, item.LogOffset) {
 		return false
 	}
 	s.check(e.UnmarshalVT(s.itemAt(&cursor{series: s.log(item.Origin)}, item.LogOffset)))
-	return s.err == nil && e.Kind == shardpb.Kind_KIND_WRITE && len(e.Ops) > 0 && !e.Incomplete && requestOf(e) == requestOf(item.Write)
+	if s.err != nil || e.Kind != shardpb.Kind_KIND_WRITE || len(e.Ops) == 0 || e.Incomplete {
+		return false
+	}
+	if w := item.Write; w.Incomplete {
+		return e.Tenant == w.Tenant && e.Epoch == w.Epoch && e.Seq == w.Seq && len(w.Ops) > 0 && hasPuts(e.Ops, w.Ops)
+	}
+	return requestOf(e) == requestOf(item.Write)
 }
 
 // mayYetArrive reports whether an item is of the other region's log, and that region may still have it to send.
