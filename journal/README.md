@@ -291,6 +291,8 @@ what that cost and which test shows it.
 - [112. An imported epoch did not fit its header](bugs/112-an-imported-epoch-did-not-fit-its-header.md)
 - [125. A second founding's shard surrendered for the first](bugs/125-a-second-foundings-shard-surrendered-for-the-first.md)
 - [126. Disks that were put back undid later writes that both regions had](bugs/126-disks-that-were-put-back-undid-later-writes.md)
+- [127. A ruined replica filed writes that were in force](bugs/127-a-ruined-replica-filed-writes-that-were-in-force.md)
+- [128. A rival's entries passed for the group's own](bugs/128-a-rivals-entries-passed-for-the-groups-own.md)
 
 ## Old words and new
 

@@ -285,3 +285,25 @@ func TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog(t *testing.T) {
 		}
 	}
 }
+
+// East goes back to older disks and uses the same Raft terms again. A newer disk then returns, with a write that only its Raft log can give.
+func TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain(t *testing.T) {
+	c := stockedWithBadIndexes(t)
+	old := c.disks(east)
+	c.restartWith(east, c.disks(east))
+	c.converge()
+	c.cut()
+	c.must(east, put("acme", "x", scrambled("x"), ""))
+	c.spoilManifestsAndFooters()
+	rival := c.disks(east)[0]
+	c.restartWith(east, old)
+	c.heal()
+	c.converge()
+	for i := range 20 {
+		c.insist(east, put("acme", "later", fmt.Sprint(i), ""), "")
+	}
+	c.putBack(c.nodes[east][0], rival)
+	c.Run(time.Minute)
+	c.converge()
+	c.wantKept("acme", map[string]string{"x": scrambled("x")})
+}

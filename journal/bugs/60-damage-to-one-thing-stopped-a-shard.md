@@ -81,7 +81,7 @@ At first no loss was listed if the other region was empty and had never heard fr
 Keys that give way to empty logs now set aside the names of their own, and the leader lists a loss for those (`unlistedLosses` in `shard/losses.go`).
 
 And the writes that only the Raft logs had were lost, if the keys could not be loaded. The group that formed afresh used the same Raft terms again, so its leader took the old entries for its own, and had them deleted.
-Each write now names the first restart ID of its history (`inHistory` in `replica/rescue.go`). The test is `TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog`.
+Each write now names a restart ID of its history (`inHistory` in `replica/rescue.go`, and [bug 128](128-a-rivals-entries-passed-for-the-groups-own.md)). The test is `TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog`.
 
 Two tests had demanded that these shards go on by themselves, with every record. Those of `internal/core/giveup_test.go` have taken their place. They demand that the shard waits and names the word, that no other word ends the wait,
 that sounder disks end it with nothing lost, and that after the word every record is in force or in the ledger.

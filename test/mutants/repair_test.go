@@ -309,8 +309,13 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take an entry of an earlier founding of the group for one of the same term",
-		[]edit{{"raft/replica/rescue.go", "w.FirstRestartId != 0 && ", "false && "}},
+		[]edit{{"raft/replica/rescue.go", "w.RestartId == 0 || ", "true || "}},
 		catcher{"internal/core", "TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog"},
+	},
+	{
+		"repair: take a rival's entry for one of the same term, if the two share their first Restart",
+		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.RestartId)", "len(shared) >= 0 && len(a.Lineage) > 1"}},
+		catcher{"internal/core", "TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain"},
 	},
 	{
 		"repair: give up a damaged shard on a word that was meant for a missing machine",

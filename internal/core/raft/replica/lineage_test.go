@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -78,4 +80,56 @@ func TestAReplicaThatHasOnlyItsLineageLeftErasesNobody(t *testing.T) {
 	})
 	c.write(1)
 	c.settle()
+}
+
+// The rival shares the group's first Restart. The group then goes through the rival's terms, with more entries in each.
+func TestARivalsEntriesAreRescuedThoughTheGroupHasUsedTheirTerms(t *testing.T) {
+	for _, restarts := range []int{0, 1, 3} {
+		t.Run(fmt.Sprint("restarts of the rival: ", restarts), func(t *testing.T) {
+			c := running(t, 3, 1)
+			c.settle()
+			before := len(c.history[0])
+			old := []*memfs.FS{c.nodes[0].copyOfDisk(), c.nodes[1].copyOfDisk(), c.nodes[2].copyOfDisk()}
+			for range restarts {
+				c.powerCycle(func() {})
+				c.write(1)
+			}
+			for _, n := range c.nodes { // which changes the term, and needs no Restart
+				c.kill(n)
+				c.Run(3 * time.Second)
+				c.start(n)
+				c.settle()
+			}
+			c.write(2)
+			c.settle()
+			last, term := c.history[0][len(c.history[0])-1], c.leader(0).group.term()
+			c.kill(c.nodes...)
+			rival := c.node("a").disk
+
+			c.forget(0, before)
+			for i, n := range c.nodes {
+				n.disk = old[i]
+			}
+			c.start(c.nodes...)
+			for c.write(40); c.leader(0).group.term() < term; c.write(40) {
+				n := c.leader(0).node
+				c.kill(n)
+				c.Run(3 * time.Second)
+				c.start(n)
+				c.settle()
+			}
+			c.kill(c.node("a"))
+			c.node("a").disk = rival
+			c.start(c.node("a"))
+			c.write(1)
+			c.settle()
+			c.Run(5 * time.Second)
+			if !slices.Contains(c.rescued, last) {
+				t.Fatalf("the rival's last write is not among the %d that were rescued", len(c.rescued))
+			}
+			if slices.ContainsFunc(c.history[0], func(value string) bool { return slices.Contains(c.rescued, value) }) {
+				t.Fatal("a write that the group has was rescued")
+			}
+		})
+	}
 }

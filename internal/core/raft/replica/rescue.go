@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -56,18 +57,33 @@ type rescue struct {
 // endTerm runs before the first entry of another term is applied.
 func endTerm(a *replicapb.Applied) {
 	ends := slices.Clone(a.TermEnds[max(0, len(a.TermEnds)+1-rememberedTerms):])
-	a.TermEnds = append(ends, &replicapb.Position{Term: a.Term, Index: a.Index})
+	a.TermEnds = append(ends, &replicapb.Source{RestartId: lastRestartID(a.Lineage), Term: a.Term, Index: a.Index})
 }
 
-// inHistory reports whether a write's entry is known to be one of those that a leader has applied, or will. A group that has
-// formed afresh uses the same terms again, so they say nothing of an entry whose history began with another Restart.
+// inHistory reports whether a write's entry is known to be one of those that a leader has applied, or will. A group that has gone back to
+// older disks, or has formed afresh, uses the same terms again. So a term counts only if it came under a Restart of the entry's own history.
 func inHistory(a *replicapb.Applied, w *replicapb.GivenUp) bool {
-	p := w.Entry
-	if p == nil || w.FirstRestartId != 0 && !slices.Contains(a.Lineage, w.FirstRestartId) {
-		return false
+	p, shared := w.Entry, a.Lineage[:slices.Index(a.Lineage, w.RestartId)+1]
+	current := &replicapb.Source{RestartId: lastRestartID(a.Lineage), Term: a.Term, Index: math.MaxUint64}
+	return p != nil && slices.ContainsFunc(append(slices.Clip(a.TermEnds), current), func(end *replicapb.Source) bool {
+		return end.Term == p.Term && end.Index >= p.Index && (w.RestartId == 0 || slices.Contains(shared, end.RestartId))
+	})
+}
+
+// restartIDsOf returns the last restart ID of the history of each of a fragment's entries. The lineage is its log's, and may end before or after the fragment.
+func restartIDsOf(f *fragment, lineage []uint32) (ids []uint32) {
+	for _, e := range slices.Backward(f.entries) {
+		if r := restartIn(e); r != nil && slices.Contains(lineage, r.restartID()) {
+			lineage = lineage[:slices.Index(lineage, r.restartID())]
+		}
 	}
-	return p.GetTerm() == a.Term ||
-		slices.ContainsFunc(a.TermEnds, func(end *replicapb.Position) bool { return end.Term == p.GetTerm() && end.Index >= p.GetIndex() })
+	for _, e := range f.entries {
+		if r := restartIn(e); r != nil {
+			lineage = extendLineage(lineage, r)
+		}
+		ids = append(ids, lastRestartID(lineage))
+	}
+	return ids
 }
 
 // rescued reports whether the group has all the writes that this replica gave up. If not, it takes the next step.
@@ -112,13 +128,11 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 	lm.rescue.busy = true
 	lm.host.offLoop(func() (err error) {
 		var found []*fragment
-		firstRestartIDs := map[*fragment]uint32{}
+		restartIDs := map[*fragment][]uint32{}
 		add := func(k *replicapb.Kept, more []*fragment, whole bool) {
 			found, read.whole = append(found, more...), read.whole && whole
 			for _, f := range more {
-				if len(k.Lineage) > 0 {
-					firstRestartIDs[f] = k.Lineage[0]
-				}
+				restartIDs[f] = restartIDsOf(f, k.Lineage)
 			}
 		}
 		for _, k := range keptFor(stretches, givenUp, overtaken) {
@@ -130,7 +144,7 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 			more, whole := reader.salvage(lm.id, k, intact)
 			add(k, more, whole)
 		}
-		read.unsent, err = extractWrites(state, found, firstRestartIDs)
+		read.unsent, err = extractWrites(state, found, restartIDs)
 		return err
 	}, func(err error) {
 		if lm.rescue = read; err != nil {
@@ -140,12 +154,12 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 }
 
 // extractWrites returns the writes of each run of consecutive entries that has any. It blocks.
-func extractWrites(state Rescuer, fragments []*fragment, firstRestartIDs map[*fragment]uint32) (unsent [][]*replicapb.GivenUp, err error) {
+func extractWrites(state Rescuer, fragments []*fragment, restartIDs map[*fragment][]uint32) (unsent [][]*replicapb.GivenUp, err error) {
 	slices.SortStableFunc(fragments, func(a, b *fragment) int { return cmp.Compare(a.first, b.first) })
 	type source struct {
-		fragment       int
-		entry          *replicapb.Position
-		firstRestartID uint32
+		fragment  int
+		entry     *replicapb.Position
+		restartID uint32
 	}
 	var proposals []Proposal
 	var sources []source
@@ -154,8 +168,8 @@ func extractWrites(state Rescuer, fragments []*fragment, firstRestartIDs map[*fr
 		if i > 0 && fragments[i-1].last() != (position{f.termBefore, f.first - 1}) {
 			run = i
 		}
-		for _, e := range f.entries {
-			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}, firstRestartIDs[f]}
+		for j, e := range f.entries {
+			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}, restartIDs[f][j]}
 			yieldProposals(e, func(data []byte) bool {
 				if len(data) > 0 { // or else it is lost
 					proposals, sources = append(proposals, Proposal{order, data}), append(sources, from)
@@ -168,7 +182,7 @@ func extractWrites(state Rescuer, fragments []*fragment, firstRestartIDs map[*fr
 	unsent = make([][]*replicapb.GivenUp, len(fragments))
 	err = state.Extract(proposals, func(proposal int, write []byte) {
 		from := sources[proposal]
-		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write, FirstRestartId: from.firstRestartID})
+		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write, RestartId: from.restartID})
 	})
 	return slices.DeleteFunc(unsent, func(writes []*replicapb.GivenUp) bool { return len(writes) == 0 }), err
 }

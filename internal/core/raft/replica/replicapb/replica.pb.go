@@ -213,7 +213,7 @@ type Applied struct {
 	// Set while the state is one that was reassembled: the entry that will make it the group's. See reassemble.go.
 	Marker *Position `protobuf:"bytes,60,opt,name=marker,proto3" json:"marker,omitempty"`
 	// The last entries of the latest terms before this one, oldest first. See rescue.go.
-	TermEnds []*Position `protobuf:"bytes,11,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
+	TermEnds []*Source `protobuf:"bytes,12,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	// What the state machine must be able to tell even if its keys cannot be read. See Summarizer.
 	Summary []byte `protobuf:"bytes,61,opt,name=summary,proto3" json:"summary,omitempty"`
 	// Of the latest terms before this one, oldest first: the last entries of those that are known to have lost nothing,
@@ -303,7 +303,7 @@ func (x *Applied) GetMarker() *Position {
 	return nil
 }
 
-func (x *Applied) GetTermEnds() []*Position {
+func (x *Applied) GetTermEnds() []*Source {
 	if x != nil {
 		return x.TermEnds
 	}
@@ -2587,10 +2587,10 @@ type GivenUp struct {
 	Write []byte    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	// Of a write that was set aside: the entry that accepted it, if that is known.
 	Source *Source `protobuf:"bytes,210,opt,name=source,proto3" json:"source,omitempty"`
-	// The first restart ID that is known of the entry's history, or zero.
-	FirstRestartId uint32 `protobuf:"fixed32,211,opt,name=first_restart_id,json=firstRestartId,proto3" json:"first_restart_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last restart ID that is known of the entry's history, or zero.
+	RestartId     uint32 `protobuf:"fixed32,211,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GivenUp) Reset() {
@@ -2644,9 +2644,9 @@ func (x *GivenUp) GetSource() *Source {
 	return nil
 }
 
-func (x *GivenUp) GetFirstRestartId() uint32 {
+func (x *GivenUp) GetRestartId() uint32 {
 	if x != nil {
-		return x.FirstRestartId
+		return x.RestartId
 	}
 	return 0
 }
@@ -2750,7 +2750,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xcd\x03\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xd1\x03\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
@@ -2761,11 +2761,11 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\alineage\x18\x05 \x03(\aR\alineage\x12\x16\n" +
 	"\x06heeded\x18\n" +
 	" \x03(\x04R\x06heeded\x122\n" +
-	"\x06marker\x18< \x01(\v2\x1a.homeport.replica.PositionR\x06marker\x127\n" +
-	"\tterm_ends\x18\v \x03(\v2\x1a.homeport.replica.PositionR\btermEnds\x12\x18\n" +
+	"\x06marker\x18< \x01(\v2\x1a.homeport.replica.PositionR\x06marker\x125\n" +
+	"\tterm_ends\x18\f \x03(\v2\x18.homeport.replica.SourceR\btermEnds\x12\x18\n" +
 	"\asummary\x18= \x01(\fR\asummary\x12<\n" +
 	"\fsettled_ends\x18\xd2\x01 \x03(\v2\x18.homeport.replica.SourceR\vsettledEnds\x12@\n" +
-	"\x0eunsettled_ends\x18\xd3\x01 \x03(\v2\x18.homeport.replica.SourceR\runsettledEnds\"Q\n" +
+	"\x0eunsettled_ends\x18\xd3\x01 \x03(\v2\x18.homeport.replica.SourceR\runsettledEndsJ\x04\b\v\x10\f\"Q\n" +
 	"\x06Source\x12\x1d\n" +
 	"\n" +
 	"restart_id\x18\x01 \x01(\aR\trestartId\x12\x12\n" +
@@ -2987,12 +2987,13 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"termBefore\x12(\n" +
 	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\x124\n" +
 	"\bgiven_up\x18\n" +
-	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUp\"\xaf\x01\n" +
+	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUp\"\xa4\x01\n" +
 	"\aGivenUp\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.homeport.replica.PositionR\x05entry\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x121\n" +
-	"\x06source\x18\xd2\x01 \x01(\v2\x18.homeport.replica.SourceR\x06source\x12)\n" +
-	"\x10first_restart_id\x18\xd3\x01 \x01(\aR\x0efirstRestartId\"\xae\x01\n" +
+	"\x06source\x18\xd2\x01 \x01(\v2\x18.homeport.replica.SourceR\x06source\x12\x1e\n" +
+	"\n" +
+	"restart_id\x18\xd3\x01 \x01(\aR\trestartId\"\xae\x01\n" +
 	"\bGapReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -3052,7 +3053,7 @@ var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: homeport.replica.Applied.membership:type_name -> homeport.replica.Membership
 	5,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Position
-	5,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Position
+	4,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Source
 	4,  // 3: homeport.replica.Applied.settled_ends:type_name -> homeport.replica.Source
 	4,  // 4: homeport.replica.Applied.unsettled_ends:type_name -> homeport.replica.Source
 	8,  // 5: homeport.replica.Head.recovery_generation:type_name -> homeport.replica.RecoveryGeneration

@@ -69,7 +69,7 @@ func (m *Applied) CloneVT() *Applied {
 		r.Heeded = tmpContainer
 	}
 	if rhs := m.TermEnds; rhs != nil {
-		tmpContainer := make([]*Position, len(rhs))
+		tmpContainer := make([]*Source, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -850,7 +850,7 @@ func (m *GivenUp) CloneVT() *GivenUp {
 	r := new(GivenUp)
 	r.Entry = m.Entry.CloneVT()
 	r.Source = m.Source.CloneVT()
-	r.FirstRestartId = m.FirstRestartId
+	r.RestartId = m.RestartId
 	if rhs := m.Write; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1054,7 +1054,7 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x5a
+			dAtA[i] = 0x62
 		}
 	}
 	if len(m.Heeded) > 0 {
@@ -3273,9 +3273,9 @@ func (m *GivenUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.FirstRestartId != 0 {
+	if m.RestartId != 0 {
 		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.FirstRestartId))
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
 		i--
 		dAtA[i] = 0xd
 		i--
@@ -4324,7 +4324,7 @@ func (m *GivenUp) SizeVT() (n int) {
 		l = m.Source.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.FirstRestartId != 0 {
+	if m.RestartId != 0 {
 		n += 6
 	}
 	n += len(m.unknownFields)
@@ -4768,7 +4768,7 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Heeded", wireType)
 			}
-		case 11:
+		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TermEnds", wireType)
 			}
@@ -4797,7 +4797,7 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.TermEnds = append(m.TermEnds, &Position{})
+			m.TermEnds = append(m.TermEnds, &Source{})
 			if err := m.TermEnds[len(m.TermEnds)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -10149,13 +10149,13 @@ func (m *GivenUp) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 211:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstRestartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
 			}
-			m.FirstRestartId = 0
+			m.RestartId = 0
 			if (iNdEx + 4) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.FirstRestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,15 @@
+# 128. A rival's entries passed for the group's own
+
+A region goes back to older disks, and so uses some Raft terms again. One of its newer disks then returns, with keys that cannot be read. Its Raft log has an acknowledged write that the other region never got.
+The replica is erased and hands that write to its leader, which dropped it. It was neither in force nor in the ledger.
+
+The leader took an entry for one of its own if it had a term of that number which reached as far. [Bug 60](60-damage-to-one-thing-stopped-a-shard.md) had added a check of the first restart ID, but these two histories share that.
+
+Each write now names the last restart ID of its entry's history, and the leader remembers the restart ID under which each of its terms ended. A term counts only if the leader has the entry's restart ID,
+and the term came under that one or an earlier (`inHistory` in `replica/rescue.go`). The tests are `TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain` and
+`TestARivalsEntriesAreRescuedThoughTheGroupHasUsedTheirTerms`.
+
+It changed `Applied.term_ends` on the disk and `GivenUp` on the wire. The term ends of an older folder are ignored, so a write of those terms that is given up is filed unless the shard recognises it.
+
+We suspect two narrower cases, and have reproduced neither. If damage has taken every head of a log and the Restart before an entry, no restart ID is known, and the entry is judged by its term alone.
+To file all such entries would fill the ledger with writes that are in force whenever the start of one node's log is damaged. And if a replica never applied its history's last Restart, and damage parts that from the later entries, they get the restart ID before it.
