@@ -1,12 +1,24 @@
 # 126. Disks that were put back undid later writes that both regions had
 
-Still open.
+Still open in part.
 
 **How it showed.** On real processes. Both regions went on from old copies of their disks, and acknowledged `both` writes. East alone was then put back on its former, newer disks, while West stayed up.
 98 of those writes were undone in West too, and went to the ledger. The older writes, of lower epochs, were in force again.
 
-**Cause.** By reading: the returning shard has entries of West's log that West lacks, so West's shard surrenders (`lacks` in `ownership/reconcile.go`), though it has gone on under an epoch bump that the returning disks never saw.
+**The cause.** Each shard lacked entries that the other had, so each had reason to surrender. The first to hear the other's surrender took over, or else the one with the longer logs. Nothing asked which history was the later.
 
-**What was tried.** No fix yet. The returning shard should give way, as `yieldsTo` has one with an open takeover do.
+**The fix.** `supersedes`, in `ownership/reconcile.go`, asks that before either surrenders. The later history is that of a shard which is known to be current: it has been on the same disks since its peer shard confirmed it.
+If both are, or neither is, it is the one with more epoch bumps. Only more epoch bumps pass a later term. The later shard goes on serving, and the other surrenders and is re-seeded. What only the former disks had goes to the ledger.
 
-**Test.** `TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince`, in `internal/core`, is expected to fail.
+**The test** is `TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince`, in `internal/core`. `model/reseed.pml` has one restore, and so does not cover this rule.
+
+**The cost.** None in service, and no format changes. A command to reconcile two such shards that is already in a Raft log is judged by the new rule.
+
+**What is still open.** In these cases the former disks can still win, and the later writes then go to the ledger:
+
+- The former disks have trimmed entries that the later history lacks, as they do after `--log-retention`. Their records are then the only copy of those writes. A re-seed hands over only logs, so to give way would destroy them, and we prefer the ledger.
+  A fix would have a re-seed make up trimmed writes and deletes from the records, as [a single returning replica](13-a-returning-replica-was-erased-with-its-unsent-writes.md) does. It was not built.
+  `TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince` is expected to fail.
+- The lost history had as many epoch bumps as the later one, because [no machine remembered them](33-a-failover-asked-for-a-false-vouch.md). And either it had a takeover too, or the other region is not known to be current. A shard that seems current may be on machines that were replaced and left running, so that alone does not pass a later term. This case is from reading, and has no test.
+
+If each history has trimmed what the other lacks, the trimmed writes of one are destroyed, and that can be the later. `TestTrimmedDisksThatArePutBackDestroyNoTrimmedWrite` is expected to fail.

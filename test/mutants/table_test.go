@@ -859,6 +859,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAForgottenTakeoverThatComesBackGivesWay"},
 	},
 	{
+		"let former disks win over the history that both regions went on with",
+		[]edit{{"shard/ownership/reconcile.go", "if !forked || takingOver", "if true || !forked || takingOver"}},
+		catcher{"internal/core", "TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},
+	},
+	{
 		"let a forgotten takeover win because its term was used again",
 		[]edit{{"shard/ownership/reconcile.go", "!b.rejoined(a)", "b.Term != a.Term"}},
 		catcher{"internal/core", "TestAForgottenTakeoverGivesWayThoughItsTermWasUsedAgain"},

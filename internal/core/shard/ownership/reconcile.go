@@ -32,13 +32,15 @@ const (
 //	--------------------------------  --------------------------------------  ---------  -----------------------
 //	is undoing                        (any)                                   CarryOn    undoing
 //	is damaged (see LetDownBy)        has lost what it was counted on for     Surrender  surrendered
+//	is superseded (see supersedes)    (any)                                   Surrender  surrendered
 //	is East's, and is blank           is blank, and surrendered to its term   TakeOver   sound, in a new round
 //	is unfit, or has given up and     has surrendered                         Surrender  surrendered
-//	  holds less
+//	  ranks lower (see outranks)
 //	has lost what it was counted on   is damaged, and has surrendered         CarryOn    unchanged
 //	  for
 //	(any)                             has surrendered to this shard's term    TakeOver   sound, in a new round
 //	(any)                             has surrendered to another term         CarryOn    unchanged
+//	is sound                          is superseded                           CarryOn    unchanged
 //	has an open takeover that must    is in no later term                     Surrender  surrendered
 //	  give way (see yieldsTo)
 //	is in no later term               has an open takeover that must give way CarryOn    unchanged
@@ -64,8 +66,12 @@ func (a *ShardState) Reconcile(b *ShardState, fresh bool) Verdict {
 		return CarryOn // records left half undone would be of no use if the peer shard then lost its own
 	case a.LetDownBy(b):
 		return a.surrenderTo(b) // which ends a re-seed that has begun
+	case b.supersedes(a):
+		return a.surrenderTo(b)
 	case b.Phase == Phase_PHASE_SURRENDERED:
 		return a.reconcileAfterSurrender(b)
+	case a.Phase == Phase_PHASE_SOUND && a.supersedes(b):
+		return CarryOn // unconfirmed, until the peer shard surrenders
 	case a.Term >= b.Term && a.yieldsTo(b):
 		return Surrender
 	case b.Term >= a.Term && b.yieldsTo(a):
@@ -150,6 +156,31 @@ func (a *ShardState) yieldsTo(b *ShardState) bool {
 	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (b.trimmedPast(a) || putBack) && !a.trimmedPast(b)
 }
 
+// supersedes reports whether each shard has reason to give way to the other, and b's history is the one that was abandoned:
+//
+//  1. Both regions go on from old disks, and acknowledge writes that both have.
+//  2. East is put back on its former disks. They have entries that West lacks, and lack the writes of step 1.
+//
+// What only the former disks have was lost in step 1, and can go to the ledger. The later history is that of a shard which is known
+// to be current, or else the one in which the other region made more epoch bumps. It takes those bumps to pass a later term.
+//
+// An open takeover is judged by yieldsTo instead. Records that are the only copy of some writes are never superseded.
+func (a *ShardState) supersedes(b *ShardState) bool {
+	forked := !b.Outbox.Extends(a.Inbox) && (a.lacks(b) || a.Term < b.Term)
+	takingOver := b.ForkOpen() || a.ForkOpen() && a.Term >= b.Term
+	if !forked || takingOver || !a.MayTakeOver() || b.trimmedPast(a) {
+		return false
+	}
+	bumped := a.Inbox.EpochBumps > b.Inbox.EpochBumps
+	if a.knownCurrent() == b.knownCurrent() {
+		return bumped
+	}
+	return a.knownCurrent() && (bumped || a.Term >= b.Term)
+}
+
+// knownCurrent reports whether the shard has been on the same disks since its peer shard confirmed it, or since it took over.
+func (a *ShardState) knownCurrent() bool { return (!a.Waiting || a.Proved) && !a.PresumedCurrent }
+
 // rejoined reports whether the shard has the entry with which the survivor took over. To be in its term is not enough,
 // because a region that has lost a takeover with its disks may make another under the same term.
 func (a *ShardState) rejoined(survivor *ShardState) bool {
@@ -168,10 +199,10 @@ func (a *ShardState) lacks(b *ShardState) bool {
 	return !a.Outbox.Extends(b.Inbox) || a.Inbox.End < b.Outbox.Trimmed
 }
 
-// outranks picks which of two shards that have both surrendered is kept: the one that has more.
+// outranks picks which of two shards that have both surrendered is kept: the one that supersedes the other, or else has more.
 func (a *ShardState) outranks(b *ShardState) bool {
 	mine, theirs := a.Outbox.End+a.Inbox.End, b.Outbox.End+b.Inbox.End
-	return b.unfit() || mine > theirs || mine == theirs && a.Region == pb.East
+	return b.unfit() || a.supersedes(b) || mine > theirs || mine == theirs && a.Region == pb.East
 }
 
 // blank reports whether the shard formed from nothing, has given up, and has held nothing since.
