@@ -83,12 +83,14 @@ func TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince(t *testing
 
 // Each history has trimmed what the other lacks, and the former disks have the longer logs.
 func TestTrimmedDisksThatArePutBackDestroyNoTrimmedWrite(t *testing.T) {
-	knownissue.Expect(t, 126, "that the later write is in force or in the ledger is false")
-	c := newCluster(t, func(config *core.Config) { config.LogRetention = time.Second })
-	former := c.goOnFromOldDisks(east, func(c *cluster) { c.Run(30 * time.Second) })
-	c.Run(30 * time.Second)
-	c.restartWith(east, former)
-	c.Run(30 * time.Second)
-	c.converge()
-	equal(c, "that the later write is in force or in the ledger", c.do(west, get("zenith", "x", "")).GetError() == nil || len(c.itemsFor("x")) > 0, true)
+	for _, returning := range []pb.Region{east, west} {
+		t.Run(returning.Name(), func(t *testing.T) {
+			c := newCluster(t, func(config *core.Config) { config.LogRetention = time.Second })
+			former := c.goOnFromOldDisks(returning, func(c *cluster) { c.Run(30 * time.Second) })
+			c.Run(30 * time.Second)
+			c.restartWith(returning, former)
+			c.wantTheLaterWriteInForce()
+			equal(c, "that a loss is listed", len(c.losses(west)) > 0, true)
+		})
+	}
 }

@@ -1,6 +1,10 @@
 package ownership
 
-import pb "tidewell.dev/homeport/proto/homeportv1"
+import (
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
 
 // Verdict is what a shard must do on hearing its peer shard's state.
 type Verdict int
@@ -164,11 +168,12 @@ func (a *ShardState) yieldsTo(b *ShardState) bool {
 // What only the former disks have was lost in step 1, and can go to the ledger. The later history is that of a shard which is known
 // to be current, or else the one in which the other region made more epoch bumps. It takes those bumps to pass a later term.
 //
-// An open takeover is judged by yieldsTo instead. Records that are the only copy of some writes are never superseded.
+// An open takeover is judged by yieldsTo instead. Records that are the only copy of some writes are superseded only
+// if the same may be true of the later history: then one set of writes must go, and it is the set that was lost already.
 func (a *ShardState) supersedes(b *ShardState) bool {
 	forked := !b.Outbox.Extends(a.Inbox) && (a.lacks(b) || a.Term < b.Term)
 	takingOver := b.ForkOpen() || a.ForkOpen() && a.Term >= b.Term
-	if !forked || takingOver || !a.MayTakeOver() || b.trimmedPast(a) {
+	if !forked || takingOver || !a.MayTakeOver() || b.trimmedPast(a) && !a.mayHaveTrimmedWritesPast(b) {
 		return false
 	}
 	bumped := a.Inbox.EpochBumps > b.Inbox.EpochBumps
@@ -191,6 +196,16 @@ func (a *ShardState) rejoined(survivor *ShardState) bool {
 // trims those entries from its inbox, and East takes over on empty disks. A salvage could not save them.
 func (a *ShardState) trimmedPast(b *ShardState) bool {
 	return a.Outbox.Common(b.Inbox) < a.Outbox.Trimmed || a.Inbox.Common(b.Outbox) < a.Inbox.Trimmed
+}
+
+// mayHaveTrimmedWritesPast is trimmedPast for logs that have taken a write since they parted. Restarts and raises alone do not count.
+func (a *ShardState) mayHaveTrimmedWritesPast(b *ShardState) bool {
+	past := func(l, other *Log) bool {
+		common := l.Common(other)
+		next := slices.IndexFunc(l.Spans, func(s *Span) bool { return s.First > common })
+		return common < l.Trimmed && next >= 0 && l.Spans[next].AfterRequest != l.LastRequest
+	}
+	return past(a.Outbox, b.Inbox) || past(a.Inbox, b.Outbox)
 }
 
 // lacks reports whether the logs cannot bring this shard level with its peer shard: it has forgotten
