@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -101,12 +102,8 @@ func TestRestartsInTurnOnReadinessCostNothing(t *testing.T) {
 	equal(c, "the losses", len(c.losses(east)), 0)
 }
 
-// No machine stops, but the first process that returns cannot know that the second will.
-func TestProcessesThatRestartSecondsApartInACutNeedNoOperator(t *testing.T) {
-	knownissue.Expect(t, 124, "never: east writes acme")
-	c := newCluster(t)
-	c.create("acme", east)
-	c.cut()
+// restartApart stops two of East's processes, on machines that stay up, and starts them 5 s apart.
+func (c *cluster) restartApart() {
 	restarted := c.nodes[east][:2]
 	for _, n := range restarted {
 		n.crash()
@@ -115,6 +112,56 @@ func TestProcessesThatRestartSecondsApartInACutNeedNoOperator(t *testing.T) {
 		c.startNode(east, n, n.disk)
 		c.Run(5 * time.Second)
 	}
+}
+
+// No machine stops, but the first process that returns cannot know that the second will.
+func TestProcessesThatRestartSecondsApartInACutNeedNoOperator(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.cut()
+	c.restartApart()
 	c.epochOfAWrite(east, "acme")
 	equal(c, "the losses", len(c.losses(east)), 0)
+}
+
+func TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss(t *testing.T) {
+	knownissue.Expect(t, 124, "the losses")
+	c := newCluster(t)
+	c.create("acme", east)
+	c.restartApart()
+	c.epochOfAWrite(east, "acme")
+	equal(c, "the losses", len(c.losses(east)), 0)
+}
+
+func TestTheWaitForADeadMachineInACutEnds(t *testing.T) {
+	word := func(c *cluster, what string) {
+		equal(c, "the refusal of the word", c.doAt(c.nodes[east][2], vouch(what)).GetError(), nil)
+	}
+	for name, end := range map[string]func(*cluster){
+		"with the cut":             (*cluster).heal,
+		"on a word for the region": func(c *cluster) { word(c, "region") },
+		"on a word for the disks, and then the region": func(c *cluster) {
+			word(c, "disks")
+			c.Run(5 * time.Second)
+			word(c, "region")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, manualFailover)
+			c.create("acme", east)
+			c.cut()
+			c.nodes[east][0].kill()
+			restarted := c.nodes[east][1]
+			restarted.crash()
+			c.startNode(east, restarted, restarted.disk)
+			c.Run(time.Minute)
+			status := c.doAt(restarted, &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{}}}).GetStatus()
+			if alarms := strings.Join(status.GetAlarms(), "\n"); !strings.Contains(alarms, "homeport vouch disks") {
+				t.Fatalf("the status names no word: %s", alarms)
+			}
+			end(c)
+			c.epochOfAWrite(east, "acme")
+			c.eventually("a possible loss is listed", func() bool { return len(c.losses(east)) > 0 })
+		})
+	}
 }

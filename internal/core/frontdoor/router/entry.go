@@ -163,6 +163,9 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		if what := request.GetVouch().GetFor(); what == "disks" || what == "damage" {
 			r.gatherer.vouchDisks(actor, request, reply)
 		} else {
+			if hurries(request) {
+				r.gatherer.hurry(actor)
+			}
 			r.jobs.askGroup(directoryGroup, actor, request, reply)
 		}
 	}
@@ -179,6 +182,9 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 		answer(r.surveys.report())
 	case q.GetReplaced() != "":
 		answer(&routerpb.Answer{Replaced: r.local.hasReplaced(q.Group, q.GetReplaced())})
+	case q.GetHurry():
+		r.host.Hurry()
+		answer(&routerpb.Answer{})
 	case q.GetVouchDisks() != nil:
 		r.hearVouch(q, answer)
 	case q.Body != nil && (int(q.Group) < len(r.local.shards) || q.Group == directoryGroup):

@@ -277,6 +277,15 @@ func (g *gatherer) putCredential(actor string, request *pb.Request, reply func(*
 	})
 }
 
+func hurries(request *pb.Request) bool {
+	return request.GetVouch().GetFor() == "region" || request.GetFailover() != nil
+}
+
+// hurry tells every node that the region is to go on alone. The directory, which must record that, may be among the groups that linger.
+func (g *gatherer) hurry(actor string) {
+	g.surveys.askAll(&routerpb.Question{Actor: actor, Body: &routerpb.Question_Hurry{Hurry: true}}, true, func([]*routerpb.Answer) {})
+}
+
 // vouchDisks tells every node, since the directory may be among the groups that wait. It is recorded
 // once the directory can record again, and in each node's log regardless.
 func (g *gatherer) vouchDisks(actor string, request *pb.Request, reply func(*pb.Response)) {

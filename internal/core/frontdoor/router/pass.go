@@ -134,6 +134,9 @@ func (r *relay) declined(j *job, by machine.Peer) {
 
 func (r *relay) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 	if j.isOrder() {
+		if hurries(j.GetRequest()) && r.directory.LeaderIsSilent() {
+			return machine.Peer{}, false // the order may bring an election about, and cannot be sent twice
+		}
 		return r.directory.Leader()
 	}
 	if local != nil && local.Status().Leader != "" && (j.changes() || j.hops == 0) {

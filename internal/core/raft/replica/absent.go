@@ -44,6 +44,22 @@ func (vf *verifier) mayHaveHadSuccessor(voters []string) bool {
 // they wait for longer, so that nodes which are started together need not start in the same second.
 const latecomersWait, lossyLatecomersWait = second, 3 * second
 
+// shouldLinger reports whether a replica that has just opened does better to wait for a silent voter, however long that takes.
+// To go on without it is a Lossy Restart. In a cut the group would then wait for an operator, whereas the voter may yet return with its proof.
+// This only ever delays a comparison, and proves nothing.
+func (vf *verifier) shouldLinger() bool {
+	h := vf.host
+	return !vf.compared && vf.log.last().index != 0 && !h.Vouched() && h.now >= h.hurriedUntil && h.config.Isolated != nil && h.config.Isolated()
+}
+
+// Hurry says that an operator has told the region to go on alone, so that its replicas must not linger. It vouches for no disk.
+func (h *Host) Hurry() {
+	h.hurriedUntil = h.now + vouchLasts
+	for _, g := range h.sorted {
+		g.verifier.nextPoll = 0
+	}
+}
+
 // unheardTerms is how far a group raises its term when it goes on without a voter on an operator's word.
 //
 // If the word is false, the absent voter has been through terms that the others have forgotten. Say b is on an old disk,
@@ -85,7 +101,7 @@ func (vf *verifier) mayHaveLost(voters []string) bool {
 // canSpare reports whether the group needs no operator to go on without this voter.
 func (vf *verifier) canSpare(node string, voters []string) bool {
 	others, waited := without(voters, node), vf.host.now-vf.suspectSince
-	if (waited >= lossyLatecomersWait || waited >= latecomersWait && vf.compared) && len(vf.lacking(proved, others)) == 0 {
+	if (waited >= lossyLatecomersWait && !vf.lingering || waited >= latecomersWait && vf.compared) && len(vf.lacking(proved, others)) == 0 {
 		return true
 	}
 	after := vf.host.config.VouchAfter

@@ -16,6 +16,7 @@ type comparison struct {
 	nextPoll     ticks
 
 	compared      bool
+	lingering     bool          // it waits on for a voter that it could spare (absent.go)
 	outsider      bool          // it is suspect and no voter, so it waits to be sent whole
 	vouched       bool          // another replica has gone on with it, on an operator's word
 	renamed       bool          // it had compared logs, and does so again only because its disk has a new ID (namesake.go)
@@ -66,6 +67,7 @@ func (vf *verifier) compare() {
 	if vf.snapshotter.installing || vf.compared && vf.leader != nil {
 		return
 	}
+	vf.lingering = vf.shouldLinger() // asked once, since what follows must have one answer
 	if vf.leftOutOf != nil {
 		vf.historian.judgeLeftOut()
 		return

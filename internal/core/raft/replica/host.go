@@ -64,6 +64,8 @@ type Config struct {
 	// VouchAfter, if set, is an operator's standing word that this disk is never replaced by an older copy.
 	// A group then goes on without a voter that has been silent for so long. See absent.go.
 	VouchAfter time.Duration
+	// Isolated, if set, reports whether a group that suspected a loss now would take no writes until an operator spoke. See absent.go.
+	Isolated func() bool
 }
 
 // Host holds all of a node's replicas. Its methods run on the loop unless they say otherwise.
@@ -115,6 +117,7 @@ type Host struct {
 
 	now          ticks
 	vouchedUntil ticks
+	hurriedUntil ticks
 	sending      []*outgoing
 	receiving    int // snapshots
 	warnOfRoomAt ticks

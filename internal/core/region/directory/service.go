@@ -157,6 +157,11 @@ func (s *Service) Leader() (machine.Peer, bool) {
 	return s.agent.leader, s.agent.informed()
 }
 
+// LeaderIsSilent reports whether Leader has nothing better to go by than a session that is over.
+func (s *Service) LeaderIsSilent() bool {
+	return s.controller == nil && s.status.Leader == "" && !s.agent.connected()
+}
+
 // Status returns that of this node's replica of the directory. It is zero if the node has none.
 func (s *Service) Status() replica.Status { return s.status }
 

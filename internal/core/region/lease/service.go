@@ -28,6 +28,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -60,6 +61,8 @@ type Service struct {
 	proposals proposals
 	// witnessUnanswered counts the pings to the witness since it last answered one.
 	witnessUnanswered int
+	// remoteHeard is when any node of the other region was last heard, which may be one that the map does not have yet.
+	remoteHeard machine.Instant
 	// refusal is the one that was last logged.
 	refusal string
 }
@@ -116,6 +119,13 @@ func (s *Service) Standing() Standing {
 		DisksVouched:   bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
 		DecidedAt: v.share.decision.in(failoverTerm.GetTerm()),
 	}
+}
+
+// Isolated reports whether nothing suggests that the other region could confirm a restart, and this one has no takeover to carry out. Call it on the loop.
+func (s *Service) Isolated() bool {
+	standing := s.Standing()
+	heard := s.remoteHeard != 0 && s.m.Now().Sub(s.remoteHeard) < limits.LinkTimeout
+	return s.directory.Remote() != nil && !heard && !standing.LinkUp && !standing.RemoteDirectoryUp && standing.Deposed != s.view.share.region.Other()
 }
 
 // Lapses implements Holder.
@@ -234,6 +244,9 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 
 func (s *Service) receiveRemote(from machine.Sender, e *leasepb.Envelope) {
 	defer s.publish()
+	if from.Site != machine.Witness {
+		s.remoteHeard = s.m.Now()
+	}
 	switch body := e.GetBody().(type) {
 	case *leasepb.Envelope_Ping:
 		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: body.Ping}, HoldsLease: s.m.Now() < s.view.share.expires})

@@ -52,6 +52,7 @@ type Question struct {
 	//	*Question_Survey
 	//	*Question_VouchDisks
 	//	*Question_Replaced
+	//	*Question_Hurry
 	Body          isQuestion_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -209,6 +210,15 @@ func (x *Question) GetReplaced() string {
 	return ""
 }
 
+func (x *Question) GetHurry() bool {
+	if x != nil {
+		if x, ok := x.Body.(*Question_Hurry); ok {
+			return x.Hurry
+		}
+	}
+	return false
+}
+
 type isQuestion_Body interface {
 	isQuestion_Body()
 }
@@ -234,6 +244,11 @@ type Question_Replaced struct {
 	Replaced string `protobuf:"bytes,20,opt,name=replaced,proto3,oneof"`
 }
 
+type Question_Hurry struct {
+	// An operator has told the region to go on alone, so its replicas must stop waiting for voters that they can spare.
+	Hurry bool `protobuf:"varint,40,opt,name=hurry,proto3,oneof"`
+}
+
 func (*Question_Request) isQuestion_Body() {}
 
 func (*Question_Move) isQuestion_Body() {}
@@ -243,6 +258,8 @@ func (*Question_Survey) isQuestion_Body() {}
 func (*Question_VouchDisks) isQuestion_Body() {}
 
 func (*Question_Replaced) isQuestion_Body() {}
+
+func (*Question_Hurry) isQuestion_Body() {}
 
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +566,7 @@ var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileD
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x92\x04\n" +
+	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xaa\x04\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -568,7 +585,8 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\x06survey\x18\x06 \x01(\v2\x17.homeport.router.SurveyH\x00R\x06survey\x12>\n" +
 	"\vvouch_disks\x18\a \x01(\v2\x1b.homeport.router.VouchDisksH\x00R\n" +
 	"vouchDisks\x12\x1c\n" +
-	"\breplaced\x18\x14 \x01(\tH\x00R\breplacedB\x06\n" +
+	"\breplaced\x18\x14 \x01(\tH\x00R\breplaced\x12\x16\n" +
+	"\x05hurry\x18( \x01(\bH\x00R\x05hurryB\x06\n" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
@@ -651,6 +669,7 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_init() {
 		(*Question_Survey)(nil),
 		(*Question_VouchDisks)(nil),
 		(*Question_Replaced)(nil),
+		(*Question_Hurry)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -108,6 +108,15 @@ func (m *Question_Replaced) CloneVT() isQuestion_Body {
 	return r
 }
 
+func (m *Question_Hurry) CloneVT() isQuestion_Body {
+	if m == nil {
+		return (*Question_Hurry)(nil)
+	}
+	r := new(Question_Hurry)
+	r.Hurry = m.Hurry
+	return r
+}
+
 func (m *Survey) CloneVT() *Survey {
 	if m == nil {
 		return (*Survey)(nil)
@@ -450,6 +459,25 @@ func (m *Question_Replaced) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x1
 	i--
 	dAtA[i] = 0xa2
+	return len(dAtA) - i, nil
+}
+func (m *Question_Hurry) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Question_Hurry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Hurry {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0xc0
 	return len(dAtA) - i, nil
 }
 func (m *Survey) MarshalVT() (dAtA []byte, err error) {
@@ -909,6 +937,15 @@ func (m *Question_Replaced) SizeVT() (n int) {
 	_ = l
 	l = len(m.Replaced)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *Question_Hurry) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *Survey) SizeVT() (n int) {
@@ -1491,6 +1528,27 @@ func (m *Question) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Hurry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Body = &Question_Hurry{Hurry: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
