@@ -34,7 +34,7 @@ Asking the former machine's clock too would not do: a pause of their common host
 
 **What that costs.** While one machine of a shard is missing, or is back on an unproved disk and has yet to catch up, a restart of another process counts as a power loss of the shard: an alarm, an epoch bump, and in a cut a `vouch region`.
 With the link up it needs no operator (`TestARestartBesideADeadMachineNeedsNoOperator`). The process waits 3 s for the third and not one, so that nodes which are started together do not pay this.
-So two processes that restart together pay it if one returns over 3 s after the other, although no machine has stopped ([bug 124](124-processes-that-return-apart-count-as-a-loss.md)). A survivor whose other region is dead then waits for an operator too.
+In a cut it waits until the third returns or a word is given. With the link up, two processes that restart together pay it if one returns over 3 s after the other, although no machine has stopped ([bug 124](124-processes-that-return-apart-count-as-a-loss.md)). A survivor whose other region is dead then waits for an operator too.
 One machine's failure, and restarts or reboots in turn on `/readyz`, cost nothing (`TestRestartsInTurnOnReadinessCostNothing`). Writes no longer wait 6 s after `vouch disks`.
 
 **What is still open.** Two voters can both be moved, be vouched for in a cut while the third is down, write, and both be started on their former machines, which have not rebooted. All three disks are then proved, and none knows of the write.

@@ -1,13 +1,22 @@
 # 124. Processes that return seconds apart count as a possible loss
 
-Still open.
+Still open in part.
 
 **How it showed.** In a cut, two processes of a shard were stopped on machines that stayed up, and started 5 s apart. The region listed a possible loss, and waited for `vouch region` or the heal.
-Promise D14 says that it goes on by itself, and lists no loss. With the link up it costs an alarm and an epoch bump.
+Promise D14 says that it goes on by itself, and lists no loss.
 
-**Cause.** It is the price of [bug 3's fix](03-a-former-folder-passed-for-current.md). The first process waits 3 s for the second, and then cannot rule out that it has itself run on another machine meanwhile.
+**Cause.** It is the price of [bug 3's fix](03-a-former-folder-passed-for-current.md). The first process waited 3 s for the second, and then could not rule out that it had itself run on another machine meanwhile.
 
-**Why it is open.** A longer wait only moves the limit, and holds up every restart beside a machine that is really dead. The shortcut that covered this case rested on a clock, and could lose a write.
+**Fix.** To go on with that suspicion gains no write in a cut, since only the other region or an operator can then let the shard write. So the replica goes on waiting for the silent voter (`shouldLinger` in `replica/absent.go`).
+If that returns with its proof, nothing is suspected. The replica stops waiting, and suspects a loss as before, when the other region is heard, when its own has taken over, or on `vouch region`, `vouch disks` or `failover`.
+Every node is told of those orders, since the directory that must record them may be waiting too. For the same reason they are no longer sent to a leader of the directory that has fallen silent.
+The rule only delays a comparison. No proof has changed, and none rests on a clock.
+
+**Tests.** `TestProcessesThatRestartSecondsApartInACutNeedNoOperator` and `TestTheWaitForADeadMachineInACutEnds`, in `internal/core`.
+
+**Cost.** While it waits, the group has no leader. If it is the directory, it records nothing, such as a change of credentials. The status names the missing node and `vouch disks`, after which it asks for `vouch region`; the latter alone does too.
+Nodes have one more question for each other.
+
+**What is still open.** With the link up, the shard goes on after 3 s, at the cost of a needless alarm and an epoch bump. A longer wait only moves the limit, and holds up every restart beside a machine that is really dead.
+`TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` is expected to fail. A survivor does not wait on either, so that no takeover is held up, and it then needs an operator while the other region is dead. Nor does a replica wait for longer than `vouch-after`.
 The latecomer's proof could in principle withdraw the suspicion, but by then the others have begun a new history. That was not tried.
-
-**Test.** `TestProcessesThatRestartSecondsApartInACutNeedNoOperator`, in `internal/core`, is expected to fail.
