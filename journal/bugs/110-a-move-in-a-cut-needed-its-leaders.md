@@ -2,7 +2,7 @@
 
 Still open in one case, in which the tenants wait: see below.
 
-**How it showed.** In [the check of the promises](../../docs/promise-verdicts.md), finding 9. A cut caught a move, the shard changed leader, and the tenants had no writer until the heal, though both regions reached the witness. Nothing was lost, and the status named them.
+**How it showed.** In an earlier [check of the promises](../../docs/promise-verdicts.md). A cut caught a move, the shard changed leader, and the tenants had no writer until the heal, though both regions reached the witness. Nothing was lost, and the status named them.
 
 **Cause.** [The witness passes such a move on](72-a-cut-leaves-a-moving-tenant-with-no-writer.md), in sealed parcels. The sender needed the receiver's address, the key for the seal, and the key of its inbox. It had them only in memory, from the last hello of the other leader.
 A new sender had none of them, and a new receiver had another address and another key.
