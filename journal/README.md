@@ -270,25 +270,24 @@ what that cost and which test shows it.
 - [104. An item that is filed while its tenant moves stays open, though its retry is in force](bugs/104-an-item-filed-during-a-move-stayed-open.md)
 - [105. A follower took more than it could save, and stopped](bugs/105-a-follower-took-more-than-it-could-save.md)
 - [106. The Go client asked the wrong region about its own write](bugs/106-the-client-asked-the-wrong-region-about-its-write.md)
-- [107. A second founding acknowledges a rotation that the first never hears of](bugs/107-a-second-founding-acknowledged-a-rotation.md)
+- [107. A second founding acknowledged a rotation that the first never heard of](bugs/107-a-second-founding-acknowledged-a-rotation.md)
+- [108. While an item was missing, two uses of an idempotency key passed for one write](bugs/108-a-missing-item-made-two-uses-of-a-key-one.md)
+- [109. A slow start was held against a new connection](bugs/109-a-slow-start-was-held-against-a-new-connection.md)
+- [110. A move that a cut had caught was not finished if its shard changed leader](bugs/110-a-move-in-a-cut-needed-its-leaders.md)
+- [111. A shard that had missed a takeover showed stranded writes as confirmed](bugs/111-a-shard-that-had-missed-a-takeover-passed-for-confirmed.md)
+- [112. An imported epoch did not fit its header](bugs/112-an-imported-epoch-did-not-fit-its-header.md)
+- [113. Merges that could not succeed were retried for minutes](bugs/113-merges-were-retried-for-minutes.md)
+- [114. A write that was listed twice was made twice](bugs/114-a-write-that-was-listed-twice-was-made-twice.md)
+- [115. A rival had forgotten the write that an item repeats](bugs/115-a-rival-had-forgotten-the-write-that-an-item-repeats.md)
 - [116. A later failover hid a re-seed from the rule that fences a first founding](bugs/116-a-later-failover-hid-a-re-seed.md)
 - [117. A lease outlasted a move that the other region had not heard of](bugs/117-a-lease-outlasted-an-unseen-move.md)
 - [118. The witness noted a move after it had told the other region the former seats](bugs/118-the-witness-noted-a-move-too-late.md)
 - [119. An earlier Restart passed for the listing of a fork](bugs/119-an-earlier-restart-passed-for-the-listing-of-a-fork.md)
-- [110. A move that a cut had caught was not finished if its shard changed leader](bugs/110-a-move-in-a-cut-needed-its-leaders.md)
-- [111. A shard that had missed a takeover showed stranded writes as confirmed](bugs/111-a-shard-that-had-missed-a-takeover-passed-for-confirmed.md)
-- [109. A slow start was held against a new connection](bugs/109-a-slow-start-was-held-against-a-new-connection.md)
-- [114. A write that was listed twice was made twice](bugs/114-a-write-that-was-listed-twice-was-made-twice.md)
-- [107. A second founding acknowledged a rotation that the first never heard of](bugs/107-a-second-founding-acknowledged-a-rotation.md)
 - [120. A compaction took the room that a checkpoint needed](bugs/120-a-compaction-took-a-checkpoints-room.md)
-- [115. A rival had forgotten the write that an item repeats](bugs/115-a-rival-had-forgotten-the-write-that-an-item-repeats.md)
-- [122. A long wait aged the idempotency keys that came after it](bugs/122-a-long-wait-aged-the-keys-that-came-after-it.md)
 - [121. An import ignored part of a line](bugs/121-an-import-ignored-part-of-a-line.md)
-- [108. While an item was missing, two uses of an idempotency key passed for one write](bugs/108-a-missing-item-made-two-uses-of-a-key-one.md)
-- [113. Merges that could not succeed were retried for minutes](bugs/113-merges-were-retried-for-minutes.md)
+- [122. A long wait aged the idempotency keys that came after it](bugs/122-a-long-wait-aged-the-keys-that-came-after-it.md)
 - [123. A lost takeover was made again, with no epoch bump](bugs/123-a-lost-takeover-was-made-again-with-no-bump.md)
 - [124. Processes that return seconds apart count as a possible loss](bugs/124-processes-that-return-apart-count-as-a-loss.md)
-- [112. An imported epoch did not fit its header](bugs/112-an-imported-epoch-did-not-fit-its-header.md)
 - [125. A second founding's shard surrendered for the first](bugs/125-a-second-foundings-shard-surrendered-for-the-first.md)
 - [126. Disks that were put back undid later writes that both regions had](bugs/126-disks-that-were-put-back-undid-later-writes.md)
 - [127. A ruined replica filed writes that were in force](bugs/127-a-ruined-replica-filed-writes-that-were-in-force.md)
