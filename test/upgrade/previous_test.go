@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "a366a34dde7fda8b2f5c2cb88e79f4a53f3aa188"
+const previousRelease = "1db9647dc904fbc5e37264a326eb22f05dff1eb7"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
