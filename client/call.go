@@ -18,8 +18,11 @@ type Call struct {
 	// Prefer is the region to try first. Zero means the local one.
 	Prefer pb.Region
 	// Pinned keeps the call out of the other region.
+	// It is off, since the call then fails with its region. Set it to learn what one region holds. Gain not measured; no journal entry.
 	Pinned bool
 	// Once sends the request at most once, and adds no idempotency key.
+	// It is off, since a fault then reaches the caller. Set it to see each attempt's own outcome, as tests do. Gain not measured; no journal
+	// entry.
 	Once bool
 	// Timeout covers all attempts. Zero means ten seconds. The request's own timeout_ms holds too.
 	Timeout time.Duration

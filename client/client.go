@@ -61,6 +61,9 @@ type Config struct {
 	Dial func(ctx context.Context, region pb.Region, address string) (net.Conn, error)
 	// Gateway makes a client that many callers share, as in `homeport gateway`. Each [Call] has its caller's token,
 	// and a write that a cut makes impossible is refused at once.
+	// It is off, since an application has one token and is better served by waiting. Turn it on only to write a gateway. With 48 client processes,
+	// sharing clients so took write p99 from 24 ms to between 13 and 20. See journal/decisions/a-gateway-without-a-secret.md, and
+	// serving-the-fleet.md beside it for the figures.
 	Gateway bool
 }
 

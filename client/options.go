@@ -51,6 +51,9 @@ func Epoch(epoch uint64) WriteOption {
 }
 
 // Both answers only once both regions have the write, so that no failover can strand it.
+// It is off by default, since the write then waits for a round trip between the regions, and cannot be acknowledged in a cut. Use it for
+// writes that must not wait in the ledger. The gain was not measured, and no journal entry is about it;
+// journal/decisions/stranded-entries-stay-in-place.md has what happens without it.
 func Both() WriteOption { return func(r *pb.CommitRequest) { r.Both = true } }
 
 // A ReadOption changes a Get.

@@ -52,8 +52,12 @@ regions ended up different. docs/benchmark.md describes the workloads and the fi
 	flags.StringVar(&f.cluster, "cluster", "", "the cluster.json that says where the nodes are")
 	flags.StringVar(&f.workload, "workload", "", "the workload file")
 	flags.Float64Var(&f.scale, "scale", 1, "multiply tenants, rates and move counts")
+	// This lets a workload with faults run on real machines. Off, since bench makes them itself in a local cluster. Turn it on when your own
+	// script cuts and kills. Gain not measured; no journal entry.
 	flags.BoolVar(&f.externalFaults, "external-faults", false, "leave the events of links and processes to someone else")
 	flags.StringVar(&f.via, "via", "nodes", "how buyers send: nodes (the Go client), gateways (the Go client, through those in the cluster.json) or http (plain HTTP, through them)")
+	// This lets several generators all load before any starts. Off, since one alone need not wait. Give it before a run with --start-at. Gain not
+	// measured; no journal entry.
 	flags.BoolVar(&f.loadOnly, "load-only", false, "load the data and stop")
 	flags.StringVar(&f.part, "part", "0/1", "be generator i, from 0, of n")
 	flags.StringVar(&f.startAt, "start-at", "", "begin the first phase at this time, as Unix seconds or RFC 3339")

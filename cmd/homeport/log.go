@@ -33,6 +33,7 @@ order; between logs there is none. An entry marked STRANDED was cut off by a tak
 		Args:    cobra.ArbitraryArgs,
 	}
 	t := new(tail)
+	// Off, so that the command ends. Give it to watch writes as they are made. Gain not measured; no journal entry.
 	command.Flags().BoolVarP(&t.follow, "follow", "f", false, "go on printing entries as they come")
 	command.Flags().Uint64VarP(&t.last, "last", "n", 10, "start this many entries, of any tenant, before each log's end")
 	tenantsFlag(command, &t.tenants)

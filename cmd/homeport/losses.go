@@ -20,6 +20,7 @@ says what to check first. With --json, each row names all the tenants that may b
 		Example: "  homeport losses\n  homeport losses --all",
 		Args:    cobra.NoArgs,
 	}
+	// Off, since a cleared loss needs nobody. Give it to look into the past. Gain not measured; no journal entry.
 	all := command.Flags().Bool("all", false, "list those that were cleared too")
 	command.AddCommand(lossesClearCommand())
 	return remote(command, func(s *session, _ []string) error {

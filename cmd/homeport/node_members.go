@@ -72,6 +72,8 @@ func nodeDrainCommand() *cobra.Command {
 if this command is interrupted; "homeport node add" undoes it. A restart needs no drain.`,
 		Example: "  homeport node drain east-0 && homeport node remove east-0",
 	}
+	// This frees the terminal. Off, so that success means that the node may be stopped. Give it if you will watch the drain yourself. Gain not
+	// measured; no journal entry.
 	noWait := command.Flags().Bool("no-wait", false, "return once the drain has begun")
 	return changeCommand(command, func(s *session, c *client.Client, names []string) error {
 		if *noWait {

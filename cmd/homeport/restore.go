@@ -44,6 +44,8 @@ For "-", the backup is read from standard input into a temporary file; that need
 	var f restoreFlags
 	tenantsFlag(command, &f.tenants)
 	command.Flags().StringVar(&f.as, "as", "", "restore the one tenant under this `name`")
+	// This checks a backup without using it. Off, since the command is given to restore. Turn it on to test your backups. Gain not measured.
+	// Backups are in journal/decisions/backups-from-outside.md.
 	command.Flags().BoolVar(&f.dryRun, "dry-run", false, "check the file, say what would happen, and change nothing")
 	f.yes = yesFlag(command)
 	return remote(command, func(s *session, args []string) error { return f.run(s, args[0]) })

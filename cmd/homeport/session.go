@@ -33,6 +33,7 @@ type session struct {
 func remote(command *cobra.Command, run func(s *session, args []string) error) *cobra.Command {
 	command.Flags().SortFlags = false
 	regionFlag(command, "region", "ask only this region")
+	// Off, since people read tables more easily. Give it in scripts, to parse the output. Gain not measured; no journal entry.
 	command.Flags().Bool("json", false, "print JSON, one object a line")
 	command.Flags().String("cluster", cmp.Or(os.Getenv("HOMEPORT_CLUSTER"), ".homeport/cluster.json"),
 		"the `file` that says where the nodes are; HOMEPORT_CLUSTER sets the default")

@@ -29,6 +29,7 @@ send. The command fails only if no region answers.`,
 		Args: cobra.NoArgs,
 	}
 	wait := command.Flags().Duration("wait", 0, "first wait, at most this long, until the regions serve, are linked and have caught up")
+	// Off, since there may be thousands. Give it to find the shard behind an alarm. Gain not measured; no journal entry.
 	shards := command.Flags().Bool("shards", false, "show every shard too")
 	return remote(command, func(s *session, _ []string) error {
 		ask := func(c *client.Client, ctx context.Context) (*pb.StatusResponse, error) {

@@ -19,6 +19,8 @@ records have been written since is left open, unless --force lets it overwrite t
 interrupt and to repeat.`,
 		Example: "  homeport stranded replay --tenant acme\n  homeport stranded replay --all --yes\n  homeport stranded replay ID --force",
 	}
+	// This replays a write that has a conflict. Off, since it can undo a client's later write. Give it for an item whose records you have
+	// compared. Gain not measured. See journal/decisions/a-replay-undoes-nothing.md.
 	force := command.Flags().Bool("force", false, "overwrite records that have changed since")
 	return resolveCommand(command, func() (reconcile.Action, string) {
 		if *force {
@@ -42,6 +44,8 @@ func strandedDiscardCommand() *cobra.Command {
 // resolveCommand chooses writes, says what decide will do to them, asks, and does it.
 func resolveCommand(command *cobra.Command, decide func() (action reconcile.Action, plan string)) *cobra.Command {
 	filter := filterFlags(command)
+	// This saves naming each item. Off, so that nobody decides the whole ledger by accident. Give it once you have read the list. Gain not
+	// measured; no journal entry.
 	all := command.Flags().Bool("all", false, "every open write")
 	yes := yesFlag(command)
 	command.Args = func(_ *cobra.Command, ids []string) error {

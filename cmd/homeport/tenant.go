@@ -53,6 +53,7 @@ func tenantListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	owner := regionFlag(command, "owner", "only those that this region owns")
+	// Off, since a list should be whole. Give it to see what a failback would move. Gain not measured; no journal entry.
 	away := command.Flags().Bool("away", false, "only those whose owner is not their home")
 	return remote(command, func(s *session, _ []string) error {
 		table := s.table("TENANT", "HOME", "OWNER", "EPOCH", "SEQ", "RECORDS", "SIZE", "QUOTA")

@@ -24,6 +24,7 @@ format and one disk format. "homeport node list" shows what the nodes run.`,
 		Example: "  homeport version",
 		Args:    cobra.NoArgs,
 	}
+	// Off, since people read text more easily. Give it in scripts, to parse the output. Gain not measured; no journal entry.
 	asJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		oldest, newest := release.Oldest, release.Newest

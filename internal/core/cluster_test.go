@@ -57,6 +57,7 @@ func startCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *clu
 	for _, f := range configure {
 		f(&c.config)
 	}
+	// The logs explain a failure. Off, since they are long. Turn them on for one test at a time. Gain not measured; no journal entry.
 	if os.Getenv("SIM_LOG") != "" {
 		c.Logs = slog.NewTextHandler(t.Output(), nil)
 	}

@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/machine/sim"
 )
 
+// Off, since it only measures. Turn it on after a change to the lease's timing, to renew the figures in that entry.
 var measureStalls = flag.Bool("stalls", false, "print the table of stalls in journal/decisions/a-quicker-takeover.md")
 
 // stall is something that stops for a while in a cluster of twelve machines a region. The first three hold the directory.

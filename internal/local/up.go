@@ -37,6 +37,8 @@ type Options struct {
 	// Gateways starts one for each region.
 	Gateways bool
 	// Partitionable sends the traffic inside a region through the link too, so that Block can stop it.
+	// It is off, since that adds a hop to every commit. Set it in tests that cut nodes apart. Gain not measured. See
+	// journal/decisions/local-cluster.md.
 	Partitionable bool
 	// Zones is how many zones each region's nodes are dealt into, in turn. By default they have none.
 	Zones int
@@ -45,6 +47,8 @@ type Options struct {
 	// Settings are more flags for each node, such as "replace-after=5s".
 	Settings []string
 	// Tethered makes the cluster stop when the caller's process ends, however it ends.
+	// It is off, so that a cluster can outlive its starter. Set it in tests, to leave no process behind. Gain not measured. See
+	// journal/decisions/local-cluster.md.
 	Tethered bool `json:"-"`
 }
 

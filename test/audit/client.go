@@ -67,6 +67,8 @@ func record(cluster, path string, work func(*client) error) error {
 }
 
 func connect(cluster string) (*client, error) {
+	// Longer documents exercise more of the store. Off, since they take more disk and time. Set it after a change to the store. Gain not measured;
+	// no journal entry.
 	mean, err := strconv.ParseUint(cmp.Or(os.Getenv("BULK"), "0"), 10, 15)
 	if err != nil {
 		return nil, fmt.Errorf("BULK: %w", err)

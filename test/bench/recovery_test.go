@@ -9,6 +9,8 @@ import (
 	"tidewell.dev/homeport/test/harness"
 )
 
+// A rate turns the test on, which shows that a region rejoins under load. Off, since the rate must suit the machine. `make torture` sets it.
+// Gain not measured. See journal/decisions/a-region-comes-back.md.
 var recoveryRate = flag.Int("recovery.writes", 0, "writes a second for TestRecoveryUnderLoad, with ten times as many reads; one region must be able to hold them")
 
 // mostMissed is the share of requests that may fail once an outage is over.

@@ -35,6 +35,7 @@ func findBrowser(t *testing.T) string {
 		}
 	}
 	const missing = "the console's tests need Chromium or Chrome; on Debian: apt-get install chromium"
+	// This keeps the tests from being skipped unseen. Off, so that `make test` needs no browser. CI sets it. Gain not measured; no journal entry.
 	if os.Getenv("HOMEPORT_NEEDS_BROWSER") != "" {
 		t.Fatal(missing)
 	}

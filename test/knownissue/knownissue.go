@@ -10,6 +10,7 @@ import (
 )
 
 // unmarked names the variable that makes Expect do nothing, so that a marked test runs, and fails, as any other would.
+// It is unset by default, since open bugs would then fail CI. Set it while you fix one, to see its failure. Gain not measured; no journal entry.
 const unmarked = "HOMEPORT_SHOW_KNOWN_ISSUES"
 
 // Expect marks a test as expected to fail because of a bug, with output that matches the pattern complaint.

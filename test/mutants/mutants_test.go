@@ -12,6 +12,8 @@ import (
 	"testing"
 )
 
+// Planting shows that the tests catch each bug. Off, since each mutant is a build of its own. Turn it on, with `make mutants`, after a change
+// to a safety rule or its test. See journal/findings/planted-bugs.md for what it has found.
 var plant = flag.Bool("plant", false, "build each mutant and run the test that must catch it")
 
 const root = "../.."

@@ -20,6 +20,7 @@ import (
 	"tidewell.dev/homeport/internal/vfs/memfs"
 )
 
+// The logs explain a failure. Off, since they are long. Turn them on for one test at a time. Gain not measured; no journal entry.
 var showLogs = flag.Bool("logs", false, "print what the simulated nodes log")
 
 // cluster is simulated nodes whose groups each replicate a list of strings. It checks, as they run,

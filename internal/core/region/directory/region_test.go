@@ -88,6 +88,7 @@ func (*origin) Close()                     {}
 
 func newWorld(seed uint64) *sim.World {
 	w := sim.NewWorld(seed)
+	// The logs explain a failure. Off, since they are long. Turn them on for one test at a time. Gain not measured; no journal entry.
 	if os.Getenv("HOMEPORT_SIM_LOG") != "" {
 		w.Logs = slog.NewTextHandler(os.Stderr, nil)
 	}

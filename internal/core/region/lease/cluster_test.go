@@ -74,6 +74,7 @@ func newCluster(t *testing.T, seed uint64, config lease.Config) *cluster {
 		t: t, world: sim.NewWorld(seed), config: config,
 		blocked: map[[2]machine.Site]bool{}, oldLeaseExpired: map[pb.Region]uint64{},
 	}
+	// The logs explain a failure. Off, since they are long. Turn them on for one test at a time. Gain not measured; no journal entry.
 	if os.Getenv("SIM_LOG") != "" {
 		c.world.Logs = slog.NewTextHandler(t.Output(), nil)
 	}
