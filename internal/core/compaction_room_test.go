@@ -103,23 +103,7 @@ func TestACompactionLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
 // The snapshot of one shard fits on the disk, but not beside what the other has yet to save.
 func TestASnapshotLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
 	const documentBytes, freeBytes = 100_000, 3_000_000
-	c := newCluster(t, func(config *core.Config) {
-		config.Shards, config.MemoryBytes, config.LogRetention = 2, 16<<20, time.Second
-	})
-	other := "bolt"
-	for i := 0; pb.ShardOf(other, 2) == pb.ShardOf("acme", 2); i++ {
-		other = fmt.Sprint("bolt", i)
-	}
-	c.create("acme", east)
-	c.create(other, east)
-	follower := c.nodes[east][2]
-	follower.crash()
-	c.Run(70 * time.Second) // The log is no longer kept for it.
-	for i := range 150 {
-		c.must(east, put("acme", fmt.Sprint(i%20), c.noise(documentBytes), ""))
-	}
-	c.Run(130 * time.Second)
-
+	c, follower, other := followerThatNeedsASnapshot(t, documentBytes)
 	c.dropFrom(east, func(topic machine.Topic, body []byte) bool {
 		return topic == machine.TopicSnapshot && len(body) > documentBytes/2
 	})
@@ -137,6 +121,60 @@ func TestASnapshotLeavesTheRoomThatACheckpointNeeds(t *testing.T) {
 	equal(c, "the follower's failure", follower.machine.Failure, nil)
 	equal(c, "that a checkpoint waited for room", capacity.checkpointWaited(), false)
 	capacity.bytes += freeBytes
+	c.eventually("the follower is ready", follower.core.Ready)
+}
+
+// followerThatNeedsASnapshot returns a node that is down, and lacks twenty documents of one shard. The other tenant is of another shard.
+func followerThatNeedsASnapshot(t *testing.T, documentBytes int) (*cluster, *node, string) {
+	c := newCluster(t, func(config *core.Config) {
+		config.Shards, config.MemoryBytes, config.LogRetention = 2, 16<<20, time.Second
+	})
+	other := "bolt"
+	for i := 0; pb.ShardOf(other, 2) == pb.ShardOf("acme", 2); i++ {
+		other = fmt.Sprint("bolt", i)
+	}
+	c.create("acme", east)
+	c.create(other, east)
+	follower := c.nodes[east][2]
+	follower.crash()
+	c.Run(70 * time.Second) // The log is no longer kept for it.
+	for i := range 150 {
+		c.must(east, put("acme", fmt.Sprint(i%20), c.noise(documentBytes), ""))
+	}
+	c.Run(130 * time.Second)
+	return c, follower, other
+}
+
+// The snapshot fitted when it was offered. While it is on its way, the follower accepts another shard's writes.
+func TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince(t *testing.T) {
+	const documentBytes, freeBytes = 100_000, 4_000_000
+	c, follower, other := followerThatNeedsASnapshot(t, documentBytes)
+	usual, isChunk, slow := c.Delay, false, true
+	capacity := &diskBound{bytes: follower.bytesUnder(c.config.Dir) + freeBytes, total: 8 << 20}
+	chunks := 0
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, body []byte) {
+		if isChunk = topic == machine.TopicSnapshot && len(body) > documentBytes/2; isChunk {
+			chunks++
+		}
+	}
+	c.Delay = func(from, to machine.Peer) time.Duration {
+		if isChunk && slow {
+			return 4 * time.Second
+		}
+		return usual(from, to)
+	}
+	c.boundDisk(follower, capacity)
+	c.eventually("a snapshot is on its way", func() bool { return chunks > 0 })
+	for i := range 9 {
+		c.must(east, put(other, fmt.Sprint(i), c.noise(documentBytes), ""))
+		c.Run(200 * time.Millisecond)
+	}
+	slow = false
+	c.Run(2 * time.Minute)
+	equal(c, "the follower's failure", follower.machine.Failure, nil)
+	equal(c, "that a checkpoint waited for room", capacity.checkpointWaited(), false)
+	equal(c, "that the disk was overdrawn", capacity.leastFree < 0, false)
+	capacity.bytes += 2 * freeBytes
 	c.eventually("the follower is ready", follower.core.Ready)
 }
 

@@ -7,8 +7,10 @@
 **Fix.** Both use one account (`owed` in `replica/room.go`). A compaction chooses its victims by the room that is not promised, and gives up a step that would pass it (`takeSpare` in `segments/compact.go`). What it writes counts as used until the next measurement.
 
 **The same by a snapshot.** A follower took the snapshot of one shard into room that another shard's checkpoint needed, and exited. `roomForSnapshots` now uses that account too.
-The account does not have the rest of a snapshot that is on its way, so entries that are accepted during the transfer have only the margin that it leaves, a thirty-second of the disk.
 
-**Tests.** `TestACompactionLeavesTheRoomThatACheckpointNeeds` and `TestASnapshotLeavesTheRoomThatACheckpointNeeds`, in `internal/core`.
+**And by one on its way.** The room was checked only at the offer. Another shard's writes were accepted during the transfer, and the snapshot then filled the disk.
+Each chunk is now checked, and counts as used until the next measurement. The snapshot gives way, and is offered again. To hold its room back would have refused the writes of every other shard on the node.
+
+**Tests.** `TestACompactionLeavesTheRoomThatACheckpointNeeds`, `TestASnapshotLeavesTheRoomThatACheckpointNeeds` and `TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince`, in `internal/core`.
 
 **Cost.** On a nearly full disk, snapshots and compactions wait for checkpoints, and compactions write no more in a second than is free. Writes may wait for the next measurement while one runs.

@@ -93,6 +93,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestTheShardsOfARejoinTakeTurnsWithTheirLargeCommits"},
 	},
 	{
+		"door: go on with a snapshot whose room has been promised since",
+		[]edit{{"raft/replica/snapshot_receive.go", "int64(len(chunk.Pairs)) > h.Room().Inbox", "false"}},
+		catcher{"internal/core", "TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince"},
+	},
+	{
 		"door: take a snapshot into room that is promised",
 		[]edit{{"raft/replica/snapshot_room.go", " - h.owed(p)", ""}},
 		catcher{"internal/core", "TestASnapshotLeavesTheRoomThatACheckpointNeeds"},

@@ -125,7 +125,9 @@ type Host struct {
 	readyUntil    atomic.Int64 // an Instant
 	pressure      atomic.Pointer[Pressure]
 	proposedBytes atomic.Int64 // since the node started
-	steppedBytes  int64        // of the entries that followers have taken in this turn, and have yet to log
+	// receivedBytes counts the chunks of snapshots that have been written.
+	receivedBytes atomic.Int64
+	steppedBytes  int64 // of the entries that followers have taken in this turn, and have yet to log
 	probing       bool
 	liveBytes     map[engine.SpaceID]uint64
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,6 +17,8 @@ import (
 // DiskCopies is how often a proposal's bytes come to lie on a disk: in the Raft log, in a record, and in an outbox or an inbox.
 const DiskCopies = 3
 
+var errNoRoom = errors.New("the disk has no room that is not promised")
+
 // accepted is what a node had taken on at some moment.
 type accepted struct {
 	unsaved int64 // bytes that were waiting for a checkpoint
@@ -24,6 +27,8 @@ type accepted struct {
 	unapplied int64
 	// compacted is what compactions have written since then. What they free shows at the next measurement.
 	compacted int64
+	// received is what snapshots have written since the node started.
+	received int64
 	// extra and savedExtra are storage.Store.Extra.
 	extra, savedExtra int64
 	// extraCopies is how often the bytes that were last logged in any number have come to be extra. Only a measurement has it.
@@ -32,6 +37,7 @@ type accepted struct {
 
 func (h *Host) accepted() accepted {
 	now := accepted{unsaved: int64(h.store.Unsaved()), logged: h.proposedBytes.Load() + h.logs.appended.Load(), compacted: h.store.Engine().CompactedBytes()}
+	now.received = h.receivedBytes.Load()
 	now.extra, now.savedExtra = h.store.Extra()
 	return now
 }
@@ -91,7 +97,7 @@ func (h *Host) owed(p *Pressure) int64 {
 	logged := now.logged - p.accepted.logged
 	// A small proposal can leave much to save, such as the undo of a delete.
 	toSave := max(p.accepted.unsaved+DiskCopies*(p.accepted.unapplied+logged), now.unsaved+logged)
-	return toSave + now.extra - p.accepted.savedExtra + now.compacted - p.accepted.compacted
+	return toSave + now.extra - p.accepted.savedExtra + now.compacted - p.accepted.compacted + now.received - p.accepted.received
 }
 
 // spareForCompaction returns how many more bytes a compaction may write. It may take the floor, since nothing else can free a full disk,

@@ -131,7 +131,14 @@ func (sn *snapshotter) receiveChunk(from *peer, id uint64, chunk *replicapb.Chun
 func (sn *snapshotter) writeChunk(in *incoming, chunk *replicapb.Chunk) {
 	h, from, id := sn.host, in.from, in.id
 	in.writing = true
-	h.offLoop(func() error { return in.write(sn.Group, chunk) }, func(err error) {
+	h.offLoop(func() error {
+		// The snapshot fitted when it was offered, but holds no room back: what the node has accepted since comes first.
+		if int64(len(chunk.Pairs)) > h.Room().Inbox {
+			return errNoRoom
+		}
+		defer h.receivedBytes.Add(int64(len(chunk.Pairs)))
+		return in.write(sn.Group, chunk)
+	}, func(err error) {
 		in.writing = false
 		switch {
 		case sn.incoming != in:
