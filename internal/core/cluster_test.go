@@ -28,6 +28,8 @@ type cluster struct {
 	nodes   map[pb.Region][]*node
 	witness *sim.Machine
 	turn    int
+	// calendar, if set, is the date at which the story began, by every machine that starts from then on.
+	calendar time.Time
 }
 
 type node struct {
@@ -99,6 +101,9 @@ func (c *cluster) startNode(region pb.Region, n *node, disk *memfs.FS) {
 	config.Watermark = n.watermark[:]
 	var err error
 	n.disk, config.FS, n.machine = disk, disk, c.Start(n.name, n.peer, 0)
+	if !c.calendar.IsZero() {
+		n.machine.WallError = c.calendar.Add(c.Now()).Sub(n.machine.Wall())
+	}
 	if n.fault != nil {
 		config.FS = disk.Faulty(n.fault)
 	}

@@ -1,10 +1,17 @@
 package core_test
 
 import (
+	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/region/witness"
+	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
@@ -73,12 +80,268 @@ func TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince(t *testing.T) {
 	}
 }
 
-// The former disks have trimmed the lost writes, so their records are the only copy.
+// The former disks have trimmed the lost writes, so their records are the only copy. To swap disks may take long enough for a takeover.
 func TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince(t *testing.T) {
-	knownissue.Expect(t, 126, "that the write which both regions had is in force is false")
-	c := newCluster(t, func(config *core.Config) { config.LogRetention = 2 * time.Minute })
-	c.restartWith(east, c.goOnFromOldDisks(east, func(c *cluster) { c.Run(3 * time.Minute) }))
+	for _, returning := range []pb.Region{east, west} {
+		for _, takenOver := range []bool{false, true} {
+			t.Run(fmt.Sprint(returning.Name(), "/taken over: ", takenOver), func(t *testing.T) {
+				c := newCluster(t, longRetention)
+				former := c.goOnFromOldDisks(returning, trimLogs)
+				if c.kill(returning); takenOver {
+					c.awaitOwner("acme", returning.Other())
+					c.awaitOwner("zenith", returning.Other())
+				}
+				c.restartWith(returning, former)
+				c.wantTheLaterWriteInForce()
+				equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 1)
+			})
+		}
+	}
+}
+
+func longRetention(config *core.Config) { config.LogRetention = 2 * time.Minute }
+
+func trimLogs(c *cluster) { c.Run(3 * time.Minute) }
+
+// The former disks are a survivor's, whose takeover is still open. They have trimmed what West wrote before that.
+func TestATrimmedSurvivorThatIsPutBackUndoesNoWriteThatBothRegionsHadSince(t *testing.T) {
+	c := newCluster(t, longRetention)
+	c.restartWith(east, c.goOnFromOldDisks(east, func(c *cluster) {
+		c.kill(west)
+		c.awaitOwner("zenith", east)
+		trimLogs(c)
+	}))
 	c.wantTheLaterWriteInForce()
+	equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 1)
+}
+
+var rightCalendar = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// bumpEpochs has both regions lose power.
+func bumpEpochs(c *cluster) {
+	c.kill(west)
+	c.restartWith(east, c.disks(east))
+	c.start(west)
+	c.converge()
+}
+
+// Between two sites no machine remembers the epoch bump of the lost history, so the later one counts it again.
+func TestDisksThatArePutBackUndoNoLaterWriteThoughAnEpochBumpWasLostWithThem(t *testing.T) {
+	for name, story := range map[string]struct{ takeover, rejoin, otherRestarts bool }{
+		"the other region restarts":      {false, false, true},
+		"they are in a later term":       {true, true, false},
+		"they have an open takeover":     {true, false, false},
+		"a later term, and both restart": {true, true, true},
+	} {
+		for _, returning := range []pb.Region{east, west} {
+			t.Run(name+"/"+returning.Name(), func(t *testing.T) {
+				c, other := newCluster(t, twoSites, longRetention), returning.Other()
+				c.calendar = rightCalendar
+				c.restartWith(returning, c.goOnFromOldDisks(returning, func(c *cluster) {
+					if bumpEpochs(c); story.takeover {
+						c.kill(other)
+						c.Run(10 * time.Second)
+						c.must(returning, confirmDown(other))
+						c.awaitOwner("acme", returning)
+						c.awaitOwner("zenith", returning)
+					}
+					if story.rejoin {
+						c.bringBack(other)
+					}
+					c.kill(east)
+					c.kill(west)
+				}))
+				if story.otherRestarts {
+					c.restartWith(other, c.disks(other))
+				}
+				c.wantTheLaterWriteInForce()
+				equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 10)
+			})
+		}
+	}
+}
+
+// putBackDisksWithMoreEpochBumps has both regions restart, so neither is known to be current. The calendars jump as the first history is lost.
+func putBackDisksWithMoreEpochBumps(t *testing.T, jump time.Duration) *cluster {
+	c := newCluster(t, twoSites, func(config *core.Config) { config.LogRetention = time.Second })
+	c.calendar = rightCalendar
+	former := c.goOnFromOldDisks(east, func(c *cluster) {
+		for range 3 {
+			bumpEpochs(c)
+		}
+		c.Run(30 * time.Second)
+		c.kill(east)
+		c.kill(west)
+		c.calendar = c.calendar.Add(jump)
+	})
+	c.Run(30 * time.Second)
+	c.kill(west)
+	c.restartWith(east, former)
+	c.start(west)
+	return c
+}
+
+func TestDisksThatArePutBackUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem(t *testing.T) {
+	c := putBackDisksWithMoreEpochBumps(t, 0)
+	c.wantTheLaterWriteInForce()
+	equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 1)
+}
+
+func TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack(t *testing.T) {
+	knownissue.Expect(t, 126, "that the write which both regions had is in force is false")
+	putBackDisksWithMoreEpochBumps(t, -time.Hour).wantTheLaterWriteInForce()
+}
+
+func TestATrimmedWriteThatFormerDisksUndoReachesTheLedger(t *testing.T) {
+	c := putBackDisksWithMoreEpochBumps(t, -time.Hour)
+	c.Run(30 * time.Second)
+	c.converge()
+	for _, key := range []string{"x", "lost"} {
+		equal(c, "that "+key+" is in force or in the ledger", c.do(west, get("zenith", key, "")).GetError() == nil || len(c.itemsFor(key)) == 1, true)
+	}
+}
+
+// The lost history has no epoch bump of its own, so the counts tell, whatever the dates.
+func TestCalendarsThatWentBackDoNotFavourDisksThatHadNoEpochBumpOfTheirOwn(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.calendar = rightCalendar
+	bumpEpochs(c)
+	former := c.goOnFromOldDisks(east, func(c *cluster) { c.calendar = c.calendar.Add(-time.Hour) })
+	c.kill(west)
+	c.restartWith(east, former)
+	c.start(west)
+	c.wantTheLaterWriteInForce()
+}
+
+// putBackTrimmedDisks returns East's former disks, which have trimmed a put, a delete and a new tenant, and have the entries of a later put and delete.
+func putBackTrimmedDisks(t *testing.T, meanwhile func(*cluster)) *cluster {
+	c := newCluster(t, longRetention, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	for _, key := range stock {
+		c.must(east, put("acme", key, "0", ""))
+	}
+	c.converge()
+	oldEast, oldWest := c.disks(east), c.disks(west)
+	c.must(east, put("acme", "a", "1", ""))
+	c.must(east, put("acme", "b", "", ""))
+	c.openShop()
+	trimLogs(c)
+	c.must(east, put("acme", "c", "1", ""))
+	c.must(east, put("acme", "d", "", ""))
+	former := c.disks(east)
+	c.kill(east)
+	c.restartWith(west, oldWest)
+	c.restartWith(east, oldEast)
+	c.converge()
+	c.insist(east, put("acme", "x", "1", ""), "")
+	c.converge()
+	meanwhile(c)
+	c.restartWith(east, former)
+	return c
+}
+
+func (c *cluster) wantTrimmedWritesFiled() {
+	c.Helper()
+	c.Run(2 * time.Minute)
+	c.converge()
+	c.wantRecord("x", "1")
+	equal(c, "the writes in the ledger", len(wholeLedger(c, west)), 5)
+	for _, key := range stock {
+		c.wantRecord(key, "0")
+		c.forceOpen(key)
+	}
+	for i, want := range []string{"1", "", "1", "", "0"} {
+		c.wantRecord(stock[i], want)
+	}
+	c.wantShopBack()
+}
+
+func TestAReseedFilesThePutsDeletesAndCreationsThatItsShardHasTrimmed(t *testing.T) {
+	putBackTrimmedDisks(t, func(*cluster) {}).wantTrimmedWritesFiled()
+}
+
+// The creation has been trimmed and the write has not, so the write alone would pass for one of the name's new tenant.
+func TestAReseedShowsNoWriteOfATrimmedTenantToAnotherOfItsName(t *testing.T) {
+	c := newCluster(t, longRetention)
+	former := c.goOnFromOldDisks(east, func(c *cluster) {
+		c.must(east, creationUnder("alice", "shop", east))
+		trimLogs(c)
+		c.must(east, put("shop", "bank", `"alice"`, ""))
+	})
+	c.must(west, creationUnder("bob", "shop", east))
+	c.converge()
+	bob := c.tokenOf(west, "bob", "shop")
+	c.restartWith(east, former)
+	c.wantTheLaterWriteInForce()
+	equal(c, "the items that Bob sees", len(c.must(west, bob(ledgerOfShop())).GetListStranded().Items), 0)
+	c.keptFromBob(bob)
+}
+
+func refuseUnfiled(full *bool) func(errorfs.Op) error {
+	return func(op errorfs.Op) error {
+		if *full && op.Kind == errorfs.OpFileWrite && strings.HasPrefix(op.Path, unfiledFolder) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+}
+
+func TestAReseedWaitsUntilItsShardCanSetItsTrimmedWritesAside(t *testing.T) {
+	full := true
+	c := putBackTrimmedDisks(t, func(c *cluster) {
+		for _, n := range c.nodes[east] {
+			n.fault = refuseUnfiled(&full)
+		}
+	})
+	c.Run(90 * time.Second)
+	equal(c, "that an alarm says so", c.hasAlarm(east, "cannot set aside"), true)
+	full = false
+	c.wantTrimmedWritesFiled()
+}
+
+func TestTheTrimmedWritesOfAReseedTakeNoRoomThatTheDiskLacks(t *testing.T) {
+	const records = 30
+	c := newCluster(t, longRetention)
+	former := c.goOnFromOldDisks(east, func(c *cluster) {
+		for i := range records {
+			c.must(east, put("acme", fmt.Sprint(i), c.noise(100_000), ""))
+		}
+		trimLogs(c)
+	})
+	setFree := func(bytes uint64) {
+		for _, disk := range former {
+			disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: bytes, TotalBytes: 8 << 20})
+		}
+	}
+	setFree(3 << 19)
+	c.restartWith(east, former)
+	c.eventually("an alarm says so", func() bool { return c.hasAlarm(east, "cannot set aside") })
+	setFree(1 << 30)
+	c.Run(time.Minute)
+	c.wantTheLaterWriteInForce()
+	equal(c, "the writes in the ledger", len(wholeLedger(c, west)), records+1)
+}
+
+// The link is cut as the leader sets the writes aside, so they cannot be filed. Its disk is then lost.
+func TestTheTrimmedWritesOfAReseedOutlastItsLeadersDisk(t *testing.T) {
+	var leader *node
+	c := putBackTrimmedDisks(t, func(c *cluster) {
+		for _, n := range c.nodes[east] {
+			n.fault = func(op errorfs.Op) error {
+				if leader == nil && op.Kind == errorfs.OpFileWrite && strings.HasPrefix(op.Path, unfiledFolder) {
+					leader = n
+					c.sever()
+				}
+				return nil
+			}
+		}
+	})
+	c.eventually("the writes are set aside", func() bool { return leader != nil })
+	c.Run(2 * time.Second)
+	leader.kill()
+	c.startNode(east, leader, memfs.NewCrashable())
+	c.heal()
+	c.wantTrimmedWritesFiled()
 }
 
 // Each history has trimmed what the other lacks, and the former disks have the longer logs.
@@ -91,6 +354,57 @@ func TestTrimmedDisksThatArePutBackDestroyNoTrimmedWrite(t *testing.T) {
 			c.restartWith(returning, former)
 			c.wantTheLaterWriteInForce()
 			equal(c, "that a loss is listed", len(c.losses(west)) > 0, true)
+			equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 1)
 		})
 	}
+}
+
+func smallBudget(config *core.Config) {
+	config.LogRetention, config.LogBudgetBytes = 2*time.Second, 1000
+}
+
+// Only West loses its disks, after it has taken over and abandoned its log. East re-seeds it, and the witness may have restarted too.
+func TestASurvivorThatAbandonedItsLogAndIsPutBackUndoesNoLaterWrite(t *testing.T) {
+	for _, witnessRestarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("the witness restarts: ", witnessRestarts), func(t *testing.T) {
+			c := newCluster(t, smallBudget)
+			c.create("zenith", west)
+			for _, n := range c.nodes[east] {
+				n.crash()
+			}
+			c.Run(10 * time.Second)
+			abandoned := c.overspend(west, "zenith")
+			former := c.disks(west)
+			if witnessRestarts {
+				c.witness.Kill()
+				c.witness = c.Start("witness", c.witness.Self().Peer, 0)
+				witness.New(c.witness)
+			}
+			c.restartWith(west, nil)
+			c.bringBack(east)
+			c.insist(east, put("zenith", "x", "1", ""), "")
+			c.Run(30 * time.Second)
+			c.restartWith(west, former)
+			c.wantTheLaterWriteInForce()
+			equal(c, "the writes in the ledger", len(wholeLedger(c, west)), len(abandoned))
+		})
+	}
+}
+
+// East is falsely vouched for, takes over, and abandons its log.
+func TestFalselyVouchedDisksThatHaveAbandonedTheirLogGiveWay(t *testing.T) {
+	c := newCluster(t, smallBudget)
+	c.create("zenith", west)
+	old := c.disks(east)
+	write := put("zenith", "x", "1", "")
+	write.GetCommit().Both = true
+	c.must(west, write)
+	c.kill(west)
+	c.restartWith(east, old)
+	c.eventually("the vouch is taken", func() bool { return c.do(east, vouch("region")).GetDone() != nil })
+	c.awaitOwner("zenith", east)
+	abandoned := c.overspend(east, "zenith")
+	c.start(west)
+	c.wantTheLaterWriteInForce()
+	equal(c, "the writes in the ledger", len(wholeLedger(c, west)), len(abandoned))
 }

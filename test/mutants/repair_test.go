@@ -164,7 +164,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: reassemble a shard for a region that has nothing",
-		[]edit{{"shard/ownership/shard_state.go", "return !a.unfit() && !peerShard.trimmedPast(a)", "return true"}},
+		[]edit{{"shard/ownership/shard_state.go", "return !a.unfit() && !peerShard.TrimmedPast(a)", "return true"}},
 		catcher{"internal/core", "TestAShardDoesNotGiveWayToOneThatHasNothingEvenIfItHasTrimmedNothing"},
 	},
 	{
@@ -339,7 +339,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: go on giving way to a region that has since forgotten entries",
-		[]edit{{"shard/ownership/shard_state.go", "(!kept || a.trimmedPast(peer))", "(!kept && false)"}},
+		[]edit{{"shard/ownership/shard_state.go", "(!kept || a.TrimmedPast(peer))", "(!kept && false)"}},
 		catcher{"internal/core", "TestAShardThatHasGivenWayKeepsAllIfTheOtherRegionThenForgets"},
 	},
 	{

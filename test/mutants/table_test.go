@@ -272,7 +272,7 @@ var mutants = []mutant{
 	},
 	{
 		"re-seed the only copy from empty disks",
-		[]edit{{"shard/ownership/reconcile.go", "(b.trimmedPast(a) || putBack)", "putBack"}},
+		[]edit{{"shard/ownership/reconcile.go", "(onlyCopy || putBack)", "(onlyCopy && false || putBack)"}},
 		catcher{"internal/core/shard/ownership", "TestASurvivorGivesWayToTheOnlyCopyOfTrimmedEntries"},
 	},
 	{
@@ -862,6 +862,36 @@ var mutants = []mutant{
 		"let former disks win over the history that both regions went on with",
 		[]edit{{"shard/ownership/reconcile.go", "if !forked || takingOver", "if true || !forked || takingOver"}},
 		catcher{"internal/core", "TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},
+	},
+	{
+		"put back: give way to former disks that have trimmed",
+		[]edit{{"shard/ownership/reconcile.go", " && !peerPutBack", " && (true || !peerPutBack)"}},
+		catcher{"internal/core", "TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},
+	},
+	{
+		"put back: go by counts of epoch bumps that were forgotten",
+		[]edit{{"shard/ownership/reconcile.go", "return apart(a.Inbox, b.Outbox) &&", "return false && apart(a.Inbox, b.Outbox) &&"}},
+		catcher{"internal/core", "TestDisksThatArePutBackUndoNoLaterWriteThoughAnEpochBumpWasLostWithThem"},
+	},
+	{
+		"put back: switch banks though the leader has set nothing aside",
+		[]edit{{"shard/mirror/reseed.go", "if setAside == nil {", "if setAside == nil || true {"}},
+		catcher{"internal/core", "TestAReseedWaitsUntilItsShardCanSetItsTrimmedWritesAside"},
+	},
+	{
+		"put back: set trimmed writes aside on the leader's disk alone",
+		[]edit{{"shard/staging.go", "rc.setAsideTrimmed(c, s)", ""}},
+		catcher{"internal/core", "TestTheTrimmedWritesOfAReseedOutlastItsLeadersDisk"},
+	},
+	{
+		"put back: salvage the end of a trimmed branch",
+		[]edit{{"shard/reseed.go", "inboxCommon; a.TrimmedPast(survivor) {", "max(inboxCommon, a.Inbox.Trimmed); true {\nc.state.Common = max(common, a.Outbox.Trimmed)\n} else {"}},
+		catcher{"internal/core", "TestAReseedShowsNoWriteOfATrimmedTenantToAnotherOfItsName"},
+	},
+	{
+		"put back: set trimmed writes aside into room that is promised",
+		[]edit{{"raft/replica/unfiled.go", "room < 0 {", "false {"}},
+		catcher{"internal/core", "TestTheTrimmedWritesOfAReseedTakeNoRoomThatTheDiskLacks"},
 	},
 	{
 		"let a forgotten takeover win because its term was used again",

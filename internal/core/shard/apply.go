@@ -266,17 +266,23 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 // finish stores what was changed in memory, once for the whole batch.
 func (ap *applier) finish(c *change) {
 	ap.logs.storeRuns(c)
+	c.storeRows()
+	for _, t := range c.drafts {
+		c.census.add(t.name, t.ahead.Load(), c.here, -1)
+		c.census.add(t.name, t.draft, c.here, 1)
+	}
+	if c.restated {
+		c.storeState()
+	}
+}
+
+func (c *change) storeRows() {
 	for _, t := range c.drafts {
 		if key := c.named(tableTenants, t.name); t.draft.exists() {
 			c.set(key, t.draft.appendTo(c.scratch()))
 		} else {
 			c.delete(key)
 		}
-		c.census.add(t.name, t.ahead.Load(), c.here, -1)
-		c.census.add(t.name, t.draft, c.here, 1)
-	}
-	if c.restated {
-		c.storeState()
 	}
 }
 

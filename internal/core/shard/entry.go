@@ -89,6 +89,9 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		}
 	case shardpb.Kind_KIND_RAISE:
 		log := c.shardState.Log(origin)
+		if e.EpochBumps > log.EpochBumps {
+			log.BumpedOffset, log.BumpedUnixMs = offset, e.UnixMs
+		}
 		log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true
 	case shardpb.Kind_KIND_RESCUE:
 		ef.ledger.enactRescue(c, e)

@@ -121,12 +121,17 @@ type audit struct {
 	failure error
 }
 
-func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error) {
-	a := &audit{group: s.decodeState(holdings), yield: yield, unreadable: map[ownership.Position]bool{}, found: map[foundWrite]bool{}}
+func newAudit(from source, old replica.OldKeys, group *ownership.ShardState, yield func(order uint64, write []byte)) *audit {
+	a := &audit{source: from, old: old, group: group, yield: yield, unreadable: map[ownership.Position]bool{}, found: map[foundWrite]bool{}}
 	a.orders, a.resolvedAt, a.created = map[place]uint64{}, map[string]place{}, map[creation]bool{}
-	a.old, a.summary, a.foundRequests, a.opless = old, s.decodeState(old.Summary), map[uint64]bool{}, map[string]*shardpb.Item{}
-	a.deletedAt = map[loggedRecord]uint64{}
-	a.source = source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
+	a.foundRequests, a.opless, a.deletedAt = map[uint64]bool{}, map[string]*shardpb.Item{}, map[loggedRecord]uint64{}
+	return a
+}
+
+func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint64, write []byte)) (whole bool, _ error) {
+	from := source{keys: keys{prefix: s.prefix}, from: s.group.Store(), dictionaries: &dictionaries{library: s.dictionaries.library}}
+	a := newAudit(from, old, s.decodeState(holdings), yield)
+	a.summary = s.decodeState(old.Summary)
 	// A command has no place until it has been applied.
 	loaded := old.Entries != nil && a.survives(s.Load()) && s.work.holes == nil
 	if s.work.auditing = true; loaded && a.survives(s.Apply(old.Batch, a.notingOrders(&s.work, old.Entries))) {
@@ -137,6 +142,12 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 		a.openCheckpoint(s, old.Summary)
 		a.own.Damaged = a.own.Damaged || old.Reassembled
 	}
+	a.auditAll()
+	return !a.partial, a.failure
+}
+
+func (a *audit) auditAll() {
+	old := a.old
 	a.decompress = a.decompressor(a.storedDictionary)
 	if logsAreEmpty(a.group) && !logsAreEmpty(a.own) {
 		a.setAside(a.withLogs(&shardpb.Entry{})) // see unlistedLosses
@@ -166,7 +177,6 @@ func (s *Shard) Owed(old replica.OldKeys, holdings []byte, yield func(order uint
 	if a.auditHiddenValues(lacksEntries); lacksEntries {
 		a.auditKeys()
 	}
-	return !a.partial, a.failure
 }
 
 // survives reports whether err is nil.

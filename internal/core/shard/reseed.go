@@ -18,6 +18,7 @@ import (
 // A re-seed is a rejoin for a shard that cannot undo its way back. It first salvages: every entry
 // that it holds and the survivor lacks goes to the survivor's ledger. Only then does it ask for the
 // survivor's snapshot, which by then has those entries in it, and which replaces it in one step (staging.go).
+// A shard that has trimmed some of those entries goes another way (trimmed.go).
 
 const pieceBytes = 256 << 10
 
@@ -35,8 +36,9 @@ func (rc *recovery) beginReseed(c *change, survivor *ownership.ShardState) {
 		c.state.CommonRequest = survivor.Inbox.LastRequest
 	}
 	a.Phase, a.Term, a.ForkOffset = ownership.Phase_PHASE_SALVAGING, survivor.Term, survivor.ForkOffset
-	// The shard would have kept its keys if they were the only copy of what it has trimmed.
-	c.state.Common, c.state.InboxCommon = max(common, a.Outbox.Trimmed), max(inboxCommon, a.Inbox.Trimmed)
+	if c.state.Common, c.state.InboxCommon = common, inboxCommon; a.TrimmedPast(survivor) { // see trimmed.go
+		c.state.Common, c.state.InboxCommon = a.Outbox.End, a.Inbox.End
+	}
 }
 
 // ReadSalvage returns entries of a log from an offset on, as the survivor needs them. It blocks,

@@ -44,6 +44,9 @@ func (rc *recovery) seed(c *change, s *shardpb.Seed) Result {
 	case s.State == nil:
 	case a.LetDownBy(s.State.ShardState):
 		rc.banks.dropStaged(c)
+	case a.TrimmedPast(s.State.ShardState):
+		rc.setAsideTrimmed(c, s)
+		fallthrough
 	case a.SalvagedBy(s.State.ShardState):
 		if rc.adopt(c, s.State.CloneVT()); s.Dictionary != nil {
 			c.keepDictionary(s.Dictionary)

@@ -126,7 +126,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		a.Outbox.StrandPast(peerShard.ForkOffset, ownership.Term(peerShard.Term))
 	case ownership.Reseed:
 		rc.beginReseed(c, peerShard)
-		a.NeedsEpochBump = m.MayHaveTakenOver // the peer shard's takeover passes only the epochs that it has heard of
+		a.NeedsEpochBump = m.MayHaveTakenOver || a.TrimmedPast(peerShard) // the peer shard's takeover passes only the epochs that it has heard of
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:

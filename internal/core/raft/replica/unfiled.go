@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -201,14 +202,31 @@ func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) (
 // SetAsideOnce makes the writes that fill yields durable, to be handed to the group's leader. It does nothing if this node has done so
 // under that name. It is for StateMachine.Load and Apply, and blocks.
 func (g *Group) SetAsideOnce(name string, fill func(yield func(write []byte))) error {
+	return g.setAsideOnce(name, func(file *fieldFile) error { fill(file.addChecked); return nil })
+}
+
+// SetAsideIfRoom is SetAsideOnce for a caller that can do without. It keeps nothing if fill fails, or if the writes would
+// take room that the node has promised. It is safe from any goroutine.
+func (g *Group) SetAsideIfRoom(name string, fill func(yield func(write []byte)) error) error {
+	return g.setAsideOnce(name, func(file *fieldFile) error {
+		room := g.host.Room().Deletes
+		return fill(func(write []byte) {
+			if room -= int64(len(write)); room < 0 {
+				file.err = cmp.Or(file.err, errNoRoom)
+			}
+			file.addChecked(write)
+		})
+	})
+}
+
+func (g *Group) setAsideOnce(name string, fill func(*fieldFile) error) error {
 	h := g.host
 	mark := &fieldFile{fs: h.folder.fs, path: h.folder.path(fmt.Sprintf("%s/%d-%s", searchedFolder, g.id, name))}
 	if _, err := h.folder.fs.Stat(mark.path); err == nil {
 		return nil
 	}
 	file := h.newUnfiled(g.id)
-	fill(file.addChecked)
-	if err := file.finish(nil); err != nil {
+	if err := file.finish(fill(file)); err != nil {
 		return err
 	}
 	h.newlyUnfiled.Lock()

@@ -17,6 +17,8 @@ import (
 
 const (
 	seedTimeout = 10 * time.Second
+	// setAsidePause is long, since each attempt fetches the whole snapshot.
+	setAsidePause = time.Minute
 	// A question is asked again once the survivor's node has answered none for a while, which is between these two. See ask.
 	shortestSeedWait, longestSeedWait = 5 * time.Second, 5 * time.Minute
 	// seekBytes of lost values are asked for at a time, so that a replica's answer fits in a message.
@@ -43,6 +45,8 @@ type seeding struct {
 	// inDoubt are such values that a replica of this region may yet supply. No attempt begins until that is settled.
 	inDoubt     []*shardpb.LostValue
 	seekAgainAt machine.Instant
+	// setAsideFailedAt is when an attempt ended because the shard's trimmed writes could not be set aside, or zero if they have been since.
+	setAsideFailedAt machine.Instant
 	// answerTook is how long the last question was waited for.
 	answerTook time.Duration
 
@@ -104,6 +108,7 @@ func (s *stream) reseed() {
 		s.shard.Propose(&shardpb.Command{Body: abandon}, func(shard.Result) { s.reseeding = false })
 	case !s.needsSeed():
 		s.soughtInVain, s.inDoubt = nil, nil
+	case s.setAsideFailedAt != 0 && s.m.Now().Sub(s.setAsideFailedAt) < setAsidePause:
 	case s.inDoubt != nil:
 		if s.reseeding = s.m.Now() >= s.seekAgainAt; s.reseeding {
 			s.seek(s.inDoubt, func(_, _ []byte) {}, func() { s.reseeding = false })
@@ -213,9 +218,27 @@ func (s *stream) pull(term, snapshot, next uint64) {
 			if piece.GetState() == nil {
 				propose()
 			} else {
-				s.m.Go(func() { piece.Dictionary = s.shard.Dictionary() }, propose)
+				s.m.Go(func() { piece.Dictionary = s.shard.Dictionary() }, func() { s.setAsideTrimmed(piece, propose) })
 			}
 		})
+	})
+}
+
+// setAsideTrimmed calls next once the last piece can destroy no write that the logs have trimmed, or ends this attempt at a re-seed.
+func (s *stream) setAsideTrimmed(last *shardpb.Seed, next func()) {
+	setAside := s.shard.SetAsideTrimmed(last)
+	if setAside == nil {
+		next()
+		return
+	}
+	var err error
+	s.m.Go(func() { err = setAside() }, func() {
+		if s.setAsideFailedAt = 0; err == nil {
+			next()
+			return
+		}
+		s.m.Log().Error("could not set aside the writes that a re-seed would replace; keeping the shard", "shard", s.shard.ID, "error", err)
+		s.reseeding, s.setAsideFailedAt = false, s.m.Now()
 	})
 }
 

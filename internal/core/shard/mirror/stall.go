@@ -134,6 +134,10 @@ func (mr *Mirror) Alarms() []string {
 	for _, s := range mr.streams {
 		alarms = append(alarms, s.standInAlarms()...)
 		alarms = append(alarms, s.takeoverAlarms()...)
+		if s.setAsideFailedAt != 0 && s.needsSeed() {
+			alarms = append(alarms, fmt.Sprintf("shard %d waits for its re-seed, since %s cannot set aside the writes that only this region has; "+
+				"make room on its disk, and see its log", s.shard.ID, mr.m.Self().Name))
+		}
 		if s.shard.RefusesKeys() {
 			alarms = append(alarms, fmt.Sprintf("some repeats of writes from before the takeover are refused, since %s may have used their idempotency keys again; "+
 				"start it again, or have the applications read the records and use new keys. Within about an hour those keys expire, and a repeat is then a new write", mr.region.Other().Name()))

@@ -95,7 +95,10 @@ type Log struct {
 	// The count of epoch bumps that the epochs of its region's tenants allow for, as of its last entry.
 	EpochBumps uint64 `protobuf:"varint,10,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
 	// Identifies the request that made its last write.
-	LastRequest   uint64 `protobuf:"fixed64,11,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
+	LastRequest uint64 `protobuf:"fixed64,11,opt,name=last_request,json=lastRequest,proto3" json:"last_request,omitempty"`
+	// The last entry that raised those epochs for an epoch bump, and its date.
+	BumpedOffset  uint64 `protobuf:"varint,12,opt,name=bumped_offset,json=bumpedOffset,proto3" json:"bumped_offset,omitempty"`
+	BumpedUnixMs  int64  `protobuf:"varint,13,opt,name=bumped_unix_ms,json=bumpedUnixMs,proto3" json:"bumped_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +171,20 @@ func (x *Log) GetEpochBumps() uint64 {
 func (x *Log) GetLastRequest() uint64 {
 	if x != nil {
 		return x.LastRequest
+	}
+	return 0
+}
+
+func (x *Log) GetBumpedOffset() uint64 {
+	if x != nil {
+		return x.BumpedOffset
+	}
+	return 0
+}
+
+func (x *Log) GetBumpedUnixMs() int64 {
+	if x != nil {
+		return x.BumpedUnixMs
 	}
 	return 0
 }
@@ -757,7 +774,7 @@ var File_internal_core_shard_ownership_ownership_proto protoreflect.FileDescript
 
 const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\n" +
-	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xe4\x01\n" +
+	"-internal/core/shard/ownership/ownership.proto\x12\x12homeport.ownership\x1a\x1bproto/homeportv1/data.proto\"\xaf\x02\n" +
 	"\x03Log\x12\x18\n" +
 	"\atrimmed\x18\x01 \x01(\x04R\atrimmed\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\x12.\n" +
@@ -768,7 +785,9 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\vepoch_bumps\x18\n" +
 	" \x01(\x04R\n" +
 	"epochBumps\x12!\n" +
-	"\flast_request\x18\v \x01(\x06R\vlastRequest\"\x94\x01\n" +
+	"\flast_request\x18\v \x01(\x06R\vlastRequest\x12#\n" +
+	"\rbumped_offset\x18\f \x01(\x04R\fbumpedOffset\x12$\n" +
+	"\x0ebumped_unix_ms\x18\r \x01(\x03R\fbumpedUnixMs\"\x94\x01\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x12\n" +

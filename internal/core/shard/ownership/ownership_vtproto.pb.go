@@ -31,6 +31,8 @@ func (m *Log) CloneVT() *Log {
 	r.End = m.End
 	r.EpochBumps = m.EpochBumps
 	r.LastRequest = m.LastRequest
+	r.BumpedOffset = m.BumpedOffset
+	r.BumpedUnixMs = m.BumpedUnixMs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -207,6 +209,16 @@ func (m *Log) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BumpedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BumpedUnixMs))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.BumpedOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BumpedOffset))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.LastRequest != 0 {
 		i -= 8
@@ -797,6 +809,12 @@ func (m *Log) SizeVT() (n int) {
 	if m.LastRequest != 0 {
 		n += 9
 	}
+	if m.BumpedOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BumpedOffset))
+	}
+	if m.BumpedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BumpedUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1162,6 +1180,44 @@ func (m *Log) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LastRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedOffset", wireType)
+			}
+			m.BumpedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BumpedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedUnixMs", wireType)
+			}
+			m.BumpedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BumpedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2503,6 +2559,44 @@ func (m *Log) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LastRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedOffset", wireType)
+			}
+			m.BumpedOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BumpedOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedUnixMs", wireType)
+			}
+			m.BumpedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BumpedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

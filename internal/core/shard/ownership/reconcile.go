@@ -1,10 +1,6 @@
 package ownership
 
-import (
-	"slices"
-
-	pb "tidewell.dev/homeport/proto/homeportv1"
-)
+import pb "tidewell.dev/homeport/proto/homeportv1"
 
 // Verdict is what a shard must do on hearing its peer shard's state.
 type Verdict int
@@ -146,7 +142,8 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 
 // yieldsTo reports whether a shard that has taken over must give way whatever the terms. The peer shard has
 // trimmed entries that never came here, or that were lost with this region's disks. So its records
-// are the only copy of those writes, while all that this one would give up can still go to the ledger.
+// are the only copy of those writes, which could reach the ledger only in part, while all that this one would give up can go there whole.
+// That does not count if the peer shard is on former disks, whose writes were lost before this shard's were made (see supersedes).
 //
 // It gives way too if it has restarted, and the peer shard has raised its epochs for an epoch bump that these disks never
 // saw. They were lost with their takeover and have been put back, and the peer shard has gone on under higher epochs.
@@ -156,8 +153,11 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 // had. Some may have been acknowledged for that reason, as no write of a region that is alone can be.
 func (a *ShardState) yieldsTo(b *ShardState) bool {
 	forgot := !a.Outbox.Extends(b.Inbox) || b.Outbox.Common(a.Inbox) < b.UndoFloor
-	putBack := (a.Waiting && b.Outbox.EpochBumps > a.Outbox.EpochBumps || a.PresumedCurrent && forgot) && !b.rejoined(a)
-	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (b.trimmedPast(a) || putBack) && !a.trimmedPast(b)
+	missedBump := b.datedLater(a) || b.Outbox.EpochBumps > a.Outbox.EpochBumps && !a.datedLater(b)
+	putBack := (a.Waiting && missedBump || a.PresumedCurrent && forgot) && !b.rejoined(a)
+	peerPutBack := !b.Outbox.Extends(a.Inbox) && a.bumpedLater(b)
+	onlyCopy := b.TrimmedPast(a) && !a.TrimmedPast(b) && !peerPutBack
+	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (onlyCopy || putBack)
 }
 
 // supersedes reports whether each shard has reason to give way to the other, and b's history is the one that was abandoned:
@@ -166,21 +166,36 @@ func (a *ShardState) yieldsTo(b *ShardState) bool {
 //  2. East is put back on its former disks. They have entries that West lacks, and lack the writes of step 1.
 //
 // What only the former disks have was lost in step 1, and can go to the ledger. The later history is that of a shard which is known
-// to be current, or else the one in which the other region made more epoch bumps. It takes those bumps to pass a later term.
+// to be current, or else the one in which the other region made the later epoch bump. It takes that to pass a later term.
 //
-// An open takeover is judged by yieldsTo instead. Records that are the only copy of some writes are superseded only
-// if the same may be true of the later history: then one set of writes must go, and it is the set that was lost already.
+// An open takeover is judged by yieldsTo instead.
 func (a *ShardState) supersedes(b *ShardState) bool {
 	forked := !b.Outbox.Extends(a.Inbox) && (a.lacks(b) || a.Term < b.Term)
 	takingOver := b.ForkOpen() || a.ForkOpen() && a.Term >= b.Term
-	if !forked || takingOver || !a.MayTakeOver() || b.trimmedPast(a) && !a.mayHaveTrimmedWritesPast(b) {
+	if !forked || takingOver || !a.MayTakeOver() {
 		return false
 	}
-	bumped := a.Inbox.EpochBumps > b.Inbox.EpochBumps
 	if a.knownCurrent() == b.knownCurrent() {
-		return bumped
+		return a.bumpedLater(b)
 	}
-	return a.knownCurrent() && (bumped || a.Term >= b.Term)
+	return a.knownCurrent() && (a.bumpedLater(b) || a.Term >= b.Term)
+}
+
+// bumpedLater reports whether a's history had the later epoch bump. That is the one with more, as long as some machine remembered
+// those of the lost history. If none did they were counted again, and only the dates tell.
+func (a *ShardState) bumpedLater(b *ShardState) bool {
+	return a.datedLater(b) || a.Inbox.EpochBumps > b.Inbox.EpochBumps && !b.datedLater(a)
+}
+
+// A calendar outside these, the years 2025 to 2049, is taken to be wrong.
+const firstUnixMs, lastUnixMs = 1_735_689_600_000, 2_524_608_000_000
+
+// datedLater reports whether each history has an epoch bump that the other lacks, and a's has the later date.
+// A calendar may be wrong, so this only ever chooses which history goes to the ledger.
+func (a *ShardState) datedLater(b *ShardState) bool {
+	apart := func(l, other *Log) bool { return l.BumpedOffset > l.Common(other) }
+	mine, theirs := a.Inbox.BumpedUnixMs, max(b.Outbox.BumpedUnixMs, b.Inbox.BumpedUnixMs)
+	return apart(a.Inbox, b.Outbox) && (apart(b.Inbox, a.Outbox) || apart(b.Outbox, a.Inbox)) && firstUnixMs <= theirs && theirs < mine && mine < lastUnixMs
 }
 
 // knownCurrent reports whether the shard has been on the same disks since its peer shard confirmed it, or since it took over.
@@ -192,20 +207,10 @@ func (a *ShardState) rejoined(survivor *ShardState) bool {
 	return a.Term == survivor.Term && a.heardThisTerm() && survivor.Outbox.Extends(a.Inbox)
 }
 
-// trimmedPast reports whether a's records are the only copy of some entries, of either log. Say East writes, West
+// TrimmedPast reports whether a's records are the only copy of some entries, of either log. Say East writes, West
 // trims those entries from its inbox, and East takes over on empty disks. A salvage could not save them.
-func (a *ShardState) trimmedPast(b *ShardState) bool {
+func (a *ShardState) TrimmedPast(b *ShardState) bool {
 	return a.Outbox.Common(b.Inbox) < a.Outbox.Trimmed || a.Inbox.Common(b.Outbox) < a.Inbox.Trimmed
-}
-
-// mayHaveTrimmedWritesPast is trimmedPast for logs that have taken a write since they parted. Restarts and raises alone do not count.
-func (a *ShardState) mayHaveTrimmedWritesPast(b *ShardState) bool {
-	past := func(l, other *Log) bool {
-		common := l.Common(other)
-		next := slices.IndexFunc(l.Spans, func(s *Span) bool { return s.First > common })
-		return common < l.Trimmed && next >= 0 && l.Spans[next].AfterRequest != l.LastRequest
-	}
-	return past(a.Outbox, b.Inbox) || past(a.Inbox, b.Outbox)
 }
 
 // lacks reports whether the logs cannot bring this shard level with its peer shard: it has forgotten

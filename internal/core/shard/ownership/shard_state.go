@@ -69,7 +69,7 @@ func (a *ShardState) unfit() bool { return a.Hollow || a.Damaged || a.halfUndone
 
 // CanReseed reports whether the shard could replace its peer shard, and lose nothing that the peer shard's logs cannot hand over.
 func (a *ShardState) CanReseed(peerShard *ShardState) bool {
-	return !a.unfit() && !peerShard.trimmedPast(a)
+	return !a.unfit() && !peerShard.TrimmedPast(a)
 }
 
 // Entrust returns what a shard's replicas, which have these summaries, share with the other region.
@@ -94,7 +94,7 @@ func Entrust(peer *ShardState, summaries []*ShardState) *Entrusted {
 func (a *ShardState) LetDownBy(peer *ShardState) bool {
 	e := a.Entrusted
 	kept := peer.Inbox.Has(e.GetOutboxIncarnation(), e.GetOutboxOffset()) && peer.Outbox.Has(e.GetInboxIncarnation(), e.GetInboxOffset())
-	return a.Damaged && (!kept || a.trimmedPast(peer))
+	return a.Damaged && (!kept || a.TrimmedPast(peer))
 }
 
 // Summary returns as little of the shard state as names each log's entries, from the last that it has trimmed to its end.
