@@ -8,21 +8,31 @@ Still open in part.
 **The cause.** Each shard lacked entries that the other had, so each had reason to surrender. The first to hear the other's surrender took over, or else the one with the longer logs. Nothing asked which history was the later.
 
 **The fix.** `supersedes`, in `ownership/reconcile.go`, asks that before either surrenders. The later history is that of a shard which is known to be current: it has been on the same disks since its peer shard confirmed it.
-If both are, or neither is, it is the one with more epoch bumps. Only more epoch bumps pass a later term. The later shard goes on serving, and the other surrenders and is re-seeded. What only the former disks had goes to the ledger.
+If both are, or neither is, it is the one with the later epoch bump. Only a later bump passes a later term. The later shard goes on serving, and the other surrenders and is re-seeded. What only the former disks had goes to the ledger.
 
 **The test** is `TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince`, in `internal/core`. `model/reseed.pml` has one restore, and so does not cover this rule.
 
 **The cost.** None in service, and no format changes. A command to reconcile two such shards that is already in a Raft log is judged by the new rule.
 
-**What is still open.** In these cases the former disks can still win, and the later writes then go to the ledger:
+**Trimmed writes.** A re-seed handed over only logs, so a shard that gave way lost what it had trimmed and the survivor lacked. To avoid that, former disks that had trimmed still won. If both histories had trimmed, one lost those writes.
+Such a shard now sets aside all that the survivor lacks, as [a single returning replica](13-a-returning-replica-was-erased-with-its-unsent-writes.md) does: entries, records, deletes, creations and settings (`shard/trimmed.go`).
+The leader's file is durable before it proposes the snapshot's last piece, and the other replicas write theirs as they apply that. If the leader has no room, the shard keeps its keys, with an alarm.
+So trimming no longer favours former disks, whether they have an open takeover, or were taken over while they were swapped.
+A tester showed the first of those on real processes, with only one region's disks lost: a survivor that had abandoned its log was put back, and eight later `both` writes were neither in force nor in the ledger.
 
-- The former disks have trimmed entries that the later history lacks, as they do after `--log-retention`, and the later history has trimmed none of its own. Their records are then the only copy of those writes. A re-seed hands over only logs, so to give way would destroy them, and we prefer the ledger.
-  A fix would have a re-seed make up trimmed writes and deletes from the records, as [a single returning replica](13-a-returning-replica-was-erased-with-its-unsent-writes.md) does. It was not built.
-  `TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince` is expected to fail.
-- The lost history had as many epoch bumps as the later one, because [no machine remembered them](33-a-failover-asked-for-a-false-vouch.md). And either it had a takeover too, or the other region is not known to be current. A shard that seems current may be on machines that were replaced and left running, so that alone does not pass a later term. This case is from reading, and has no test.
+It does not salvage the entries that it still has. They would pass for a whole branch, so a write whose tenant's creation was trimmed would be shown to another tenant of that name.
 
-If each history has trimmed what the other lacks, the trimmed writes of one must go. The longer logs used to win, which could destroy the later writes. Now the later history is kept if it has taken a write in a log that it has trimmed
-(`TestTrimmedDisksThatArePutBackDestroyNoTrimmedWrite`). What the former disks had trimmed then stays lost, under a listed loss, and does not reach the ledger. The same fix would close that.
-In the second case above the longer logs or the later term still win, and later writes that were trimmed are lost.
+**Lost epoch bumps.** If [no machine remembered](33-a-failover-asked-for-a-false-vouch.md) the bumps of the lost history, the later one counted them again, and could have as many or fewer.
+Each log now has the offset and the date of its last raise. If both histories have a bump of their own, dated from 2025 to 2049, the later date wins (`datedLater`). Otherwise the counts decide, as before.
 
-**An attempt that failed.** At first any trimmed entry of the later history was enough. Its restarts and raises then outweighed the only copy of a quota (`TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether`).
+The tests of both are in `internal/core/put_back_disks_test.go`.
+
+**Their cost.** Each replica of such a shard reads it once at the switch, and needs room for the writes with no dictionary. Its items are `outcome_unknown`, have no token, and are replayed only by force. It asks for an epoch bump, since the survivor is not shown its epochs.
+A put that was overwritten, and whose entry was trimmed, is not filed. The writes of a replica whose own file fails rest on the other two until they are filed. A log's description has two new fields.
+And where both histories have a bump and both regions have restarted, a calendar that has gone back past the lost bump now misleads, though the witness remembered the counts.
+
+**What is still open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
+`TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack` is expected to fail. No design closes this where both regions have restarted: the two histories begin from the same disks and neither has seen the other,
+so only calendars differ from the run in which they came in the other order. A region that has stayed up is no proof against a later term either, since it may be on machines that were replaced and left running.
+
+**An attempt that failed.** Before trimmed writes were filed, any trimmed entry of the later history was at first enough to keep it. Its restarts and raises then outweighed the only copy of a quota (`TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether`).
