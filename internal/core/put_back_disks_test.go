@@ -408,3 +408,18 @@ func TestFalselyVouchedDisksThatHaveAbandonedTheirLogGiveWay(t *testing.T) {
 	c.wantTheLaterWriteInForce()
 	equal(c, "the writes in the ledger", len(wholeLedger(c, west)), len(abandoned))
 }
+
+// Each history has trimmed what the other lacks, and the later one has no write of a record.
+func TestTrimmedDisksThatArePutBackUndoNoLaterTenantOrQuota(t *testing.T) {
+	c := stocked(t)
+	former := c.loseInBothRegions(func() { c.must(east, put("acme", "lost", "1", "")) })
+	c.create("shop", east)
+	c.must(east, setQuota("acme", new(uint64(1<<30))))
+	c.checkpoint()
+	c.restartWith(east, former)
+	c.Run(30 * time.Second)
+	c.converge()
+	c.wantHome("shop", east)
+	c.wantQuota("acme", 1<<30)
+	equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 1)
+}
