@@ -16,7 +16,7 @@ func strandedReplayCommand() *cobra.Command {
 		Short: "Make stranded writes again, each once",
 		Long: `Replays the named writes, or the open ones that the flags choose, each tenant's in order. One whose
 records have been written since is left open, unless --force lets it overwrite them. It is safe to
-interrupt and to repeat.`,
+interrupt and to repeat: only a write that is named alone is forced over the replay of a later one.`,
 		Example: "  homeport stranded replay --tenant acme\n  homeport stranded replay --all --yes\n  homeport stranded replay ID --force",
 	}
 	// This replays a write that has a conflict. Off, since it can undo a client's later write. Give it for an item whose records you have
@@ -73,6 +73,9 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 		total := chosen.Len()
 		// A plain replay of named writes overwrites nothing that they did not find there.
 		action, plan := decide()
+		if action == reconcile.ForceReplay && len(ids) != 1 {
+			action = reconcile.ForceInOrder
+		}
 		if action != reconcile.Replay || len(ids) == 0 {
 			s.note("This will "+plan+".", count(total, "stranded write")+" of "+count(len(chosen), "tenant"))
 			if err := s.confirm(*yes, command.Name()); err != nil {

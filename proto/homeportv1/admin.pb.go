@@ -351,7 +351,9 @@ type StrandedWrite struct {
 	// It was rescued, and nothing tells whether the tenant has the write already. A forced replay may undo later writes.
 	MayBeInForce bool `protobuf:"varint,70,opt,name=may_be_in_force,json=mayBeInForce,proto3" json:"may_be_in_force,omitempty"`
 	// It was closed over a day ago, and no longer has its ops.
-	Emptied       bool `protobuf:"varint,80,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	Emptied bool `protobuf:"varint,80,opt,name=emptied,proto3" json:"emptied,omitempty"`
+	// The write that has made it again. Only the answer to a replay has it, and a repeat's only for as long as an idempotency key lasts.
+	Made          *CommitResponse `protobuf:"bytes,90,opt,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +554,13 @@ func (x *StrandedWrite) GetEmptied() bool {
 		return x.Emptied
 	}
 	return false
+}
+
+func (x *StrandedWrite) GetMade() *CommitResponse {
+	if x != nil {
+		return x.Made
+	}
+	return nil
 }
 
 // StrandedOp holds three documents. An empty one is absent.
@@ -798,7 +807,9 @@ type ResolveRequest struct {
 	// Answer with the item, but not its ops.
 	Brief bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
 	// Replay only if the records still hold the documents that came with this current_digest. Force does not override it.
-	IfCurrent     string `protobuf:"bytes,5,opt,name=if_current,json=ifCurrent,proto3" json:"if_current,omitempty"`
+	IfCurrent string `protobuf:"bytes,5,opt,name=if_current,json=ifCurrent,proto3" json:"if_current,omitempty"`
+	// Replay only if no record holds a later item of the ledger, made again. Force does not override it.
+	InOrder       bool `protobuf:"varint,6,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +877,13 @@ func (x *ResolveRequest) GetIfCurrent() string {
 		return x.IfCurrent
 	}
 	return ""
+}
+
+func (x *ResolveRequest) GetInOrder() bool {
+	if x != nil {
+		return x.InOrder
+	}
+	return false
 }
 
 type ListTakeoversRequest struct {
@@ -3824,7 +3842,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x06latest\x18\x04 \x01(\bR\x06latest\"T\n" +
 	"\x13ListTenantsResponse\x12)\n" +
 	"\x05items\x18\x01 \x03(\v2\x13.homeport.v1.TenantR\x05items\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xc5\x06\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xf6\x06\n" +
 	"\rStrandedWrite\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x14\n" +
@@ -3853,7 +3871,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"incomplete\x12%\n" +
 	"\x0ecurrent_digest\x18\x1e \x01(\tR\rcurrentDigest\x12%\n" +
 	"\x0fmay_be_in_force\x18F \x01(\bR\fmayBeInForce\x12\x18\n" +
-	"\aemptied\x18P \x01(\bR\aemptied\"\xc5\x01\n" +
+	"\aemptied\x18P \x01(\bR\aemptied\x12/\n" +
+	"\x04made\x18Z \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\"\xc5\x01\n" +
 	"\n" +
 	"StrandedOp\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
@@ -3872,14 +3891,15 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x14ListStrandedResponse\x120\n" +
 	"\x05items\x18\x01 \x03(\v2\x1a.homeport.v1.StrandedWriteR\x05items\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x12\x1a\n" +
-	"\bcomplete\x18\x1e \x01(\bR\bcomplete\"\x85\x01\n" +
+	"\bcomplete\x18\x1e \x01(\bR\bcomplete\"\xa0\x01\n" +
 	"\x0eResolveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\x12\x14\n" +
 	"\x05force\x18\x03 \x01(\bR\x05force\x12\x14\n" +
 	"\x05brief\x18\x04 \x01(\bR\x05brief\x12\x1d\n" +
 	"\n" +
-	"if_current\x18\x05 \x01(\tR\tifCurrent\"\x16\n" +
+	"if_current\x18\x05 \x01(\tR\tifCurrent\x12\x19\n" +
+	"\bin_order\x18\x06 \x01(\bR\ainOrder\"\x16\n" +
 	"\x14ListTakeoversRequest\"D\n" +
 	"\x15ListTakeoversResponse\x12+\n" +
 	"\x05items\x18\x01 \x03(\v2\x15.homeport.v1.TakeoverR\x05items\"\xb4\x03\n" +
@@ -4205,6 +4225,7 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*AuditRecord)(nil),             // 49: homeport.v1.AuditRecord
 	(Region)(0),                     // 50: homeport.v1.Region
 	(*Tenant)(nil),                  // 51: homeport.v1.Tenant
+	(*CommitResponse)(nil),          // 52: homeport.v1.CommitResponse
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
 	50, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
@@ -4213,38 +4234,39 @@ var file_proto_homeportv1_admin_proto_depIdxs = []int32{
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
 	50, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
-	0,  // 6: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
-	5,  // 7: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
-	12, // 8: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	50, // 9: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
-	13, // 10: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	50, // 11: homeport.v1.Loss.region:type_name -> homeport.v1.Region
-	13, // 12: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
-	14, // 13: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	50, // 14: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
-	22, // 15: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	50, // 16: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
-	23, // 17: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
-	24, // 18: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
-	20, // 19: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
-	50, // 20: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	27, // 21: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	51, // 22: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	50, // 23: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	50, // 24: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	50, // 25: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	50, // 26: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	36, // 27: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	39, // 28: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	50, // 29: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	41, // 30: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	41, // 31: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	49, // 32: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	52, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
+	0,  // 7: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
+	5,  // 8: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
+	12, // 9: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
+	50, // 10: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	13, // 11: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
+	50, // 12: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	13, // 13: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
+	14, // 14: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
+	50, // 15: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	22, // 16: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
+	50, // 17: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	23, // 18: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
+	24, // 19: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
+	20, // 20: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
+	50, // 21: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	27, // 22: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	51, // 23: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	50, // 24: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	50, // 25: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	50, // 26: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	50, // 27: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	36, // 28: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	39, // 29: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	50, // 30: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	41, // 31: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	41, // 32: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	49, // 33: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }

@@ -179,14 +179,16 @@ func (cm *committer) answer(c *change, tenant string, r *idempotencyRecord) (ans
 	if !c.awaited {
 		return answer
 	}
-	p := c.shardState.Position(r.origin, r.offset)
-	answer.Response = &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{
-		Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq, Span: p.Incarnation + uint64(p.Term),
-	}}}
+	answer.Response = &pb.Response{Body: &pb.Response_Commit{Commit: c.describeCommit(tenant, r)}}
 	if r.origin == c.here {
 		answer.Offset = r.offset
 	}
 	return answer
+}
+
+func (c *change) describeCommit(tenant string, r *idempotencyRecord) *pb.CommitResponse {
+	p := c.shardState.Position(r.origin, r.offset)
+	return &pb.CommitResponse{Token: p.Token(tenant), Etag: p.ETag(), Epoch: r.epoch, Seq: r.seq, Span: p.Incarnation + uint64(p.Term)}
 }
 
 // fingerprint tells a repeat of a write from another write under the same key. Conditions are left

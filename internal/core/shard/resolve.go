@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"bytes"
+	"slices"
+
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -66,12 +69,30 @@ func (c *change) describeResolved(name []byte, brief bool) *pb.Response {
 		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the item could not be read back; list it to see its state").Response()
 	}
 	described := s.describeItem(name, item, c)
+	described.Made = c.madeBy(s, item)
 	if !brief {
 		if s.describeOps(described, item); s.err != nil {
 			described.Ops, described.BeforeOmitted, described.CurrentOmitted = nil, true, true
 		}
 	}
 	return &pb.Response{Body: &pb.Response_Resolved{Resolved: described}}
+}
+
+// madeBy returns the answer of the replay or retry that has closed an item, or nil if its key has expired or cannot be read.
+func (c *change) madeBy(s source, item *shardpb.Item) *pb.CommitResponse {
+	if item.RemadeBy == 0 {
+		return nil
+	}
+	w, key := item.Write, replayKey(item)
+	for _, key := range []string{key, spareKey(key, w.Fingerprint)} {
+		h := hashKey(w.Tenant, key)
+		for generation := range c.bloomFilter.generationsWith(h, c.state) {
+			if made := parseIdempotencyRecord(s.get(s.idempotencyRecord(generation, h))); made != nil && made.seq == item.RemadeBy {
+				return c.describeCommit(w.Tenant, made)
+			}
+		}
+	}
+	return nil
 }
 
 func errAlready(state pb.StrandedState) *pb.Error {
@@ -140,6 +161,11 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 			return e
 		}
 	}
+	if r.Request.InOrder {
+		if key, overtaken := c.overtaken(item, before); overtaken {
+			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write, which was made again first; discard this one, or force it alone", key)
+		}
+	}
 	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
 	if e != nil {
 		return e
@@ -150,4 +176,20 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under}},
 	}, before, added)
 	return nil
+}
+
+// overtaken names a record of an item that a later item has written, given its operations' stored records.
+//
+// Say a=1 and a=2 are forced in order, and a quota refuses a=1, or a takeover strands its replay. It is then open behind a=2,
+// which is closed. To force it now would end on the older write.
+func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, overtaken bool) {
+	w, name := item.Write, nameOf(s.original(item))
+	isEarlier := func(other *shardpb.Item) bool { return bytes.Compare(nameOf(s.original(other)), name) <= 0 }
+	for i, op := range w.Ops {
+		// One write may have made several namesakes again. It stands where the first of them does.
+		if remade := s.remadeBy(w.Tenant, s.lastWrite(w.Tenant, op.Key, records[i], true)); len(remade) > 0 && !slices.ContainsFunc(remade, isEarlier) {
+			return op.Key, true
+		}
+	}
+	return "", false
 }

@@ -22,6 +22,8 @@ const (
 	Replay Action = iota
 	// ForceReplay makes it again regardless.
 	ForceReplay
+	// ForceInOrder does so unless a later write of the ledger has been made again in one of its records.
+	ForceInOrder
 	// Discard closes it unmade.
 	Discard
 )
@@ -63,7 +65,8 @@ func (c Choice) Resolve(ctx context.Context, cluster *client.Client, action Acti
 			// Either region would do, but the other would add a round trip to each write in turn.
 			known, _ := cluster.Tenant(inner, tenant)
 			for _, id := range ids {
-				request := &pb.ResolveRequest{Id: id, Discard: action == Discard, Force: action == ForceReplay, Brief: true}
+				request := &pb.ResolveRequest{Id: id, Discard: action == Discard, Brief: true}
+				request.Force, request.InOrder = action == ForceReplay || action == ForceInOrder, action == ForceInOrder
 				w, err := resolve(inner, cluster, known.GetOwner(), request)
 				if err != nil && !aboutTheWrite(err) {
 					return fmt.Errorf("stopped at tenant %s: %w", tenant, err)

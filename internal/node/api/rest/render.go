@@ -23,7 +23,7 @@ var (
 	omittedIfEmpty = set("Done.provisional", "Tenant.history", "CommitResponse.etag", "Op.value", "Credential.tenant", "DigestResponse.by_tenant",
 		"StatusResponse.shards", "StrandedWrite.resolved_by", "StrandedWrite.resolved_unix_ms", "StrandedWrite.before_unknown",
 		"StrandedWrite.conflict_key", "StrandedWrite.home", "StrandedWrite.before_omitted", "StrandedWrite.current_omitted",
-		"StrandedWrite.current_digest", "StrandedWrite.emptied", "StrandedOp.null_documents",
+		"StrandedWrite.current_digest", "StrandedWrite.emptied", "StrandedWrite.made", "StrandedOp.null_documents",
 		"StrandedWrite.outcome_unknown", "StrandedWrite.incomplete", "StrandedWrite.may_be_in_force", "StrandedOp.if_match", "StrandedOp.if_absent",
 		"Loss.cleared_by", "Loss.cleared_unix_ms", "LogEntry.tenant", "LogEntry.epoch", "LogEntry.seq", "LogEntry.ops", "LogEntry.tenants")
 )

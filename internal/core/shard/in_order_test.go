@@ -1,0 +1,77 @@
+package shard
+
+import (
+	"testing"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func (l *lone) forceInOrder(item *pb.StrandedWrite) pb.Code {
+	return l.do(resolveCommand(&pb.ResolveRequest{Id: item.Id, Force: true, InOrder: true})).GetError().GetCode()
+}
+
+func TestAReplayInOrderDoesNotUndoThatOfALaterItem(t *testing.T) {
+	for name, last := range map[string]string{"a put": "3", "a delete": ""} {
+		t.Run(name, func(t *testing.T) {
+			east, west := peerShards(t)
+			east.put("a", "1")
+			east.put("a", "2")
+			east.put("a", last)
+			west.takeOver()
+			west.put("a", "0")
+			east.rejoin(west)
+			items := west.ledger()
+			if first, third := west.forceInOrder(items[0]), west.forceInOrder(items[2]); first != 0 || third != 0 {
+				t.Fatalf("replays in order were answered %v and %v", first, third)
+			}
+			if code := west.forceInOrder(items[1]); code != pb.Code_CODE_PRECONDITION_FAILED {
+				t.Fatalf("the replay of the item that was left behind was answered %v", code)
+			}
+			west.resolve(&pb.ResolveRequest{Id: items[1].Id, Force: true})
+		})
+	}
+}
+
+// The stranded replay of a=1 has a later epoch than a=2, and is the older write.
+func TestAStrandedReplayHasThePlaceOfItsOriginalInTheOrder(t *testing.T) {
+	east, west := peerShards(t)
+	east.put("a", "1")
+	east.put("a", "2")
+	west.takeOver()
+	east.rejoin(west)
+	items := west.ledger()
+	west.forceInOrder(items[0])
+	east.takeOver()
+	if code := east.forceInOrder(items[1]); code != 0 {
+		t.Fatalf("the replay of a=2 was answered %v", code)
+	}
+	west.rejoin(east)
+	items = east.ledger()
+	if len(items) != 3 {
+		t.Fatalf("the ledger has %d items, want both writes and the stranded replay", len(items))
+	}
+	for _, older := range []*pb.StrandedWrite{items[0], items[2]} {
+		if code := east.forceInOrder(older); code != pb.Code_CODE_PRECONDITION_FAILED {
+			t.Fatalf("a=1 of epoch %d was answered %v", older.Epoch, code)
+		}
+	}
+}
+
+func TestAReplayAndItsRepeatGiveTheTokenOfTheNewWrite(t *testing.T) {
+	east, west := peerShards(t)
+	east.put("a", "1")
+	west.takeOver()
+	east.rejoin(west)
+	item := west.ledger()[0]
+	for range 2 {
+		made := west.do(resolveCommand(&pb.ResolveRequest{Id: item.Id})).GetResolved().GetMade()
+		read := &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: item.Tenant, Key: "a", After: made.GetToken()}}}
+		if here, _ := west.Read(read); string(here.GetGet().GetValue()) != "1" {
+			t.Fatalf("the owner answers %v", here)
+		}
+		if there, _ := east.Read(read); there.GetError().GetCode() != pb.Code_CODE_NOT_CAUGHT_UP {
+			t.Fatalf("the region that lacks the replay answers %v", there)
+		}
+		west.put("b", "2")
+	}
+}
