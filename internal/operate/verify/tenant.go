@@ -142,32 +142,66 @@ func describeRecords(east, west *snapshot.Snapshot) string {
 	return ""
 }
 
+// ledgerHashes has a hash of each of a tenant's items, which may together be larger than memory.
+type ledgerHashes map[string][sha256.Size]byte
+
 func (c *comparison) compareLedgers(ctx context.Context, tenant string) (string, error) {
-	east, eastErr := c.east.ledger(ctx, tenant)
-	west, westErr := c.west.ledger(ctx, tenant)
-	if err := cmp.Or(eastErr, westErr); err != nil {
-		return "", err
-	}
-	if ids := differing(east, west, func(a, b [sha256.Size]byte) bool { return a == b }); ids != "" {
-		return "these stranded writes differ: " + ids, nil
-	}
-	return "", nil
+	return lastingDifferences(lookEvery, func() (east, west ledgerHashes, _ error) {
+		east, eastErr := c.east.ledger(ctx, tenant)
+		west, westErr := c.west.ledger(ctx, tenant)
+		return east, west, cmp.Or(eastErr, westErr)
+	})
 }
 
-// ledger returns a hash of each of a tenant's items, which may together be larger than memory.
-func (r region) ledger(ctx context.Context, tenant string) (map[string][sha256.Size]byte, error) {
-	writes := map[string][sha256.Size]byte{}
+// lastingDifferences names the items that differ at every look. The ledgers cannot be read at one point of the tenant's order,
+// so while an operator works through them, each look finds other decisions in flight.
+func lastingDifferences(pause time.Duration, read func() (east, west ledgerHashes, _ error)) (string, error) {
+	var suspects map[string]bool
+	for look := 1; ; look++ {
+		east, west, err := read()
+		if err != nil {
+			return "", err
+		}
+		still := map[string]bool{}
+		for _, ledger := range []ledgerHashes{east, west} {
+			for id := range ledger {
+				if east[id] != west[id] && (look == 1 || suspects[id]) {
+					still[id] = true
+				}
+			}
+		}
+		if suspects = still; len(suspects) == 0 {
+			return "", nil
+		}
+		if look == looks {
+			cleared := func(id string, _ [sha256.Size]byte) bool { return !suspects[id] }
+			maps.DeleteFunc(east, cleared)
+			maps.DeleteFunc(west, cleared)
+			return "these stranded writes differ: " + differing(east, west, func(a, b [sha256.Size]byte) bool { return a == b }), nil
+		}
+		time.Sleep(pause)
+	}
+}
+
+func (r region) ledger(ctx context.Context, tenant string) (ledgerHashes, error) {
+	writes := ledgerHashes{}
 	for w, err := range r.client.Ledger(ctx, tenant, 0) {
 		if err != nil {
 			return nil, err
 		}
-		w.Conflict, w.ConflictKey, w.CurrentOmitted = 0, "", false // like current, they are the records', not the ledger's
-		for _, op := range w.Ops {
-			op.Current = nil
-		}
-		writes[w.Id] = sha256.Sum256(codec.Encode(w))
+		writes[w.Id] = hashItem(w)
 	}
 	return writes, nil
+}
+
+// hashItem leaves out what an item shows of its records as they are now. That is theirs, and not the ledger's.
+func hashItem(w *pb.StrandedWrite) [sha256.Size]byte {
+	w.Conflict, w.ConflictKey, w.CurrentOmitted, w.CurrentDigest = 0, "", false, ""
+	for _, op := range w.Ops {
+		op.Current = nil
+		op.NullDocuments = slices.DeleteFunc(op.NullDocuments, func(which string) bool { return which == "current" })
+	}
+	return sha256.Sum256(codec.Encode(w))
 }
 
 // differing names the first keys whose values are not the same in both regions.

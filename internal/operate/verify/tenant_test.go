@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/operate/snapshot"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // No fault makes two regions differ at the same write, so test/commands cannot show this.
@@ -23,5 +24,38 @@ func TestRecordsThatDifferAreNamed(t *testing.T) {
 	}
 	if got := describeRecords(east, east); got != "" {
 		t.Errorf("got %q of the same records", got)
+	}
+}
+
+func TestAnItemIsAlikeWhateverItsRecordHoldsNow(t *testing.T) {
+	item := func(value, current, digest string, null ...string) *pb.StrandedWrite {
+		return &pb.StrandedWrite{CurrentDigest: digest, Ops: []*pb.StrandedOp{{Key: "a", Value: []byte(value), Current: []byte(current), NullDocuments: null}}}
+	}
+	if hashItem(item("1", "2", "x")) != hashItem(item("1", "null", "y", "current")) {
+		t.Error("an item differs because its record was written")
+	}
+	if hashItem(item("1", "2", "x")) == hashItem(item("3", "2", "x")) {
+		t.Error("items with different documents are alike")
+	}
+}
+
+func TestOnlyAnItemThatDiffersAtEveryLookIsNamed(t *testing.T) {
+	for _, lacking := range []string{"", "z"} {
+		decided := 0
+		got, err := lastingDifferences(0, func() (east, west ledgerHashes, _ error) {
+			east, west = ledgerHashes{"z": {1}}, ledgerHashes{"z": {1}}
+			for i, id := range []string{"a", "b", "c", "d", "e", "f"} {
+				east[id], west[id] = [32]byte{1}, [32]byte{1}
+				if i == decided {
+					west[id] = [32]byte{2} // its decision is in flight
+				}
+			}
+			decided++
+			delete(west, lacking)
+			return east, west, nil
+		})
+		if want := map[string]string{"z": "these stranded writes differ: z (only in east)"}[lacking]; got != want || err != nil {
+			t.Errorf("got %q, %v; want %q", got, err, want)
+		}
 	}
 }
