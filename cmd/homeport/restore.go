@@ -85,6 +85,9 @@ func (f *restoreFlags) run(s *session, path string) error {
 	}
 	s.result(totals, "Restored %s: %s put, %s deleted.",
 		count(totals.Tenants, "tenant"), count(totals.Records, "record"), number(totals.Deleted))
+	if totals.Token != "" && !s.json {
+		s.say("To be sure that you read what was restored, give --after %s", totals.Token)
+	}
 	return leftOut
 }
 

@@ -39,6 +39,8 @@ type Totals struct {
 	Records int `json:"records"`
 	// Deleted counts the records that a restore removed.
 	Deleted int `json:"deleted,omitempty"`
+	// Token is given by the restore of one tenant. A read without it may show what the tenant held before.
+	Token string `json:"token,omitempty"`
 }
 
 // counter adds up totals from many goroutines, and reports each sum.
@@ -51,7 +53,9 @@ type counter struct {
 func (c *counter) add(more Totals) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.totals = Totals{c.totals.Tenants + more.Tenants, c.totals.Records + more.Records, c.totals.Deleted + more.Deleted}
+	c.totals.Tenants += more.Tenants
+	c.totals.Records += more.Records
+	c.totals.Deleted += more.Deleted
 	c.progress(c.totals)
 }
 

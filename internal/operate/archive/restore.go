@@ -32,6 +32,7 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 	var made receipts
 	var mu sync.Mutex
 	var failures []error
+	var onlyToken string
 	var working errgroup.Group
 	working.SetLimit(tenantsAtOnce)
 	err = b.tenants(func(own *line, records map[string][]byte) bool {
@@ -39,11 +40,14 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 			target := *own
 			target.Tenant = name
 			working.Go(func() error {
-				if err := c.restoreTenant(ctx, reader, &target, records, &done, &made); err != nil {
+				token, err := c.restoreTenant(ctx, reader, &target, records, &done, &made)
+				mu.Lock()
+				defer mu.Unlock()
+				if err != nil {
 					made.drop(name)
-					mu.Lock()
-					defer mu.Unlock()
 					failures = append(failures, fmt.Errorf("tenant %s: %w", name, err))
+				} else if len(as) == 1 {
+					onlyToken = token
 				}
 				return nil
 			})
@@ -55,6 +59,7 @@ func (c Cluster) Restore(ctx context.Context, b *Backup, as map[string]string) (
 	err = errors.Join(working.Wait(), err)
 	undone := c.confirm(ctx, &made)
 	done.totals.Tenants -= len(undone)
+	done.totals.Token = onlyToken
 	return done.totals, errors.Join(append(append(failures, undone...), err)...)
 }
 
@@ -75,34 +80,37 @@ func (c Cluster) Foresee(ctx context.Context, b *Backup, as map[string]string) e
 	return errors.Join(failures...)
 }
 
-func (c Cluster) restoreTenant(ctx context.Context, reader *snapshot.Reader, own *line, wanted map[string][]byte, done *counter, made *receipts) error {
+// restoreTenant returns a token of the tenant as it has left it.
+func (c Cluster) restoreTenant(ctx context.Context, reader *snapshot.Reader, own *line, wanted map[string][]byte, done *counter, made *receipts) (string, error) {
 	if err := c.ensure(ctx, own); err != nil {
-		return err
+		return "", err
 	}
 	t, err := c.atOwner(ctx, own.Tenant, "") // so that the latest writes are undone too
 	if err != nil {
-		return err
+		return "", err
 	}
 	if slices.Contains(c.Regions, t.Owner) {
 		reader = reader.In(t.Owner)
 	}
 	present, err := reader.Including(ctx, t)
 	if err != nil {
-		return err
+		return "", err
 	}
 	// What is left alone is right only for as long as the writes that made it so are in force.
 	made.keep(t.Name, &pb.CommitResponse{Token: present.Token, Seq: present.Seq})
+	token := present.Token
 	for _, b := range differences(present.Records, wanted) {
 		saved, err := c.Client.Commit(ctx, t.Name, b.ops)
 		if err != nil {
-			return err
+			return "", err
 		}
 		made.keep(t.Name, saved)
+		token = saved.Token
 		puts := len(slices.DeleteFunc(slices.Clone(b.ops), func(op *pb.Op) bool { return op.Value == nil }))
 		done.add(Totals{Records: puts, Deleted: len(b.ops) - puts})
 	}
 	done.add(Totals{Tenants: 1})
-	return nil
+	return token, nil
 }
 
 // differences returns the commits that turn one set of records into another. The changes that free room come first, so
