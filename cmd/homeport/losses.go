@@ -24,7 +24,11 @@ says what to check first. With --json, each row names all the tenants that may b
 	all := command.Flags().Bool("all", false, "list those that were cleared too")
 	command.AddCommand(lossesClearCommand())
 	return remote(command, func(s *session, _ []string) error {
-		losses, err := s.client.Losses(s.ctx)
+		region, err := s.either()
+		if err != nil {
+			return err
+		}
+		losses, err := region.Losses(s.ctx)
 		table := s.table("LOG", "AFTER OFFSET", "FROM", "TO", "CAUSE", "CLEARED BY", "ID", "TENANTS")
 		for _, loss := range losses {
 			if w := loss.Window; *all || !loss.Cleared {
@@ -63,8 +67,12 @@ name, and the order is recorded in the audit trail.`,
 	}
 	yes := yesFlag(command)
 	return remote(command, func(s *session, ids []string) error {
+		region, err := s.either()
+		if err != nil {
+			return err
+		}
 		if len(ids) == 0 {
-			losses, err := s.client.Losses(s.ctx)
+			losses, err := region.Losses(s.ctx)
 			if err != nil {
 				return err
 			}
@@ -81,7 +89,7 @@ name, and the order is recorded in the audit trail.`,
 				return err
 			}
 		}
-		if err := s.client.ClearLosses(s.ctx, ids...); err != nil {
+		if err := region.ClearLosses(s.ctx, ids...); err != nil {
 			return err
 		}
 		s.result(map[string]int{"cleared": len(ids)}, "Cleared %s.", count(len(ids), "loss window"))
