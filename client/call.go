@@ -62,6 +62,7 @@ type call struct {
 	cluster   *cluster
 	done      func(Result)
 	encoded   []byte
+	poll      *pb.Request // the request, if it waits for a log's next entry
 	token     string
 	tenant    string
 	traits    traits
@@ -113,18 +114,17 @@ func (c *Client) Send(spec Call) {
 	if k.expiry = k.deadline; !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
 		k.expiry = spec.Expiry
 	}
+	// A gateway's callers make no retries, so it holds a decision on the ledger through a takeover, as it does any write.
+	k.traits.patient = k.traits.patient || c.config.Gateway && request.GetResolve() != nil
+	if request.GetReadLog().GetWaitMs() > 0 {
+		k.poll = request.CloneVT()
+	}
 	k.needsLink = k.both || request.GetCreateTenant() != nil
 	k.traits.roams = k.traits.roams && !spec.Pinned && c.pin == 0 && !(c.config.Gateway && request.GetStatus() != nil)
 	if k.region == nil && k.traits.roams {
 		k.region = c.region(name.Other())
 	}
-	size := request.SizeVT()
-	k.encoded = make([]byte, size, size+len(k.token)+requestOverhead)
-	_, err := request.MarshalToSizedBufferVT(k.encoded)
-	if k.token != "" {
-		k.encoded = appendBearer(k.encoded, k.token)
-	}
-	switch {
+	switch err := k.encode(request); {
 	case err != nil:
 		k.fail(pb.Errorf(pb.Code_CODE_INVALID, "the request cannot be encoded: %v", err))
 	case len(k.encoded) > limits.RequestBytes:
@@ -138,6 +138,23 @@ func (c *Client) Send(spec Call) {
 	default:
 		k.dispatch()
 	}
+}
+
+func (k *call) encode(request *pb.Request) error {
+	size := request.SizeVT()
+	k.encoded = make([]byte, size, size+len(k.token)+requestOverhead)
+	_, err := request.MarshalToSizedBufferVT(k.encoded)
+	if k.token != "" {
+		k.encoded = appendBearer(k.encoded, k.token)
+	}
+	return err
+}
+
+// shortenPoll has the next attempt wait only for what is left of the wait. To begin it again would outlast the call.
+func (k *call) shortenPoll() {
+	rest := k.poll.CloneVT()
+	rest.GetReadLog().WaitMs = uint32(max(k.poll.Wait()-time.Since(k.started), 0).Milliseconds())
+	_ = k.encode(rest) // It has been encoded before.
 }
 
 func (c *cluster) newKey() string { return c.keyPrefix + strconv.FormatUint(c.keys.Add(1), 36) }
@@ -191,6 +208,9 @@ func (k *call) dispatch() {
 	if k.over() {
 		k.fail(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the client was closed, or the call given up"))
 		return
+	}
+	if k.poll != nil && k.attempts > 0 {
+		k.shortenPoll()
 	}
 	first, second := k.region, k.elsewhere()
 	if second != nil && k.attempts == 0 && !first.suits(k) && second.suits(k) {

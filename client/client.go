@@ -65,6 +65,8 @@ type Config struct {
 	// sharing clients so took write p99 from 24 ms to between 13 and 20. See journal/decisions/a-gateway-without-a-secret.md, and
 	// serving-the-fleet.md beside it for the figures.
 	Gateway bool
+	// Beside is another client of the same gateway. A call that either has had served lets both ask for routes.
+	Beside *Client
 }
 
 // Client is safe for concurrent use.
@@ -80,8 +82,7 @@ type cluster struct {
 	tokens  tokens
 	budget  retryBudget
 	waiting waitingRooms
-	// borrowed is a token that a gateway's client has seen served.
-	borrowed atomic.Pointer[string]
+	loan    *loan
 
 	keyPrefix string
 	keys      atomic.Uint64
@@ -93,7 +94,10 @@ type cluster struct {
 
 // New returns a client without waiting for any node to answer.
 func New(config Config) (*Client, error) {
-	c := &cluster{config: config, keyPrefix: rand.Text()[:20] + "-"}
+	c := &cluster{config: config, keyPrefix: rand.Text()[:20] + "-", loan: &loan{}}
+	if config.Beside != nil {
+		c.loan = config.Beside.loan
+	}
 	if config.Dial == nil {
 		c.config.Dial = func(ctx context.Context, _ pb.Region, address string) (net.Conn, error) {
 			return new(net.Dialer).DialContext(ctx, "tcp", address)
@@ -118,6 +122,7 @@ func New(config Config) (*Client, error) {
 	c.ctx, c.close = context.WithCancel(context.Background())
 	for _, r := range c.regions {
 		if r != nil {
+			c.loan.join(r)
 			c.running.Go(r.followRoutes)
 		}
 	}

@@ -63,7 +63,7 @@ func (r *region) followRoutes() {
 			r.state.Store(int32(conditionOf(result)))
 		}
 		if question.Token != "" && (Code(err) == pb.Code_CODE_UNAUTHENTICATED || Code(err) == pb.Code_CODE_OVERLOADED) {
-			r.cluster.borrowed.Store(nil)
+			r.cluster.loan.token.Store(nil)
 		}
 		sleep(ctx, routesGap)
 		if r.condition() == fit {

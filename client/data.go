@@ -37,7 +37,7 @@ func (c *Client) Commit(ctx context.Context, tenant string, ops []*pb.Op, option
 		return nil, err
 	}
 	saved := response.GetCommit()
-	c.tokens.remember(tenant, write{token: saved.GetToken(), epoch: saved.GetEpoch(), span: saved.GetSpan(), seq: saved.GetSeq()})
+	c.tokens.remember(tenant, saved)
 	return saved, nil
 }
 

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -13,6 +15,20 @@ import (
 // further if it starts with one. So it borrows the token of a call that was served, until a node refuses that.
 // Nothing is charged to the lender but the questions for routes, and no call depends on the loan.
 
+// loan is the token that a gateway's clients have seen served.
+type loan struct {
+	token atomic.Pointer[string]
+
+	mu        sync.Mutex
+	borrowers []*region
+}
+
+func (l *loan) join(r *region) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.borrowers = append(l.borrowers, r)
+}
+
 // hello is what opens a connection.
 func (c *cluster) hello() string {
 	if c.config.Gateway {
@@ -22,7 +38,7 @@ func (c *cluster) hello() string {
 }
 
 func (c *cluster) borrowedToken() string {
-	if token := c.borrowed.Load(); token != nil {
+	if token := c.loan.token.Load(); token != nil {
 		return *token
 	}
 	return ""
@@ -30,11 +46,11 @@ func (c *cluster) borrowedToken() string {
 
 // borrow notes that a node has served a call with this token.
 func (c *cluster) borrow(token string) {
-	if token != "" && c.borrowed.Load() == nil && c.borrowed.CompareAndSwap(nil, new(token)) {
-		for _, r := range c.regions {
-			if r != nil {
-				r.invalidateRoutes()
-			}
+	if l := c.loan; token != "" && l.token.Load() == nil && l.token.CompareAndSwap(nil, new(token)) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, r := range l.borrowers {
+			r.invalidateRoutes()
 		}
 	}
 }

@@ -13,14 +13,23 @@ import (
 // valid request has it.
 const empty = "\xff"
 
+// contradicted marks, in the same way, an operation that was given two different ETags. To keep either would drop the other's guard.
+const contradicted = "\xfe"
+
 // A WriteOption changes a Put, Delete or Commit. One that is given an empty string makes the write
 // fail with [ErrInvalid]; it is never taken for no option.
 type WriteOption func(*pb.CommitRequest)
 
 // IfMatch writes only if the record has this ETag. In a Commit it holds for every operation;
-// to give each its own condition, set it in the operation.
+// to give each its own condition, set it in the operation. If the two differ, the write fails with [ErrInvalid].
 func IfMatch(etag string) WriteOption {
-	return eachOp(func(op *pb.Op) { op.IfMatch = cmp.Or(etag, empty) })
+	return eachOp(func(op *pb.Op) {
+		if op.IfMatch != "" && op.IfMatch != etag {
+			op.IfMatch = contradicted
+			return
+		}
+		op.IfMatch = cmp.Or(etag, empty)
+	})
 }
 
 // IfAbsent writes only if the record does not exist. In a Commit it holds for every operation.
@@ -68,6 +77,9 @@ func After(token string) ReadOption {
 func checkWriteOptions(r *pb.CommitRequest) error {
 	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return op.GetIfMatch() == empty }) {
 		return errEmpty("IfMatch")
+	}
+	if slices.ContainsFunc(r.Ops, func(op *pb.Op) bool { return op.GetIfMatch() == contradicted }) {
+		return pb.Errorf(pb.Code_CODE_INVALID, "the option IfMatch differs from an ETag that an operation already has; give only one")
 	}
 	if r.IdempotencyKey == empty {
 		return errEmpty("IdempotencyKey")

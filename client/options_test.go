@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func TestAnEmptyOptionIsNeverTakenForNone(t *testing.T) {
@@ -34,5 +35,13 @@ func TestAnEmptyOptionIsNeverTakenForNone(t *testing.T) {
 	}
 	if read, err := homeport.Get(ctx, "careless", "k"); err != nil || read.Seq != 1 {
 		t.Errorf("the record was written again: %v, %v", read, err)
+	}
+}
+
+func TestAnOptionDoesNotReplaceAnOperationsOwnGuard(t *testing.T) {
+	east := stage(t, echo)
+	ops := []*pb.Op{{Key: "k", Value: []byte("1"), IfMatch: "stale"}}
+	if _, err := connect(t, east, nil).Commit(t.Context(), "t", ops, client.IfMatch("*")); !errors.Is(err, client.ErrInvalid) || len(seen(east...)) > 0 {
+		t.Errorf("got %v", err)
 	}
 }

@@ -150,7 +150,11 @@ func (c *Client) ledger(ctx context.Context, tenant string, state pb.StrandedSta
 // write to one of its records, it fails with [ErrPreconditionFailed] unless forced.
 func (c *Client) Replay(ctx context.Context, id string, force bool) (*pb.StrandedWrite, error) {
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: id, Force: force}}})
-	return response.GetResolved(), err
+	item := response.GetResolved()
+	if item.GetMade() != nil {
+		c.tokens.remember(item.Tenant, item.Made)
+	}
+	return item, err
 }
 
 // Discard closes a stranded write without making it. The ledger keeps it.

@@ -35,10 +35,10 @@ func (t *tokens) of(tenant string) []write {
 	return t.written[tenant]
 }
 
-func (t *tokens) remember(tenant string, w write) {
+func (t *tokens) remember(tenant string, saved *pb.CommitResponse) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.add(tenant, w)
+	t.add(tenant, write{token: saved.GetToken(), epoch: saved.GetEpoch(), span: saved.GetSpan(), seq: saved.GetSeq()})
 }
 
 func (t *tokens) add(tenant string, w write) {

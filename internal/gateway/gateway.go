@@ -87,12 +87,12 @@ func Run(ctx context.Context, c Config) error {
 	}
 	defer grpcListener.Close()
 	dial := c.dialer(region)
-	nodes, err := c.connect(region, dial)
+	nodes, err := c.connect(region, dial, nil)
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
 	}
 	defer nodes.Close()
-	bulkNodes, err := c.connect(region, yielding(dial))
+	bulkNodes, err := c.connect(region, yielding(dial), nodes)
 	if err != nil {
 		return fmt.Errorf("cluster: %w", err)
 	}
@@ -134,7 +134,7 @@ func (c Config) listen(setting, address string) (net.Listener, error) {
 	return listener, nil
 }
 
-func (c Config) connect(region pb.Region, dial dialer) (*client.Client, error) {
+func (c Config) connect(region pb.Region, dial dialer, beside *client.Client) (*client.Client, error) {
 	layout, err := clusterfile.Read(c.Cluster)
 	if err != nil {
 		return nil, err
@@ -143,7 +143,7 @@ func (c Config) connect(region pb.Region, dial dialer) (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Dial: dial, Gateway: true})
+	return client.New(client.Config{East: layout.Seeds(pb.East), West: layout.Seeds(pb.West), Local: region, TLS: security, Dial: dial, Gateway: true, Beside: beside})
 }
 
 type dialer = func(ctx context.Context, to pb.Region, address string) (net.Conn, error)

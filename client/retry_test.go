@@ -1,0 +1,79 @@
+package client_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// refusingAtFirst refuses so many requests, and then answers.
+func refusingAtFirst(times int32, code pb.Code, answer *pb.Response) func(*pb.Request) *pb.Response {
+	var asked atomic.Int32
+	return func(r *pb.Request) *pb.Response {
+		if asked.Add(1) <= times {
+			return refusing(code)(r)
+		}
+		return answer.CloneVT()
+	}
+}
+
+func TestARepeatedPollWaitsOnlyForWhatIsLeft(t *testing.T) {
+	east := stage(t, refusingAtFirst(1, pb.Code_CODE_UNAVAILABLE, &pb.Response{Body: &pb.Response_ReadLog{ReadLog: &pb.ReadLogResponse{}}}))
+	c := open(t, client.Config{East: []string{east[0].address}, Token: adminToken})
+	const waitMs = 30_000
+	if _, err := c.ReadLog(t.Context(), &pb.ReadLogRequest{Origin: pb.East, WaitMs: waitMs}); err != nil {
+		t.Fatal(err)
+	}
+	if polls := seen(east...); len(polls) != 2 || min(polls[0].Wait(), polls[1].Wait()) >= waitMs*time.Millisecond {
+		t.Errorf("the nodes were sent %v", polls)
+	}
+}
+
+func TestAGatewayHoldsAReplayUntilItsTenantHasAnOwner(t *testing.T) {
+	west := stage(t, refusingAtFirst(3, pb.Code_CODE_OWNER_UNREACHABLE, &pb.Response{Body: &pb.Response_Resolved{Resolved: &pb.StrandedWrite{}}}))
+	c := open(t, client.Config{West: []string{west[0].address}, Gateway: true})
+	replay := &pb.Request{Body: &pb.Request_Resolve{Resolve: &pb.ResolveRequest{Id: "dAAx"}}}
+	if result := send(c, client.Call{Request: replay, Token: adminToken, Timeout: time.Minute}); result.Err != nil {
+		t.Error(result.Err)
+	}
+}
+
+// A gateway's client for large requests may have served none when the only node that it was given dies.
+func TestAGatewaysSecondClientFindsTheNodesOnceTheFirstHasBeenServed(t *testing.T) {
+	east := stage(t, echo)
+	config := client.Config{East: []string{east[2].address}, Gateway: true}
+	first := open(t, config)
+	config.Beside = first
+	second := open(t, config)
+	if result := send(first, client.Call{Request: write(), Token: adminToken, Timeout: time.Minute}); result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	for began := time.Now(); second.Answering(pb.East) < len(east); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("it knows %d nodes", second.Answering(pb.East))
+		}
+	}
+}
+
+func TestAReadWaitsForTheClientsOwnReplay(t *testing.T) {
+	east := stage(t, echo)
+	c := connect(t, east, nil)
+	for _, a := range east {
+		a.play(func(r *pb.Request) *pb.Response {
+			if r.GetResolve() == nil {
+				return echo(r)
+			}
+			return &pb.Response{Body: &pb.Response_Resolved{Resolved: &pb.StrandedWrite{Tenant: "t", Made: saved("replay", 2, 1).GetCommit()}}}
+		})
+	}
+	if _, err := c.Replay(t.Context(), "dAAx", false); err != nil {
+		t.Fatal(err)
+	}
+	seen(east...)
+	if _, err := c.Get(t.Context(), "t", "k"); err != nil || seen(east...)[0].Token() != "replay" {
+		t.Errorf("the read did not carry the replay's token: %v", err)
+	}
+}
