@@ -79,16 +79,19 @@ class Order:
         self.path = f"/v1/tenants/{tenant}/records/{key}"
         self.token = None  # of this buyer's latest write
         self.basket = []   # every line that this buyer has added
+        self.unsaved = []  # those that may have yet to be written; one that is saved and gone was removed by somebody else
 
     def add(self, item):
-        """Returns the order, once it has every line of the basket."""
+        """Returns the order, once every line of the basket has been saved."""
         self.basket.append({"id": str(uuid.uuid4()), "item": item})
+        self.unsaved.append(self.basket[-1])
         while True:
             order, condition = self.read()
-            missing = [line for line in self.basket if line not in order["lines"]]
-            if not missing:
+            self.unsaved = [line for line in self.unsaved if line not in order["lines"]]
+            if not self.unsaved:
                 return order
-            self.write(order, condition, missing[0])
+            if self.write(order, condition, self.unsaved[0]):
+                del self.unsaved[0]
 
     def read(self):
         """Returns the order, and the condition under which it is still so."""
@@ -102,19 +105,24 @@ class Order:
             if refusal.code not in ("stranded", "lost"):
                 raise
         print("A failover cut off your last changes; making them again.")
-        self.token = None
+        self.token, self.unsaved = None, list(self.basket)
         return self.read()
 
     def write(self, order, condition, line):
+        """Returns whether the line has been saved, now or before."""
         # The line's id is the key. If this repeats a stranded write, the ledger sees that, and closes it.
         headers = {"Idempotency-Key": line["id"], **condition}
         try:
             saved, _ = self.homeport.send("PUT", self.path, {"lines": order["lines"] + [line]}, headers)
             self.token = saved["token"]
             print(f"Saved {line['item']} in {'east' if saved['epoch'] % 2 else 'west'}, epoch {saved['epoch']}.")
+            return True
         except Refused as refusal:
-            if refusal.code != "precondition_failed":  # the order has changed; add() looks again
-                raise
+            if refusal.code == "precondition_failed":  # the order has changed; add() looks again
+                return False
+            if refusal.code == "idempotency_mismatch":  # its first write is in force
+                return True
+            raise
 
 
 def main():

@@ -50,6 +50,16 @@ Saved clams in west, epoch 2.
 Saved lemons in west, epoch 2.
 The order has: oysters, mussels, clams, lemons
 `)
+	homeport(t, c, "put", "cafe", "o", `{"lines": []}`, "--region", "west")
+	harness.Eventually(t, "every node of West shows that somebody else has emptied the order", func() error {
+		for _, node := range []string{"west-0", "west-1", "west-2"} {
+			if read := c.Do(node, "GET", "/v1/tenants/cafe/records/o", ""); read.Body != `{"lines": []}` {
+				return fmt.Errorf("%s has %v", node, read)
+			}
+		}
+		return nil
+	})
+	add("tea", "Saved tea in west, epoch 2.\nThe order has: tea\n")
 	typing.Close()
 	c.Must(buyer.Wait())
 
