@@ -292,6 +292,16 @@ what that cost and which test shows it.
 - [126. Disks that were put back undid later writes that both regions had](bugs/126-disks-that-were-put-back-undid-later-writes.md)
 - [127. A ruined replica filed writes that were in force](bugs/127-a-ruined-replica-filed-writes-that-were-in-force.md)
 - [128. A rival's entries passed for the group's own](bugs/128-a-rivals-entries-passed-for-the-groups-own.md)
+- [135. A repeated forced replay ended on an older write](bugs/135-a-repeated-forced-replay-ended-on-an-older-write.md)
+- [136. A documented recipe copied from an earlier restore](bugs/136-a-runbook-copied-from-an-earlier-restore.md)
+- [137. `verify` called equal ledgers different](bugs/137-verify-called-equal-ledgers-different.md)
+- [138. The Go client missed its own replay](bugs/138-the-client-missed-its-own-replay.md)
+- [139. An option replaced an operation's own guard](bugs/139-an-option-replaced-an-operations-guard.md)
+- [140. A gateway knew only its seeds for large requests](bugs/140-a-gateway-knew-only-its-seeds-for-large-requests.md)
+- [141. A gateway did not hold a replay through a takeover](bugs/141-a-gateway-did-not-hold-a-replay.md)
+- [142. A long poll began its wait again](bugs/142-a-long-poll-began-its-wait-again.md)
+- [143. The Python example looped for ever](bugs/143-the-example-looped-for-ever.md)
+- [144. The list of losses needed East](bugs/144-the-list-of-losses-needed-east.md)
 
 ## Old words and new
 

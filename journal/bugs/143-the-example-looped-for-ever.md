@@ -1,0 +1,13 @@
+# 143. The Python example looped for ever
+
+**How it showed.** Somebody else removed a buyer's line from the order. The buyer's next line was never saved, and the example printed "Saved" hundreds of times a second.
+
+**Cause.** It wrote every missing line again under its old idempotency key, and so got the first answer, which changed nothing.
+
+**Fix.** It writes a line again only after a failover has cut a write off, and then once.
+
+**Test.** The end of `TestThePythonExampleCarriesABuyerThroughAFailover`, in `test/commands`.
+
+**Cost.** None.
+
+**Found by** an independent tester of the clients, on real processes.

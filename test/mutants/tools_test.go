@@ -1,0 +1,47 @@
+package mutants
+
+// toolMutants each mislead a caller or an operator, though the regions hold what they should.
+var toolMutants = []mutant{
+	{
+		"tools: force an item over the replay of a later one",
+		[]edit{{"shard/resolve.go", "if r.Request.InOrder {", "if false {"}},
+		catcher{"internal/core/shard", "TestAReplayInOrderDoesNotUndoThatOfALaterItem"},
+	},
+	{
+		"tools: order a stranded replay by its own epoch",
+		[]edit{{"shard/resolve.go", "item.Write, nameOf(s.original(item))", "item.Write, nameOf(item)"}},
+		catcher{"internal/core/shard", "TestAStrandedReplayHasThePlaceOfItsOriginalInTheOrder"},
+	},
+	{
+		"tools: name an item that differs only at the last look",
+		[]edit{{"../operate/verify/tenant.go", " && (look == 1 || suspects[id])", ""}},
+		catcher{"internal/operate/verify", "TestOnlyAnItemThatDiffersAtEveryLookIsNamed"},
+	},
+	{
+		"tools: forget the token of a replay",
+		[]edit{{"../../client/ownership.go", "c.tokens.remember(item.Tenant, item.Made)", ""}},
+		catcher{"client", "TestAReadWaitsForTheClientsOwnReplay"},
+	},
+	{
+		"tools: let an option replace an operation's guard",
+		[]edit{{"../../client/options.go", `if op.IfMatch != "" && op.IfMatch != etag {`, "if false {"}},
+		catcher{"client", "TestAnOptionDoesNotReplaceAnOperationsOwnGuard"},
+	},
+	{
+		"tools: refuse a replay at once at a gateway",
+		[]edit{{"../../client/call.go", " || c.config.Gateway && request.GetResolve() != nil", ""}},
+		catcher{"client", "TestAGatewayHoldsAReplayUntilItsTenantHasAnOwner"},
+	},
+	{
+		"tools: begin a poll's wait again",
+		[]edit{{"../../client/call.go", "k.poll != nil && k.attempts > 0", "false"}},
+		catcher{"client", "TestARepeatedPollWaitsOnlyForWhatIsLeft"},
+	},
+	{
+		"tools: let a gateway's second client borrow no token",
+		[]edit{{"../../client/client.go", "if config.Beside != nil {", "if false {"}},
+		catcher{"client", "TestAGatewaysSecondClientFindsTheNodesOnceTheFirstHasBeenServed"},
+	},
+}
+
+func init() { mutants = append(mutants, toolMutants...) }
