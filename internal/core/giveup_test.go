@@ -204,7 +204,6 @@ func TestARecordThatLayInAHoleIsNotTakenForDeleted(t *testing.T) {
 
 // The hole is among the tenant's other records.
 func TestAShardThatHasGivenWayGivesTheLedgerADeleteBesideAHole(t *testing.T) {
-	knownissue.Expect(t, 60, "has record a of acme neither in force nor in its ledger")
 	c := givenUpLongAfterADelete(t, func(c *cluster) { c.losesAPageOfRecords(east, "small 150.") })
 	c.wantKept("acme", map[string]string{"a": ""})
 }
@@ -306,4 +305,32 @@ func TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain(t *testin
 	c.Run(time.Minute)
 	c.converge()
 	c.wantKept("acme", map[string]string{"x": scrambled("x")})
+}
+
+func TestAShardThatHasLostItsStateOrItsTenantsTooGivesTheLedgerADeleteBesideAHole(t *testing.T) {
+	for name, spoil := range unloadable {
+		t.Run(name, func(t *testing.T) {
+			c := givenUpLongAfterADelete(t, func(c *cluster) { spoil(c); c.losesAPageOfRecords(east, "small 150.") })
+			equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[a]")
+		})
+	}
+}
+
+// Two replicas have lost a page. The third has it from a checkpoint that is older than one of its records.
+func TestARecordThatAnOlderCheckpointLacksIsNotTakenForDeleted(t *testing.T) {
+	c := stockedWithBadIndexes(t)
+	c.nodes[east][2].kill()
+	c.Run(5 * time.Second)
+	c.must(east, put("acme", "k150x", "1", ""))
+	c.pushOutOfTheRaftLog()
+	c.forgetsAfterTheSurrender(func(c *cluster) {
+		c.pushOutOfTheRaftLog()
+		c.checkpoint()
+		for _, n := range c.nodes[east][:2] {
+			n.kill()
+			c.spoilText(n, "small 150.")
+		}
+	}, c.awaitSurrender)
+	c.givesUpOnAWord("acme")
+	equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[a]")
 }

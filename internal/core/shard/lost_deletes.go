@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -54,7 +55,7 @@ func (a *audit) noteDeletes(origin pb.Region, offset uint64, e *shardpb.Entry) {
 }
 
 // auditKeys lists the records, and with them those whose deletes reach the ledger by their entries or commands.
-// Its lists leave out a page that it cannot read. Keys that may not be just what their logs made them are listed only by whole tenants.
+// Its lists leave out a page that it cannot read. Keys that may not be just what their logs made them are listed only by whole tenants and by extents.
 func (a *audit) auditKeys() {
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A takeover may have filed some.
 		log := a.own.Log(origin)
@@ -73,11 +74,73 @@ func (a *audit) auditKeys() {
 		nameEntriesBefore(a.own.Outbox, a.group.Outbox)
 		nameEntriesBefore(a.own.Inbox, a.group.Inbox)
 	}
+	a.strandByLedger()
+	a.listExtents()
 	var tenants []namedRow
 	a.scanPastDamage(tableTenants, func(key, value []byte) { tenants = append(tenants, namedRow{string(a.rest(key)), parseRow(value)}) })
 	for _, t := range tenants {
 		if all := a.wholeTenant(t); a.checked() && all != nil {
 			a.listKeys(all)
+		}
+	}
+}
+
+// listExtents lists the records between the holes of reassembled keys. Each extent may be of another age, so it speaks only of the
+// puts that its own checkpoint had. The replay cannot have taken such a record away, but by a later delete.
+func (a *audit) listExtents() {
+	extents, state := storedExtents(a.old.Extents), &shardpb.State{}
+	if hasState := a.load(a.stateKey(), state); a.checked() && hasState && extents == nil {
+		extents = state.Extents
+	}
+	start, end := a.table(tableRecords)
+	for _, e := range extents {
+		then, all := ownership.NewShardState(a.own.Region), &shardpb.KeyList{}
+		if then.UnmarshalVT(e.Summary) != nil || then.SecondBank != (a.bank != 0) ||
+			!(engine.Range{Start: start, End: end}).Overlaps(engine.Range{Start: e.Start, End: e.End}) {
+			continue
+		}
+		if bytes.Compare(start, e.Start) < 0 {
+			all.Start = a.rest(e.Start)
+		}
+		if bytes.Compare(e.End, end) < 0 {
+			all.End = a.rest(e.End)
+		}
+		all.Through = byLog(func(origin pb.Region) uint64 { return then.Log(origin).Common(a.own.Log(origin)) })
+		a.listKeys(all)
+	}
+}
+
+func byLog(offset func(origin pb.Region) uint64) *shardpb.LogEnds {
+	return &shardpb.LogEnds{East: offset(pb.East), West: offset(pb.West)}
+}
+
+// strandByLedger is for logs that may have forgotten which of their writes were undone, or such a put would seem to have been deleted.
+// The names of the ledger's items tell. It marks all from a tenant's first in an epoch to its last, since one takeover stranded those.
+func (a *audit) strandByLedger() {
+	var found []*ownership.Stranding
+	var tenantAndEpoch []byte
+	start, end := a.table(tableLedger)
+	a.scanPastPages(start, end, func(key, _ []byte, _ *engine.Damage) bool {
+		tenant, numbers, _ := bytes.Cut(a.rest(key), []byte{0})
+		of, seq, incarnation := a.rest(key)[:len(tenant)+9], binary.BigEndian.Uint64(numbers[8:]), binary.BigEndian.Uint64(numbers[16:])
+		offset, _ := binary.Uvarint(numbers[24:])
+		switch n := len(found) - 1; {
+		case seq == 0:
+		case bytes.Equal(of, tenantAndEpoch) && found[n].Incarnation == incarnation:
+			found[n].Last = max(found[n].Last, offset)
+		default:
+			found, tenantAndEpoch = append(found, &ownership.Stranding{Incarnation: incarnation, First: offset, Last: offset}), bytes.Clone(of)
+		}
+		return true
+	}, func([]byte) {})
+	slices.SortStableFunc(found, func(x, y *ownership.Stranding) int { return cmp.Compare(x.First, y.First) })
+	for _, log := range []*ownership.Log{a.own.Outbox, a.own.Inbox} {
+		for _, s := range found {
+			if joined := log.StrandingOf(s.Incarnation, s.First-1); joined != nil {
+				joined.Last = max(joined.Last, s.Last)
+			} else if log.Has(s.Incarnation, s.First) {
+				log.Strandings = append(log.Strandings, s)
+			}
 		}
 	}
 }
@@ -102,15 +165,15 @@ func (a *audit) wholeTenant(t namedRow) *shardpb.KeyList {
 	return all
 }
 
-// listKeys is given an empty list of a range, and divides that into lists. Its calls must come in the order of their ranges.
+// listKeys is given an empty list of a range, and divides that into lists.
 func (a *audit) listKeys(all *shardpb.KeyList) {
 	from := func(start []byte) *shardpb.KeyList {
-		return &shardpb.KeyList{Start: start, ThroughSeq: all.ThroughSeq, Stranded: all.Stranded}
+		return &shardpb.KeyList{Start: start, ThroughSeq: all.ThroughSeq, Stranded: all.Stranded, Through: all.Through}
 	}
 	list := from(all.Start)
 	endList := func(end []byte) {
-		for ; len(a.deleted) > 0 && (end == nil || a.deleted[0] < string(end)); a.deleted = a.deleted[1:] {
-			list.Hashes = append(list.Hashes, hashRecordName(a.deleted[0]))
+		for i, _ := slices.BinarySearch(a.deleted, string(list.Start)); i < len(a.deleted) && (end == nil || a.deleted[i] < string(end)); i++ {
+			list.Hashes = append(list.Hashes, hashRecordName(a.deleted[i]))
 		}
 		item := a.withLogs(&shardpb.Entry{})
 		item.Keys, list.End = list, end
@@ -147,8 +210,12 @@ func (k keys) rangeOf(list *shardpb.KeyList) (start, end []byte) {
 
 // speaksOf reports whether the write that put a record would be in force on a list's replica, if its logs had it.
 func speaksOf(list *shardpb.KeyList, rec record) bool {
-	return (list.ThroughSeq == nil || rec.seq <= *list.ThroughSeq) &&
+	return (list.ThroughSeq == nil || rec.seq <= *list.ThroughSeq) && reaches(list, rec.origin, rec.offset) &&
 		!slices.ContainsFunc(list.Stranded, func(first *shardpb.FirstStranded) bool { return first.Epoch == rec.epoch && first.Seq <= rec.seq })
+}
+
+func reaches(list *shardpb.KeyList, origin pb.Region, offset uint64) bool {
+	return list.Through == nil || offset <= endOf(list.Through, origin)
 }
 
 // lostDeletes returns items for the deletes that the lists among some items show, and that the ledger lacks. It reports whether
@@ -206,7 +273,8 @@ func (r *reading) addDeletesOfFiledPuts(deletes, lists, arriving []*shardpb.Item
 	visit := func(put *shardpb.Item) bool {
 		s, w, at := source{keys: r.keys, from: r.from}, put.Write, logPlace(put)
 		for _, item := range lists {
-			if isLostDelete(put) || put.MayBeInForce || !hasInForce(item.Known.Log(put.Origin), at) || hasInForce(r.view.Log(put.Origin), at) {
+			if isLostDelete(put) || put.MayBeInForce || !hasInForce(item.Known.Log(put.Origin), at) || hasInForce(r.view.Log(put.Origin), at) ||
+				!reaches(item.Keys, put.Origin, at.offset) {
 				continue
 			}
 			s.loadOps(put)

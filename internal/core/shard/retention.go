@@ -83,10 +83,10 @@ func (c *change) addMilestone(grownBytes uint64) (logged uint64) {
 	return m.LoggedBytes
 }
 
-// trim does nothing in the replay of a reassembled state, since the other region is known to have only what the checkpoints had trimmed.
+// trim does nothing in a reassembled state, since the other region is known to have only what the checkpoints had trimmed.
 // Nor does it in an audit, which needs the entries.
 func (l *logStore) trim(c *change, origin pb.Region, through uint64) {
-	if log := c.shardState.Log(origin); through > log.Trimmed && c.holes == nil && !c.auditing {
+	if log := c.shardState.Log(origin); through > log.Trimmed && c.holes == nil && !c.shardState.Damaged && !c.auditing {
 		l.drop(c, c.log(origin), log.Trimmed, through)
 		log.Trimmed = through
 	}

@@ -20,6 +20,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/durable"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	"tidewell.dev/homeport/internal/vfs"
 )
 
@@ -72,6 +73,8 @@ type OldKeys struct {
 	// Reassembled says that the checkpoint has holes (reassemble.go). KeepFiles has the files copied though their index is sound.
 	Reassembled bool
 	KeepFiles   func()
+	// Extents has one for all the keys, unless they were reassembled or their checkpoint cannot be told.
+	Extents []Extent
 }
 
 func (er *eraser) holdings() []byte {
@@ -126,8 +129,9 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			var sources map[uint64]*replicapb.Source
 			old.Entries, sources = er.entriesAfterCheckpoint(fragments, last)
 			old.Batch = er.keys.Batch()
-			keep := false
-			old.Reassembled, old.KeepFiles = savedIn(er.id, er.repairer.savedKeys()).GetMarker() != nil, func() { keep = true }
+			keep, saved := false, savedIn(er.id, er.repairer.savedKeys())
+			old.Reassembled, old.KeepFiles = saved.GetMarker() != nil, func() { keep = true }
+			old.Extents = extentOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})
 			for _, e := range entriesOf(fragments) {
 				order := e.GetIndex() << placeBits
 				yieldProposals(e, func(data []byte) bool {

@@ -216,6 +216,8 @@ type Applied struct {
 	TermEnds []*Source `protobuf:"bytes,12,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	// What the state machine must be able to tell even if its keys cannot be read. See Summarizer.
 	Summary []byte `protobuf:"bytes,61,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The keys were reassembled, and the summary is from before that.
+	Reassembled bool `protobuf:"varint,460,opt,name=reassembled,proto3" json:"reassembled,omitempty"`
 	// Of the latest terms before this one, oldest first: the last entries of those that are known to have lost nothing,
 	// and of the later ones, of which that is not known yet. See overruled.go.
 	SettledEnds   []*Source `protobuf:"bytes,210,rep,name=settled_ends,json=settledEnds,proto3" json:"settled_ends,omitempty"`
@@ -315,6 +317,13 @@ func (x *Applied) GetSummary() []byte {
 		return x.Summary
 	}
 	return nil
+}
+
+func (x *Applied) GetReassembled() bool {
+	if x != nil {
+		return x.Reassembled
+	}
+	return false
 }
 
 func (x *Applied) GetSettledEnds() []*Source {
@@ -2750,7 +2759,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xd1\x03\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xf4\x03\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
@@ -2763,7 +2772,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	" \x03(\x04R\x06heeded\x122\n" +
 	"\x06marker\x18< \x01(\v2\x1a.homeport.replica.PositionR\x06marker\x125\n" +
 	"\tterm_ends\x18\f \x03(\v2\x18.homeport.replica.SourceR\btermEnds\x12\x18\n" +
-	"\asummary\x18= \x01(\fR\asummary\x12<\n" +
+	"\asummary\x18= \x01(\fR\asummary\x12!\n" +
+	"\vreassembled\x18\xcc\x03 \x01(\bR\vreassembled\x12<\n" +
 	"\fsettled_ends\x18\xd2\x01 \x03(\v2\x18.homeport.replica.SourceR\vsettledEnds\x12@\n" +
 	"\x0eunsettled_ends\x18\xd3\x01 \x03(\v2\x18.homeport.replica.SourceR\runsettledEndsJ\x04\b\v\x10\f\"Q\n" +
 	"\x06Source\x12\x1d\n" +

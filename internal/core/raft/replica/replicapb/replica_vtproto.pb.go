@@ -58,6 +58,7 @@ func (m *Applied) CloneVT() *Applied {
 	r.Membership = m.Membership.CloneVT()
 	r.RestartTerm = m.RestartTerm
 	r.Marker = m.Marker.CloneVT()
+	r.Reassembled = m.Reassembled
 	if rhs := m.Lineage; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -995,6 +996,18 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Reassembled {
+		i--
+		if m.Reassembled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
 	}
 	if len(m.UnsettledEnds) > 0 {
 		for iNdEx := len(m.UnsettledEnds) - 1; iNdEx >= 0; iNdEx-- {
@@ -3482,6 +3495,9 @@ func (m *Applied) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.Reassembled {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4940,6 +4956,26 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reassembled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reassembled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
