@@ -8,7 +8,6 @@ import (
 
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories a shard is damaged on all of East's replicas, and West lacks some of its writes.
@@ -220,7 +219,6 @@ func damagedInBothRegions(t *testing.T) *cluster {
 }
 
 func TestAShardThatIsStoppedInBothRegionsGoesOnAtAWord(t *testing.T) {
-	knownissue.Expect(t, 60, "that the shard is still stopped")
 	c := damagedInBothRegions(t)
 	c.must(east, vouchForDamage())
 	c.must(west, vouchForDamage())
@@ -228,7 +226,46 @@ func TestAShardThatIsStoppedInBothRegionsGoesOnAtAWord(t *testing.T) {
 	equal(c, "that the shard is still stopped", c.hasAlarm(east, "keeps its replica of shard 0 from applying writes"), false)
 }
 
-// The operator follows docs/runbooks/damaged-data.md. West never hears of East's logs, so no re-seed lists the loss.
+// Each region has lost a record that the other can read. The operator gives only the words that the status names.
+func TestAShardThatIsStoppedInBothRegionsGivesTheLedgerWhatEitherCanRead(t *testing.T) {
+	for name, spoil := range map[string]func(*cluster){
+		"it can be loaded": func(*cluster) {},
+		"it cannot":        func(c *cluster) { c.losesAPageOfRecords(east, "tacme"); c.losesAPageOfRecords(west, "tacme") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := stockedWithBadIndexes(t)
+			c.losesAPageOfRecords(east, "small 100.")
+			c.losesAPageOfRecords(west, "small 250.")
+			spoil(c)
+			c.start(east)
+			c.start(west)
+			c.Run(time.Minute)
+			for _, region := range []pb.Region{east, west} {
+				equal(c, "that the status names the word", c.hasAlarm(region, "`homeport vouch damage --region "+region.Name()+"`"), true)
+				c.must(region, vouchForDamage())
+				c.Run(time.Minute)
+			}
+			c.converge()
+			equal(c, "that a possible loss is listed", len(c.losses(east)) > 0, true)
+			records := map[string]string{}
+			for i := range 300 {
+				records[fmt.Sprint("k", i)] = fmt.Sprintf(`"small %d."`, i)
+			}
+			c.wantKept("acme", records)
+			c.insist(east, creation("newco", east), "")
+		})
+	}
+}
+
+// West may be sound for all that East can tell.
+func TestAWordOnDamageGivesUpNoShardWhosePeerShardIsCutOff(t *testing.T) {
+	c := damagedInBothRegions(t)
+	c.cut()
+	c.Run(time.Minute)
+	equal(c, "that the status names the word", c.hasAlarm(east, asksForAWordOnDamage), false)
+}
+
+// The operator empties West's disks first. West never hears of East's logs, so no re-seed lists the loss.
 func TestAnOperatorCanGiveUpAShardThatIsStoppedInBothRegions(t *testing.T) {
 	c := damagedInBothRegions(t)
 	c.restartWith(west, nil)

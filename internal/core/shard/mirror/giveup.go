@@ -5,7 +5,10 @@ import (
 	"maps"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 )
 
 // VouchDamage is an operator's word that no sounder disks will come, in either region, for the shards that wait for those. See replica/giveup.go.
@@ -16,26 +19,65 @@ func (mr *Mirror) VouchDamage() {
 	}
 }
 
-// awaitingDisks lists the shards that are damaged on every replica, and whose peer shards are within reach but lack some of their writes.
+// awaitingDisks lists the shards that are damaged on every replica, and whose peer shards are within reach but lack some of their writes, or are damaged too.
 func (mr *Mirror) awaitingDisks() []uint32 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(mr.replicas)), func(id uint32) bool {
 		k := mr.replicas[id]
-		if k.seeder == nil || mr.m.Now().Sub(k.seederHeard) >= limits.PeerShardLostAfter {
-			return true
+		if !mr.hasSeeder(k) {
+			return !mr.bothStuck(k)
 		}
 		holdsMore := func(summary []byte) bool {
 			own := mr.summarized(summary)
 			return own == nil || !k.seeder.CanReseed(own)
 		}
 		a := k.shard.ShardState()
-		return !a.LetDownBy(k.seeder) && !(a.Damaged && k.seeder.Hollow) && !slices.ContainsFunc(k.shard.StuckWith(), holdsMore)
+		return !a.LetDownBy(k.seeder) && !(a.Damaged && (k.seeder.Hollow || k.seeder.Damaged)) && !slices.ContainsFunc(k.shard.StuckWith(), holdsMore)
 	})
+}
+
+func (mr *Mirror) hasSeeder(k *lagProbes) bool {
+	return k.seeder != nil && mr.m.Now().Sub(k.seederHeard) < limits.PeerShardLostAfter
+}
+
+// bothStuck reports whether each region's shard waits for the other to re-seed it.
+func (mr *Mirror) bothStuck(k *lagProbes) bool {
+	heard := k.peerStuckHeard != 0 && mr.m.Now().Sub(k.peerStuckHeard) < limits.PeerShardLostAfter
+	return heard && (k.shard.StuckWith() != nil || k.shard.ShardState().Damaged)
+}
+
+// tellStuck tells the replicas of each such shard's peer shard. To them it would otherwise look like a cut, which may end.
+func (mr *Mirror) tellStuck() {
+	var stuck []uint32
+	for id, k := range mr.replicas {
+		if k.shard.StuckWith() != nil {
+			stuck = append(stuck, id)
+		}
+	}
+	slices.Sort(stuck)
+	for _, id := range stuck {
+		remote := mr.geography.Remote()
+		for _, member := range replicasOf(remote, replica.GroupID(id)) {
+			mr.peer(remote.Members[member].Peer).send(machine.TopicMirrorBeat, &mirrorpb.Envelope{Stuck: []uint32{id}})
+		}
+	}
+}
+
+func (mr *Mirror) hearStuck(ids []uint32) {
+	for _, id := range ids {
+		if k := mr.replicas[id]; k != nil {
+			k.peerStuckHeard = mr.m.Now()
+		}
+	}
 }
 
 func (mr *Mirror) damageAlarms() (alarms []string) {
 	for _, id := range mr.awaitingDisks() {
-		alarms = append(alarms, fmt.Sprintf("shard %d is damaged on all its replicas in %s, and %s lacks some of its writes. Start either region on sounder disks; "+
-			"if there are none, see `homeport vouch damage --region %[2]s`", id, mr.region.Name(), mr.region.Other().Name()))
+		trouble := "lacks some of its writes"
+		if !mr.hasSeeder(mr.replicas[id]) {
+			trouble = "has it damaged too"
+		}
+		alarms = append(alarms, fmt.Sprintf("shard %d is damaged on all its replicas in %s, and %s %s. Start either region on sounder disks; "+
+			"if there are none, see `homeport vouch damage --region %[2]s`", id, mr.region.Name(), mr.region.Other().Name(), trouble))
 	}
 	return alarms
 }

@@ -35,6 +35,8 @@ type lagProbes struct {
 	// seeder is the shard state of the last peer shard that greeted this node and could send a snapshot, and seederHeard is when.
 	seeder      *ownership.ShardState
 	seederHeard machine.Instant
+	// peerStuckHeard is when a replica of the peer shard last said that none of them can go on, or zero.
+	peerStuckHeard machine.Instant
 	// greeter is the remote node that last greeted this one for the shard.
 	greeter string
 }

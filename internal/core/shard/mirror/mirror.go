@@ -155,6 +155,7 @@ func (mr *Mirror) heartbeat() {
 	for _, s := range slices.Clone(mr.streams) {
 		s.heartbeat(standing)
 	}
+	mr.tellStuck()
 	mr.grantLarge()
 	mr.followCatchUp(mr.m.Now())
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.heartbeat() })

@@ -153,6 +153,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 		sent.ours, echo = machine.Instant(e.YourClock), machine.Instant(e.Echo)
 	}
 	p.hearHellos(e.Hellos, sent)
+	mr.hearStuck(e.Stuck)
 	for _, r := range e.Referrals {
 		if s := mr.stream(r.Shard); s != nil {
 			s.peerLeader, s.referredAt = r.Leader, now

@@ -68,7 +68,7 @@ func lostValueOf(l *shardpb.LostValue) lostValue { return lostValue{string(l.Key
 // greetings of a leader that is damaged.
 func (mr *Mirror) CanReseed(id replica.GroupID, summary []byte) bool {
 	k, own := mr.replicas[uint32(id)], mr.summarized(summary)
-	return k != nil && k.seeder != nil && mr.m.Now().Sub(k.seederHeard) < limits.PeerShardLostAfter && own != nil && k.seeder.CanReseed(own)
+	return k != nil && mr.hasSeeder(k) && own != nil && k.seeder.CanReseed(own)
 }
 
 // Unsent implements replica.Config.Unsent.

@@ -40,8 +40,10 @@ type Envelope struct {
 	// The clock of the newest envelope that the sender has had from that boot. It proves a round trip.
 	Echo int64 `protobuf:"varint,20,opt,name=echo,proto3" json:"echo,omitempty"`
 	// With a probe or its answer: some replica on the sender is catching up after an outage.
-	CatchingUp    bool        `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
-	Referrals     []*Referral `protobuf:"bytes,10,rep,name=referrals,proto3" json:"referrals,omitempty"`
+	CatchingUp bool        `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
+	Referrals  []*Referral `protobuf:"bytes,10,rep,name=referrals,proto3" json:"referrals,omitempty"`
+	// Shards of which the sender has found every replica too damaged to go on. They may have no leader to say so.
+	Stuck         []uint32 `protobuf:"varint,460,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *Envelope) GetCatchingUp() bool {
 func (x *Envelope) GetReferrals() []*Referral {
 	if x != nil {
 		return x.Referrals
+	}
+	return nil
+}
+
+func (x *Envelope) GetStuck() []uint32 {
+	if x != nil {
+		return x.Stuck
 	}
 	return nil
 }
@@ -1230,7 +1239,7 @@ var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescr
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xda\x02\n" +
+	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xf1\x02\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1245,7 +1254,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\vcatching_up\x18\b \x01(\bR\n" +
 	"catchingUp\x127\n" +
 	"\treferrals\x18\n" +
-	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\"8\n" +
+	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\x12\x15\n" +
+	"\x05stuck\x18\xcc\x03 \x03(\rR\x05stuck\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xb3\x03\n" +
