@@ -1,12 +1,12 @@
 package core_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // forceOpen replays every open item of a record, in the order in which they are listed.
@@ -90,15 +90,64 @@ func TestTheLostDeleteOfARecordThatOnlyTheLedgerHasIsFiledOnce(t *testing.T) {
 	c.wantRecord("new", "")
 }
 
-// The list of records is gone by the time that the put arrives.
+// Nobody knows the record's name when the list of records arrives.
 func TestTheLostDeleteOfARecordIsFiledThoughItsPutComesOnALaterDisk(t *testing.T) {
-	knownissue.Expect(t, 13, "the record new is 1")
 	c := stocked(t)
 	whole, trimmed := c.loseVersions("new", 1, "1", "")
 	c.handOver(1, trimmed)
 	c.handOver(0, whole)
 	c.forceOpen("new")
 	c.wantRecord("new", "")
+}
+
+// loseThreeRecords has both regions lose three new records, and then a delete and a put of two. It returns disks that have only the first puts.
+func (c *cluster) loseThreeRecords(spoil func(*node)) (whole []*memfs.FS, trimmed *memfs.FS) {
+	c.restartWith(east, c.disks(east))
+	c.converge()
+	oldEast, oldWest := c.disks(east), c.disks(west)
+	for _, key := range []string{"deleted", "rewritten", "left"} {
+		c.must(east, put("acme", key, "1", ""))
+	}
+	c.Run(100 * time.Millisecond)
+	whole = c.disks(east)
+	c.must(east, put("acme", "deleted", "", ""))
+	c.must(east, put("acme", "rewritten", "2", ""))
+	c.pushOutOfTheRaftLog()
+	c.checkpoint()
+	spoil(c.nodes[east][1])
+	trimmed = c.nodes[east][1].synced()
+	c.kill(east)
+	c.restartWith(west, oldWest)
+	c.restartWith(east, oldEast)
+	c.converge()
+	return whole, trimmed
+}
+
+func TestADiskThatHasLostItsStateFilesTheDeleteOfARecordThatOnlyAnotherDiskHas(t *testing.T) {
+	inEitherOrder(t, func(t *testing.T, trimmedFirst bool) {
+		c := stocked(t)
+		whole, trimmed := c.loseThreeRecords(func(n *node) { c.spoilState([]*node{n}) })
+		if trimmedFirst {
+			c.handOver(1, trimmed)
+		}
+		if c.handOver(0, whole[0]); !trimmedFirst {
+			c.handOver(1, trimmed)
+		}
+		equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[deleted]")
+	})
+}
+
+// The puts reach the ledger by a re-seed, in the region that did not see the list arrive.
+func TestTheLostDeleteOfARecordIsFiledThoughItsPutComesWithAWholeShard(t *testing.T) {
+	c := stocked(t)
+	whole, trimmed := c.loseThreeRecords(func(*node) {})
+	c.handOver(1, trimmed)
+	c.restartWith(east, whole)
+	c.Run(time.Minute)
+	c.converge()
+	equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[deleted]")
+	c.forceOpen("deleted")
+	c.wantRecord("deleted", "")
 }
 
 // The last write has been made from its record. A later disk brings it whole, after an earlier write that puts the record back.

@@ -89,7 +89,7 @@ func TestADeleteWhoseItemWasEmptiedIsNotFiledAgain(t *testing.T) {
 	west.waitAndEmpty(25, east.ShardState().Inbox.End)
 	west.waitAndEmpty(25, east.ShardState().Inbox.End)
 	var deletes []*shardpb.Item
-	read := west.look(func(r *reading) { deletes, _ = r.lostDeletes([]*shardpb.Item{list}, nil) })
+	read := west.look(func(r *reading) { deletes, _ = r.lostDeletes([]*shardpb.Item{list}) })
 	if !read || !west.ledger()[0].Emptied || len(deletes) > 0 {
 		t.Fatalf("the ledger is %v, and would get %v", west.ledger(), deletes)
 	}

@@ -39,7 +39,7 @@ const (
 	tableIdempotencyRecords table = 'k' // generation, hash of tenant and idempotency key: idempotency record
 	tableEastLog            table = 'l' // offset: a run of Entry
 	tableWestLog            table = 'm' // likewise
-	tableDeferred           table = 'q' // tenant, 0, Kind, identity: an Item with a setting that awaits the tenant's creation
+	tableDeferred           table = 'q' // tenant, 0, Kind, identity: an Item with a setting that awaits the tenant's creation; or 0 and a hash: an Item with a kept list
 	tableRecords            table = 'r' // tenant, 0, key: record
 	tableSettings           table = 's' // tenant, 0, Kind: the Decision that is in force
 	tableTenants            table = 't' // tenant: row

@@ -173,6 +173,7 @@ type filing struct {
 	bases    map[string]uint64 // the highest baseEpoch of each tenant's stranded creations
 	settings []*shardpb.Entry  // oldest first
 	lost     []*shardpb.Item   // decisions that a returning replica had, oldest first
+	writes   []*shardpb.Item   // that it has filed
 }
 
 func (f *filing) noteBase(tenant string, base uint64) {
@@ -192,6 +193,7 @@ func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by own
 		}
 	}
 	if item != nil {
+		f.writes = append(f.writes, item)
 		l.noteIfDecided(c, f, item)
 	}
 	l.noteRescued(c, f, e)
@@ -282,6 +284,7 @@ func (rs *resolver) actOn(c *change, f *filing) {
 	if len(f.decided) > 0 {
 		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: f.decided})
 	}
+	rs.fileDeletesAfter(c, f.writes)
 	for _, setting := range f.settings {
 		rs.restoreSettings(c, setting)
 	}

@@ -59,7 +59,7 @@ func (r *reading) hasCreation(item *shardpb.Item) (has bool) {
 func (v *view) lostCreations(setAside []*shardpb.Item) (creations []*shardpb.Item) {
 	for _, tenant := range setAside {
 		if isCreation(tenant) {
-			item := placedItem(v.lastLacked(tenant.Known), tenant.Write)
+			item := placedItem(lastLacked(v.ShardState, tenant.Known), tenant.Write)
 			item.Write.Fingerprint = xxh3.Hash(codec.Encode(tenant.Write.Handovers[0]))
 			item.Write.Incarnation, item.Offset, item.MayBeInForce = 0, item.Write.Fingerprint, false
 			creations = append(creations, item)

@@ -222,7 +222,9 @@ func (s *source) outranksDeferred(setting *shardpb.Item) bool {
 // keepDeferred is never undone. Nothing deletes what it keeps, since a takeover may undo the creation once more.
 func (c *change) keepDeferred(settings []*shardpb.Item) {
 	for _, setting := range settings {
-		if c.outranksDeferred(setting) {
+		if setting.Keys != nil {
+			c.set(c.keptList(setting), codec.Encode(setting))
+		} else if c.outranksDeferred(setting) {
 			c.set(c.deferred(setting.Write.Tenant, writtenTo(setting), setting.Write.Kind), codec.Encode(setting))
 		}
 	}

@@ -23,6 +23,7 @@ import (
 // A record that has been written again since is not among those. The delete would have no effect on it.
 //
 // The leader goes through the puts in its ledger in the same way. Or a replay of them all would bring back a record that had been deleted.
+// For puts that are filed later, see kept_lists.go.
 
 const (
 	// listedKeys is the length of one list.
@@ -150,7 +151,13 @@ func (a *audit) strandByLedger() {
 func (a *audit) wholeTenant(t namedRow) *shardpb.KeyList {
 	all, records := &shardpb.KeyList{Start: []byte(t.name + "\x00"), End: []byte(t.name + "\x01"), ThroughSeq: new(t.seq)}, int64(0)
 	start, end := a.ofTenant(tableRecords, t.name)
-	a.check(storage.ScanPastDamage(a.from, start, end, func(_, _ []byte, _ *engine.Damage) bool { records++; return true }))
+	last := map[pb.Region]uint64{t.lastOrigin: t.lastOffset}
+	a.check(storage.ScanPastDamage(a.from, start, end, func(_, value []byte, _ *engine.Damage) bool {
+		r := parseRecord(value)
+		records, last[r.origin] = records+1, max(last[r.origin], r.offset)
+		return true
+	}))
+	all.Through = byLog(func(origin pb.Region) uint64 { return last[origin] })
 	start, end = a.ofTenant(tableLedger, t.name)
 	a.check(storage.ScanPastDamage(a.from, start, end, func(key, _ []byte, _ *engine.Damage) bool {
 		first := &shardpb.FirstStranded{Epoch: binary.BigEndian.Uint64(key[len(start):]), Seq: binary.BigEndian.Uint64(key[len(start)+8:])}
@@ -167,13 +174,15 @@ func (a *audit) wholeTenant(t namedRow) *shardpb.KeyList {
 
 // listKeys is given an empty list of a range, and divides that into lists.
 func (a *audit) listKeys(all *shardpb.KeyList) {
+	shared := byLog(func(origin pb.Region) uint64 { return a.firstOwed(origin) - 1 })
 	from := func(start []byte) *shardpb.KeyList {
-		return &shardpb.KeyList{Start: start, ThroughSeq: all.ThroughSeq, Stranded: all.Stranded, Through: all.Through}
+		return &shardpb.KeyList{Start: start, ThroughSeq: all.ThroughSeq, Stranded: all.Stranded, Through: all.Through, Shared: shared}
 	}
 	list := from(all.Start)
 	endList := func(end []byte) {
 		for i, _ := slices.BinarySearch(a.deleted, string(list.Start)); i < len(a.deleted) && (end == nil || a.deleted[i] < string(end)); i++ {
-			list.Hashes = append(list.Hashes, hashRecordName(a.deleted[i]))
+			h := hashRecordName(a.deleted[i])
+			list.Hashes, list.Recent = append(list.Hashes, h), append(list.Recent, h)
 		}
 		item := a.withLogs(&shardpb.Entry{})
 		item.Keys, list.End = list, end
@@ -182,11 +191,14 @@ func (a *audit) listKeys(all *shardpb.KeyList) {
 	}
 	var last []byte
 	start, end := a.rangeOf(all)
-	a.scanPastPages(start, end, func(key, _ []byte, _ *engine.Damage) bool {
+	a.scanPastPages(start, end, func(key, value []byte, _ *engine.Damage) bool {
 		if last = append(last[:0], a.rest(key)...); len(list.Hashes) == listedKeys {
 			endList(bytes.Clone(last))
 		}
-		list.Hashes = append(list.Hashes, hashRecordName(string(last)))
+		h := hashRecordName(string(last))
+		if list.Hashes = append(list.Hashes, h); a.isRecent(parseRecord(value), shared) {
+			list.Recent = append(list.Recent, h)
+		}
 		return true
 	}, func(next []byte) {
 		if len(list.Hashes) > 0 {
@@ -210,26 +222,29 @@ func (k keys) rangeOf(list *shardpb.KeyList) (start, end []byte) {
 
 // speaksOf reports whether the write that put a record would be in force on a list's replica, if its logs had it.
 func speaksOf(list *shardpb.KeyList, rec record) bool {
-	return (list.ThroughSeq == nil || rec.seq <= *list.ThroughSeq) && reaches(list, rec.origin, rec.offset) &&
+	if list.ThroughSeq == nil {
+		return reaches(list, rec.origin, rec.offset)
+	}
+	return rec.seq <= *list.ThroughSeq &&
 		!slices.ContainsFunc(list.Stranded, func(first *shardpb.FirstStranded) bool { return first.Epoch == rec.epoch && first.Seq <= rec.seq })
 }
 
 func reaches(list *shardpb.KeyList, origin pb.Region, offset uint64) bool {
-	return list.Through == nil || offset <= endOf(list.Through, origin)
+	return (list.Through == nil || offset <= endOf(list.Through, origin)) && (!list.Kept || offset > endOf(list.Shared, origin))
 }
 
 // lostDeletes returns items for the deletes that the lists among some items show, and that the ledger lacks. It reports whether
 // there may be more: it has found its most, or a record is damaged, and says who put it only once it has been repaired.
-// The arriving writes are about to be filed.
-func (r *reading) lostDeletes(items, arriving []*shardpb.Item) (deletes []*shardpb.Item, more bool) {
+func (r *reading) lostDeletes(items []*shardpb.Item) (deletes []*shardpb.Item, more bool) {
 	var lists []*shardpb.Item
 	for _, item := range items {
 		list := item.Keys
 		if list == nil || len(deletes) == mostLostDeletes {
 			continue
 		}
-		if slices.Sort(list.Hashes); list.ThroughSeq == nil { // Otherwise only a seq tells which puts it had, and a rescued one has none.
-			lists = append(lists, item)
+		slices.Sort(list.Hashes)
+		if lists = append(lists, item); list.Kept {
+			continue
 		}
 		start, end := r.rangeOf(list)
 		r.check(storage.ScanPastDamage(r.from, start, end, func(key, value []byte, damage *engine.Damage) bool {
@@ -248,7 +263,7 @@ func (r *reading) lostDeletes(items, arriving []*shardpb.Item) (deletes []*shard
 		}))
 	}
 	if len(lists) > 0 {
-		deletes = r.addDeletesOfFiledPuts(deletes, lists, arriving)
+		deletes = r.addDeletesOfFiledPuts(deletes, lists)
 	}
 	return deletes, more || len(deletes) == mostLostDeletes
 }
@@ -263,44 +278,48 @@ func hasInForce(l *ownership.Log, at place) bool {
 	return l.Has(at.incarnation, at.offset) && l.StrandingOf(at.incarnation, at.offset) == nil
 }
 
-// addDeletesOfFiledPuts adds one for each record that an item puts, if a list's replica had that write and not the record, and the
-// ledger has no later delete. It reads through a source of its own, and passes over an item that is damaged.
-func (r *reading) addDeletesOfFiledPuts(deletes, lists, arriving []*shardpb.Item) []*shardpb.Item {
+// addDeletesOfFiledPuts reads each item through a source of its own, and passes over one that is damaged.
+func (r *reading) addDeletesOfFiledPuts(deletes, lists []*shardpb.Item) []*shardpb.Item {
 	added := map[string]bool{}
 	for _, d := range deletes {
 		added[d.Write.Tenant+"\x00"+d.Write.Ops[0].Key] = true
 	}
-	visit := func(put *shardpb.Item) bool {
-		s, w, at := source{keys: r.keys, from: r.from}, put.Write, logPlace(put)
-		for _, item := range lists {
-			if isLostDelete(put) || put.MayBeInForce || !hasInForce(item.Known.Log(put.Origin), at) || hasInForce(r.view.Log(put.Origin), at) ||
-				!reaches(item.Keys, put.Origin, at.offset) {
-				continue
-			}
-			s.loadOps(put)
-			for _, op := range w.Ops {
-				name, list := w.Tenant+"\x00"+op.Key, item.Keys
-				inRange := string(list.Start) <= name && (len(list.End) == 0 || name < string(list.End))
-				if len(op.Value) == 0 || !inRange || isListed(list, name) || added[name] || len(deletes) == mostLostDeletes {
-					continue
-				}
-				d := r.view.lostDelete(name, item.Known.Position(put.Origin, at.offset), item.Known)
-				if !s.deletesAfter(put, d) && s.err == nil {
-					d.FirstHome, d.Creation = s.tenantOf(put, r)
-					deletes, added[name] = append(deletes, d), true
-				}
-			}
-		}
-		return len(deletes) < mostLostDeletes
-	}
-	for _, put := range arriving {
-		visit(put)
-	}
 	start, end := r.table(tableLedger)
 	r.check(storage.ScanPastDamage(r.from, start, end, func(_, value []byte, damage *engine.Damage) bool {
-		put := &shardpb.Item{}
-		return damage != nil || put.UnmarshalVT(value) != nil || put.Write == nil || visit(put)
+		if put := (&shardpb.Item{}); damage == nil && put.UnmarshalVT(value) == nil && put.Write != nil {
+			s := source{keys: r.keys, from: r.from}
+			deletes = append(deletes, s.deletesOfPut(put, lists, r, added)...)
+		}
+		return len(deletes) < mostLostDeletes
 	}))
+	return deletes[:min(len(deletes), mostLostDeletes)]
+}
+
+// deletesOfPut returns one for each record that an item puts, if a list's replica had that write and not the record, and the
+// ledger has no later delete. It leaves out the records that are among the added, and adds the others.
+func (s *source) deletesOfPut(put *shardpb.Item, lists []*shardpb.Item, now present, added map[string]bool) (deletes []*shardpb.Item) {
+	w, at := put.Write, logPlace(put)
+	if isLostDelete(put) || put.MayBeInForce || hasInForce(now.logs().Log(put.Origin), at) {
+		return nil
+	}
+	for _, item := range lists {
+		if !hasInForce(item.Known.Log(put.Origin), at) || !reaches(item.Keys, put.Origin, at.offset) {
+			continue
+		}
+		s.loadOps(put)
+		for _, op := range w.Ops {
+			name, list := w.Tenant+"\x00"+op.Key, item.Keys
+			inRange := string(list.Start) <= name && (len(list.End) == 0 || name < string(list.End))
+			if len(op.Value) == 0 || !inRange || isListed(list, name) || added[name] {
+				continue
+			}
+			d := lostDelete(now.logs(), name, item.Known.Position(put.Origin, at.offset), item.Known)
+			if !s.deletesAfter(put, d) && s.err == nil {
+				d.FirstHome, d.Creation = s.tenantOf(put, now)
+				deletes, added[name] = append(deletes, d), true
+			}
+		}
+	}
 	return deletes
 }
 
@@ -381,12 +400,12 @@ func (v *view) deleteOf(name string, rec record, known *ownership.ShardState) *s
 	if !log.Has(put.Incarnation, put.Offset) || log.StrandingOf(put.Incarnation, put.Offset) != nil {
 		return nil
 	}
-	return v.lostDelete(name, put, known)
+	return lostDelete(v.ShardState, name, put, known)
 }
 
-func (v *view) lostDelete(name string, put ownership.Position, known *ownership.ShardState) *shardpb.Item {
+func lostDelete(now *ownership.ShardState, name string, put ownership.Position, known *ownership.ShardState) *shardpb.Item {
 	tenant, key, _ := strings.Cut(name, "\x00")
-	item := placedItem(v.lastLacked(known), &shardpb.Entry{
+	item := placedItem(lastLacked(now, known), &shardpb.Entry{
 		Tenant: tenant, Ops: []*pb.Op{{Key: key}}, Fingerprint: xxh3.HashString("delete " + put.ETag() + key), Incomplete: true,
 	})
 	item.Write.Incarnation, item.Offset = item.LogOffset, item.Write.Fingerprint
@@ -394,9 +413,9 @@ func (v *view) lostDelete(name string, put ownership.Position, known *ownership.
 }
 
 // lastLacked returns a place for what a replica had, and no entry tells of: the end of one of its logs, which the shard lacks.
-func (v *view) lastLacked(known *ownership.ShardState) ownership.Position {
+func lastLacked(now, known *ownership.ShardState) ownership.Position {
 	origin := known.Region
-	if v.Outbox.Extends(known.Outbox) && !v.Inbox.Extends(known.Inbox) {
+	if now.Log(origin).Extends(known.Outbox) && !now.Log(origin.Other()).Extends(known.Inbox) {
 		origin = origin.Other()
 	}
 	return known.Position(origin, known.Log(origin).End)

@@ -185,9 +185,10 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			rescue.Items, hadFirst = slices.DeleteFunc(rescue.Items[had:], r.has), had > 0
 			others = slices.DeleteFunc(others, func(item *shardpb.Item) bool { return isCreation(item) && r.hasCreation(item) })
 			if settled = (agreed || len(rescue.Items)+len(others) == 0) && r.decompressRescued(rescue); settled {
-				deletes, moreDeletes := r.lostDeletes(others, rescue.Items)
+				deletes, moreDeletes := r.lostDeletes(others)
 				rescue.Items = slices.Concat(r.view.lostCreations(others), rescue.Items, deletes)
 				rescue.Decisions, rescue.Deferred = r.lostDecisions(others)
+				rescue.Deferred = append(rescue.Deferred, r.listsToKeep(others)...)
 				more = moreDeletes || len(rescue.Decisions)+len(rescue.Deferred) > 0
 			}
 		})
@@ -396,7 +397,8 @@ func beganAt(creation *shardpb.Item) uint64 {
 // noteRescued has the tenants' owner close the items that their clients have already made again, make the lost decisions,
 // and raise a tenant past a rescued creation of its name.
 func (l *ledger) noteRescued(c *change, f *filing, e *shardpb.Entry) {
-	if f.lost = append(append(f.lost, e.Decisions...), e.Deferred...); e.Kind == shardpb.Kind_KIND_CREATION { // It may have crossed those.
+	settings := slices.DeleteFunc(slices.Clone(e.Deferred), func(item *shardpb.Item) bool { return item.Keys != nil })
+	if f.lost = append(append(f.lost, e.Decisions...), settings...); e.Kind == shardpb.Kind_KIND_CREATION { // It may have crossed those.
 		f.lost = append(f.lost, c.deferredFor(e.Handovers[0])...)
 	}
 	for _, rescued := range e.Rescued {
@@ -405,6 +407,7 @@ func (l *ledger) noteRescued(c *change, f *filing, e *shardpb.Entry) {
 			f.noteBase(rescued.Write.Tenant, rescued.BaseEpoch)
 		}
 		if item := (&shardpb.Item{}); c.load(c.item(nameOf(rescued)), item) && item.State == open {
+			f.writes = append(f.writes, item)
 			l.noteIfDecided(c, f, item)
 		}
 	}

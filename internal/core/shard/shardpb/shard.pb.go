@@ -2552,7 +2552,7 @@ type Entry struct {
 	Decisions []*Item `protobuf:"bytes,211,rep,name=decisions,proto3" json:"decisions,omitempty"`
 	// Of a move: the order that it carries out or cancels, without its place in the log.
 	Order *OrderRecord `protobuf:"bytes,277,opt,name=order,proto3" json:"order,omitempty"`
-	// Of a rescue: settings that are to be made when their tenants are created again.
+	// Of a rescue: settings that are to be made when their tenants are created again, and lists of keys that are to be kept.
 	Deferred      []*Item `protobuf:"bytes,413,rep,name=deferred,proto3" json:"deferred,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3066,7 +3066,12 @@ type KeyList struct {
 	ThroughSeq *uint64          `protobuf:"varint,4,opt,name=through_seq,json=throughSeq,proto3,oneof" json:"through_seq,omitempty"`
 	Stranded   []*FirstStranded `protobuf:"bytes,5,rep,name=stranded,proto3" json:"stranded,omitempty"`
 	// Set if the keys may be older than the replica's logs. They are sure to have had the entries up to here.
-	Through       *LogEnds `protobuf:"bytes,460,opt,name=through,proto3" json:"through,omitempty"`
+	Through *LogEnds `protobuf:"bytes,460,opt,name=through,proto3" json:"through,omitempty"`
+	// The replica's group had the entries up to here. Recent has those of the hashes whose records may have been written by any other.
+	Shared *LogEnds `protobuf:"bytes,461,opt,name=shared,proto3" json:"shared,omitempty"`
+	Recent []uint64 `protobuf:"fixed64,462,rep,packed,name=recent,proto3" json:"recent,omitempty"`
+	// It is kept for puts that reach the ledger later, and its hashes are only the recent ones. See kept_lists.go.
+	Kept          bool `protobuf:"varint,463,opt,name=kept,proto3" json:"kept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3141,6 +3146,27 @@ func (x *KeyList) GetThrough() *LogEnds {
 		return x.Through
 	}
 	return nil
+}
+
+func (x *KeyList) GetShared() *LogEnds {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+func (x *KeyList) GetRecent() []uint64 {
+	if x != nil {
+		return x.Recent
+	}
+	return nil
+}
+
+func (x *KeyList) GetKept() bool {
+	if x != nil {
+		return x.Kept
+	}
+	return false
 }
 
 // Extent is a range of reassembled keys that came whole from one checkpoint.
@@ -5773,7 +5799,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vepoch_bumps\x18\v \x01(\x04R\n" +
 	"epochBumpsB\f\n" +
 	"\n" +
-	"_max_bytes\"\xee\x01\n" +
+	"_max_bytes\"\xce\x02\n" +
 	"\aKeyList\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -5781,7 +5807,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vthrough_seq\x18\x04 \x01(\x04H\x00R\n" +
 	"throughSeq\x88\x01\x01\x129\n" +
 	"\bstranded\x18\x05 \x03(\v2\x1d.homeport.shard.FirstStrandedR\bstranded\x122\n" +
-	"\athrough\x18\xcc\x03 \x01(\v2\x17.homeport.shard.LogEndsR\athroughB\x0e\n" +
+	"\athrough\x18\xcc\x03 \x01(\v2\x17.homeport.shard.LogEndsR\athrough\x120\n" +
+	"\x06shared\x18\xcd\x03 \x01(\v2\x17.homeport.shard.LogEndsR\x06shared\x12\x17\n" +
+	"\x06recent\x18\xce\x03 \x03(\x06R\x06recent\x12\x13\n" +
+	"\x04kept\x18\xcf\x03 \x01(\bR\x04keptB\x0e\n" +
 	"\f_through_seq\"J\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -6179,52 +6208,53 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	55,  // 63: homeport.shard.Decision.home:type_name -> homeport.v1.Region
 	29,  // 64: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
 	41,  // 65: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	55,  // 66: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	55,  // 67: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	55,  // 68: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	55,  // 69: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	55,  // 70: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	61,  // 71: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	33,  // 72: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	24,  // 73: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	55,  // 74: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	61,  // 75: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	33,  // 76: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	58,  // 77: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	27,  // 78: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	55,  // 79: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	36,  // 80: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	37,  // 81: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	58,  // 82: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	47,  // 83: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	48,  // 84: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	48,  // 85: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	50,  // 86: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	49,  // 87: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	46,  // 88: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	45,  // 89: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	41,  // 90: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	41,  // 91: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	41,  // 92: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	42,  // 93: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	42,  // 94: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	41,  // 95: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	43,  // 96: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	60,  // 97: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	40,  // 98: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	28,  // 99: homeport.shard.State.extents:type_name -> homeport.shard.Extent
-	17,  // 100: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	44,  // 101: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	41,  // 102: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	41,  // 103: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	60,  // 104: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	62,  // 105: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	50,  // 106: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	107, // [107:107] is the sub-list for method output_type
-	107, // [107:107] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	41,  // 66: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	55,  // 67: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	55,  // 68: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	55,  // 69: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	55,  // 70: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	55,  // 71: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	61,  // 72: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	33,  // 73: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	24,  // 74: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	55,  // 75: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	61,  // 76: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	33,  // 77: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	58,  // 78: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	27,  // 79: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	55,  // 80: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	36,  // 81: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	37,  // 82: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	58,  // 83: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	47,  // 84: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	48,  // 85: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	48,  // 86: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	50,  // 87: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	49,  // 88: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	46,  // 89: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	45,  // 90: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	41,  // 91: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	41,  // 92: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	41,  // 93: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	42,  // 94: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	42,  // 95: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	41,  // 96: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	43,  // 97: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	60,  // 98: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	40,  // 99: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	28,  // 100: homeport.shard.State.extents:type_name -> homeport.shard.Extent
+	17,  // 101: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	44,  // 102: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	41,  // 103: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	41,  // 104: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	60,  // 105: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	62,  // 106: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	50,  // 107: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
