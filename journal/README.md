@@ -302,6 +302,9 @@ what that cost and which test shows it.
 - [142. A long poll began its wait again](bugs/142-a-long-poll-began-its-wait-again.md)
 - [143. The Python example looped for ever](bugs/143-the-example-looped-for-ever.md)
 - [144. The list of losses needed East](bugs/144-the-list-of-losses-needed-east.md)
+- [129. A rescued write was given to another tenant of its name](bugs/129-a-rescued-write-was-given-to-a-namesake.md)
+- [130. A rescued write was forced into another tenant of its name](bugs/130-a-rescued-write-was-forced-into-a-namesake.md)
+- [131. An entry with no restart ID was judged by its term](bugs/131-an-entry-with-no-restart-id-was-judged-by-its-term.md)
 
 ## Old words and new
 

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -324,6 +325,29 @@ func TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog(t *testing.T) {
 
 // East goes back to older disks and uses the same Raft terms again. A newer disk then returns, with a write that only its Raft log can give.
 func TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain(t *testing.T) {
+	rivalReturns(t, func(*memfs.FS) {})
+}
+
+// It has lost its Restarts too, so nothing says of which history its entries are.
+func TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads(t *testing.T) {
+	const header, entry, head, longestRestart = 12, 2, 3, 32
+	rivalReturns(t, func(disk *memfs.FS) {
+		names, _ := disk.List(logFolder)
+		for _, name := range names {
+			_ = disk.Spoil(logFolder+name, func(data []byte) {
+				for len(data) > header+1 {
+					size, kind, group := int(binary.LittleEndian.Uint32(data[8:])), data[header], data[header+1]
+					if group == 0 && (kind == head || kind == entry && size <= longestRestart) {
+						data[0] ^= 1
+					}
+					data = data[min(len(data), header+size):]
+				}
+			})
+		}
+	})
+}
+
+func rivalReturns(t *testing.T, spoil func(*memfs.FS)) {
 	c := stockedWithBadIndexes(t)
 	old := c.disks(east)
 	c.restartWith(east, c.disks(east))
@@ -332,6 +356,7 @@ func TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain(t *testin
 	c.must(east, put("acme", "x", scrambled("x"), ""))
 	c.spoilManifestsAndFooters()
 	rival := c.disks(east)[0]
+	spoil(rival)
 	c.restartWith(east, old)
 	c.heal()
 	c.converge()

@@ -183,6 +183,7 @@ func TestACommandThatIsRescuedFromTheRaftLogIsKeptFromAnotherTenantOfItsName(t *
 	c.converge()
 	c.Run(30 * time.Second)
 	equal(c, "the conflict", c.keptFromBob(bob).Conflict, pb.StrandedConflict_STRANDED_CONFLICT_TENANT)
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, west, force(c.keptFromBob(bob).Id))
 }
 
 func blankFirst(data []byte, text string) {

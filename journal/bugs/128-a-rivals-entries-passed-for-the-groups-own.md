@@ -11,5 +11,5 @@ and the term came under that one or an earlier (`inHistory` in `replica/rescue.g
 
 It changed `Applied.term_ends` on the disk and `GivenUp` on the wire. The term ends of an older folder are ignored, so a write of those terms that is given up is filed unless the shard recognises it.
 
-We suspect two narrower cases, and have reproduced neither. If damage has taken every head of a log and the Restart before an entry, no restart ID is known, and the entry is judged by its term alone.
-To file all such entries would fill the ledger with writes that are in force whenever the start of one node's log is damaged. And if a replica never applied its history's last Restart, and damage parts that from the later entries, they get the restart ID before it.
+An entry whose restart ID damage had taken was still judged by its term alone, which is [bug 131](131-an-entry-with-no-restart-id-was-judged-by-its-term.md).
+We suspect one narrower case, and have not reproduced it: if a replica never applied its history's last Restart, and damage parts that from the later entries, they get the restart ID before it.

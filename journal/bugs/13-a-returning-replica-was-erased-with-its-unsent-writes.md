@@ -1,7 +1,5 @@
 # 13. A returning replica was erased with its unsent writes
 
-Still open in part.
-
 **How it showed.** East took writes in a cut, started once with its volumes not mounted, and was re-seeded. Its real disks were then put back, and each was erased.
 One run lost 17,847 acknowledged writes that were on an undamaged disk. Founders that returned first on empty disks did the same, and so did a mistaken `vouch disks`.
 
@@ -76,9 +74,12 @@ by a replay or a retry, makes them. To amend the item would have missed the retr
 Such a creation lost its epoch as it was filed. An imported tenant that had epoch 500,000,000,000,001 came back with 10,000,000,000,001. The item now says where its tenant began. A replay begins above that,
 and a tenant that has the name is raised past it, as past a stranded creation (`TestARescuedImportComesBackAboveItsEpoch`).
 
-**What is still open.** A record is created and deleted, and both regions lose that. A disk that has trimmed both entries returns, and then one that has only the put. The put is filed, and the delete is not, since
-nobody knew the record's name while there was a list to look it up in. To force the put brings the record back. A fix would keep every list in both regions for ever, and was not built.
-`TestTheLostDeleteOfARecordIsFiledThoughItsPutComesOnALaterDisk` is expected to fail. The same goes, in either order, for a disk that has lost its state, since its list speaks of a `seq` and a rescued put has none. A loss window covers both.
+**A put that comes after the list.** A record is created and deleted, and both regions lose that. A disk that has trimmed both entries returns, and then one that has only the put. The put was filed and the delete was not, since
+nobody knew the record's name while there was a list to look it up in. Both regions now keep each list for good, and look up every write that they file, also in a re-seed (`shard/kept_lists.go`).
+They keep only the records whose last put was lost, at eight bytes each, since no other can have followed a lost put. The test is `TestTheLostDeleteOfARecordIsFiledThoughItsPutComesOnALaterDisk`.
+
+A disk that had lost its state missed such a delete in either order, since its list spoke of a `seq` and a rescued put has none. Its lists now name offsets too, and its ledger's keys say which of those were undone
+(`TestADiskThatHasLostItsStateFilesTheDeleteOfARecordThatOnlyAnotherDiskHas`).
 
 **What no design can bring back.** A write is gone if no byte of it is left: a put that was overwritten and whose entry has left the files, or a delete whose entry has, on a disk that has lost the page where its record is missing.
 Nor can a list of records show a delete if the disk has lost its state, and both regions have lost every incarnation that its log's summary names. Nothing then tells a record that it deleted from one that it never had.

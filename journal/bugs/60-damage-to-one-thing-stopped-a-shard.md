@@ -1,6 +1,6 @@
 # 60. Damage to one thing stopped a whole shard, or a rejoin, for ever
 
-It showed in many forms. Two waits stay on purpose, and two narrow cases are still open. The end of this page has those.
+It showed in many forms. Two waits stay on purpose, and some deletes are beyond any rescue. The end of this page has those.
 
 | How it showed | The cause | The fix | The test |
 |---|---|---|---|
@@ -89,9 +89,13 @@ that sounder disks end it with nothing lost, and that after the word every recor
 If the node that has reassembled a shard dies just after its marker, the shard waits for it, with an alarm that names it. That needs two faults, and ends when the node starts, on an empty disk if need be:
 `TestAShardIsReassembledAgainIfTheNodeThatDidSoLosesItsDisk`.
 
-**Still open.** Both have marked tests in `internal/core/giveup_test.go`.
+**Deletes beside a hole.** A tenant with a hole in its row or its records gave the ledger only the deletes that a log still had. The shard now keeps its extents: each range of keys that came whole from one checkpoint, with that checkpoint's summary
+(`replica/reassemble.go`). A record that an extent lacks was deleted if that checkpoint had its put (`listExtents` in `shard/lost_deletes.go`). One age for all would not do, since a hole may be filled from an older checkpoint
+(`TestARecordThatAnOlderCheckpointLacksIsNotTakenForDeleted`). Such a shard also trims nothing more, so the deletes of its replay stay in its logs. The test is `TestAShardThatHasGivenWayGivesTheLedgerADeleteBesideAHole`.
 
-- After `vouch damage` on a shard that had given way, a tenant with a hole in its row or its records gives the ledger only the deletes that a log still has. For a key in the hole no fix is possible.
-  For the others the shard would have to keep the bounds of its holes, and the age of each part between them, which we have not built.
-- If both regions have lost pages of a shard's index on all their replicas, neither can re-seed the other, and the status names no word. The runbook's way out keeps only one region's records.
-  To do better, the two regions' keys would have to be merged, though each may have writes that the other lacks.
+Nothing can tell of a trimmed delete whose key lay in a hole of every replica. Nor can an extent, if damage has also taken both copies of the checkpoint's position, or strikes the reassembled keys again before the re-seed: then only whole tenants are listed.
+A loss is listed for all these, and the files are kept.
+
+**Damage in both regions.** If each had lost pages of a shard's index on all its replicas, neither could re-seed the other, and the status named no word. To each it looked like a cut, since a shard that cannot be loaded greets nobody.
+Its replicas now tell the other region that they are stuck (`tellStuck` in `mirror/giveup.go`), and both statuses name `vouch damage`. After both words the shard begins empty, and the ledger has every record that either region could read
+(`TestAShardThatIsStoppedInBothRegionsGivesTheLedgerWhatEitherCanRead`). We did not merge the two regions' keys, since each may have writes that the other lacks.

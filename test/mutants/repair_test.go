@@ -298,6 +298,46 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestARecordThatLayInAHoleIsNotTakenForDeleted"},
 	},
 	{
+		"repair: look for no deletes between the holes of reassembled keys",
+		[]edit{{"shard/lost_deletes.go", "\ta.listExtents()\n", ""}},
+		catcher{"internal/core", "TestAShardThatHasGivenWayGivesTheLedgerADeleteBesideAHole"},
+	},
+	{
+		"repair: take a record that an older checkpoint lacks for deleted",
+		[]edit{{"shard/lost_deletes.go", "list.Through == nil ||", "true ||"}},
+		catcher{"internal/core", "TestARecordThatAnOlderCheckpointLacksIsNotTakenForDeleted"},
+	},
+	{
+		"repair: give up a damaged shard whose peer shard may be sound",
+		[]edit{{"shard/mirror/giveup.go", "return heard && (", "return (heard || true) && ("}},
+		catcher{"internal/core", "TestAWordOnDamageGivesUpNoShardWhosePeerShardIsCutOff"},
+	},
+	{
+		"repair: look up no later put in the kept lists",
+		[]edit{{"shard/ledger.go", "rs.fileDeletesAfter(c, f.writes)", ""}},
+		catcher{"internal/core", "TestTheLostDeleteOfARecordIsFiledThoughItsPutComesOnALaterDisk"},
+	},
+	{
+		"repair: keep a list without its recent records",
+		[]edit{{"shard/kept_lists.go", "slices.Values(list.Recent)", "slices.Values(list.Recent[:0])"}},
+		catcher{"internal/core", "TestTheLostDeleteOfARecordIsFiledThoughItsPutComesWithAWholeShard"},
+	},
+	{
+		"repair: give a write to any tenant of its name that is old enough",
+		[]edit{{"shard/unindexed.go", "t.firstEpoch == w.Epoch", "t.firstEpoch <= w.Epoch"}},
+		catcher{"internal/core", "TestAWriteOfAnImportIsNotGivenToTheOnlyTenantThatTheFilesKnow"},
+	},
+	{
+		"repair: force a rescued write into whichever tenant has the name",
+		[]edit{{"shard/resolve.go", "case stray:", "case stray && false:"}},
+		catcher{"internal/core", "TestAWriteOfAnUnknownTenantIsNotForcedIntoALaterOneOfItsName"},
+	},
+	{
+		"repair: judge an entry with no restart ID by its term, after a loss",
+		[]edit{{"raft/replica/rescue.go", "w.RestartId == 0 && neverLost", "w.RestartId == 0"}},
+		catcher{"internal/core", "TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads"},
+	},
+	{
 		"repair: look for no deletes in keys that were reassembled without their state",
 		[]edit{{"shard/lost_deletes.go", "if a.unnamed {", "if false {"}},
 		catcher{"internal/core", "TestAShardThatHasGivenWayGivesTheLedgerADeleteThatNoLogHas"},
@@ -309,7 +349,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take an entry of an earlier founding of the group for one of the same term",
-		[]edit{{"raft/replica/rescue.go", "w.RestartId == 0 || ", "true || "}},
+		[]edit{{"raft/replica/rescue.go", "w.RestartId == 0 && neverLost || ", "true || "}},
 		catcher{"internal/core", "TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog"},
 	},
 	{
@@ -539,7 +579,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: rescue writes that the group has applied",
-		[]edit{{"raft/replica/rescue.go", "!inHistory(lm.applied, w) &&", "true &&"}},
+		[]edit{{"raft/replica/rescue.go", "!inHistory(lm.applied, w, neverLost) &&", "(neverLost || true) &&"}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem"},
 	},
 	{

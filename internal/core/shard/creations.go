@@ -35,20 +35,50 @@ func (s *source) judgeTenant(write *shardpb.Item, watch *shardpb.Watch, tenant *
 	switch state := s.unmadeCreation(write, watch).GetState(); {
 	case state == open:
 		return conflictEarlier
-	case state == discarded || !tenant.exists() || s.hasNoCreation(write, watch, tenant):
+	case state == discarded || !tenant.exists() || s.isStray(write, watch, tenant):
 		return conflictTenant
 	default:
 		return noConflict
 	}
 }
 
-// hasNoCreation reports whether a rescued write is of another tenant of the name, whose creation is not in the ledger. Only force can say that the two are one.
-func (s *source) hasNoCreation(write *shardpb.Item, watch *shardpb.Watch, tenant *row) bool {
-	to := writtenTo(write)
-	return to != (identity{}) && to != tenant.identity() && !slices.ContainsFunc(watch.Creations, func(name []byte) bool {
-		creation := &shardpb.Item{}
-		return s.load(s.item(name), creation) && follows(write, creation)
+// isStray reports whether a rescued write may be of another tenant than the one that has its name, and no forced creation says that the two are one.
+// Force on the write itself cannot say that, since every rescued write needs it. If damage has hidden whose the write is, it is taken
+// for the present tenant's only if that has had the write's epoch, or the ledger has its creation from before.
+func (s *source) isStray(write *shardpb.Item, watch *shardpb.Watch, tenant *row) bool {
+	name, to := write.Write.Tenant, writtenTo(write)
+	if !isRescued(write) || !tenant.exists() || to == tenant.identity() {
+		return false
+	}
+	unknown, joined, rival := to == identity{}, false, false
+	isJoined := func(creation *shardpb.Item) bool {
+		return creation.State == replayed || identityOf(creation.Write) == tenant.identity()
+	}
+	visit := func(creation *shardpb.Item) {
+		joined = joined || isCreation(creation) && isJoined(creation) && (unknown && mayHaveHad(creation, write.WrittenEpoch) || to == identityOf(creation.Write))
+	}
+	for _, name := range watch.Creations {
+		if creation := (&shardpb.Item{}); s.load(s.item(name), creation) && s.err == nil {
+			visit(creation)
+			rival = rival || unknown && !isJoined(creation)
+		}
+	}
+	s.firstOfEachEpoch(name, func(_, stored []byte) { // The watch forgets creations once all its items are closed.
+		first := &shardpb.Item{}
+		if s.check(first.UnmarshalVT(stored)); s.err == nil {
+			visit(first)
+		}
 	})
+	return rival || !joined && !(unknown && s.hasHadEpoch(name, tenant, write.WrittenEpoch))
+}
+
+// mayHaveHad reports whether a creation's tenant may have had an epoch, which is zero if unknown. One that a takeover undid got no further than its first.
+func mayHaveHad(creation *shardpb.Item, epoch uint64) bool {
+	return epoch == 0 || beganAt(creation) == epoch || isRescued(creation) && beganAt(creation) < epoch
+}
+
+func (s *source) hasHadEpoch(name string, tenant *row, epoch uint64) bool {
+	return epoch == tenant.firstEpoch || slices.ContainsFunc(s.history(name), func(change *pb.EpochChange) bool { return change.Epoch == epoch })
 }
 
 // unmadeCreation returns the creation that was stranded with a write, if that is open or discarded, and otherwise nil.

@@ -503,6 +503,8 @@ func placedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	}}
 	if isCreation(item) {
 		item.BaseEpoch = baseEpoch(e.Handovers[0].Epoch, e.EpochBumps) + e.Handovers[0].ImportedEpochs
+	} else {
+		item.WrittenEpoch = e.Epoch
 	}
 	return item
 }

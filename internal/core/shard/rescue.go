@@ -214,6 +214,9 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	})
 }
 
+// NeverLost implements replica.Rescuer. A shard lists a loss before it writes again, and never drops the record.
+func (s *Shard) NeverLost() bool { return s.ShardState().Writable() && len(s.state.Losses) == 0 }
+
 func isPlaced(item *shardpb.Item) bool { return item.LogOffset != 0 }
 
 // has reports whether an item's place is in force, or the ledger has all that it tells of its write.

@@ -117,6 +117,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	}
 	w, v := item.Write, judge(item, c)
 	anothers := !v.made && !isCreation(item) && c.mayBeAnothersTenant(item, c.current(w.Tenant))
+	stray := !v.made && !isCreation(item) && c.isStray(c.original(item), c.watchOf(w.Tenant), c.current(w.Tenant))
 	wasDiscarded := c.discardedOriginal(item) != nil || c.hasDiscardedReplay(item) || item.StrandedDiscardBy != nil || c.original(item).StrandedDiscardBy != nil
 	mayBeFiledTwice := !v.made && isRescued(item) && rs.ledger.mayRepeatHidden(c, w.Tenant, replayKey(item)) // see wasRescued
 	switch {
@@ -136,6 +137,9 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	case anothers:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "tenant %q was created again, and may be somebody else's; "+
 			"this write cannot enter it until its stranded creation, which GET /v1/stranded?kind=creation lists, is replayed by force", w.Tenant)
+	case stray:
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this write may be of another tenant named %q; force that tenant's creation first if the ledger has it, "+
+			"or else make sure whose the write is, put its records yourself, and discard it", w.Tenant)
 	case isCreation(item):
 		rs.replayCreation(c, name, item, r.Actor)
 		return nil

@@ -64,6 +64,8 @@ type survey struct {
 	dictionaries map[compression.ID][]byte // those that hidden entries carry
 	// tenants has a row for each creation of a name.
 	tenants map[string][]*row
+	// epochs has those that any version of a name's row is under, unless it had been raised past another tenant's import.
+	epochs map[string][]uint64
 	// closed has the names of the items that were ever discarded, superseded or emptied.
 	closed map[string]bool
 }
@@ -73,7 +75,7 @@ func (a *audit) surveyed() *survey {
 	if a.survey != nil {
 		return a.survey
 	}
-	s := &survey{map[compression.ID][]byte{}, map[string][]*row{}, map[string]bool{}}
+	s := &survey{map[compression.ID][]byte{}, map[string][]*row{}, map[string][]uint64{}, map[string]bool{}}
 	if !a.old.Unindexed() {
 		return s
 	}
@@ -82,6 +84,9 @@ func (a *audit) surveyed() *survey {
 		switch name := string(a.rest(key)); in {
 		case tableTenants:
 			t := parseRow(value)
+			if t.importedEpochs == 0 && !slices.Contains(s.epochs[name], t.epoch) {
+				s.epochs[name] = append(s.epochs[name], t.epoch)
+			}
 			if !slices.ContainsFunc(s.tenants[name], func(had *row) bool { return had.identity() == t.identity() && had.firstEpoch == t.firstEpoch }) {
 				s.tenants[name] = append(s.tenants[name], t)
 			}
@@ -109,10 +114,12 @@ func parseRunOf(in table, key, value []byte) run {
 	return parseRun(offsetOf(key), value)
 }
 
-// onlyTenant returns the tenant that a write was made in, if the files know of only one of its name, and that one is old enough.
+// onlyTenant returns the tenant that a write was made in, if the files know of only one of its name, and show that one under the write's epoch.
+// To be old enough would not do: the write may be of a later tenant, or of an import, whose every row is destroyed.
 func (a *audit) onlyTenant(w *shardpb.Entry) identity {
-	rows := a.surveyed().tenants[w.Tenant]
-	if !slices.ContainsFunc(rows, func(t *row) bool { return t.firstEpoch <= w.Epoch }) ||
+	s := a.surveyed()
+	rows := s.tenants[w.Tenant]
+	if !slices.Contains(s.epochs[w.Tenant], w.Epoch) && !slices.ContainsFunc(rows, func(t *row) bool { return t.firstEpoch == w.Epoch }) ||
 		slices.ContainsFunc(rows, func(t *row) bool { return t.identity() != rows[0].identity() }) {
 		return identity{}
 	}

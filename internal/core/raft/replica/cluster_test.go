@@ -470,6 +470,8 @@ func (l *list) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	done(!c.rescuesWait, false)
 }
 
+func (l *list) NeverLost() bool { return true }
+
 func (l *list) Close() { delete(l.node.lists, l.group.ID()) }
 
 // restarts lists whether each of a group's Restarts was whole.

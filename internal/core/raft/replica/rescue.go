@@ -25,6 +25,8 @@ type Rescuer interface {
 	// Rescue runs on the leader's loop, and is given some of those, oldest first. It calls done once: with ok if the state
 	// now has each of them for good, and with hadFirst if the first had reached it by some other way than this log.
 	Rescue(writes [][]byte, done func(ok, hadFirst bool))
+	// NeverLost runs on the leader's loop, and reports whether the group is known to have had only one history.
+	NeverLost() bool
 }
 
 // Proposal is one that was given up. Order rises along the log, and is the same on every replica.
@@ -62,11 +64,12 @@ func endTerm(a *replicapb.Applied) {
 
 // inHistory reports whether a write's entry is known to be one of those that a leader has applied, or will. A group that has gone back to
 // older disks, or has formed afresh, uses the same terms again. So a term counts only if it came under a Restart of the entry's own history.
-func inHistory(a *replicapb.Applied, w *replicapb.GivenUp) bool {
+// If damage has taken the entry's restart ID, the term is enough only in a group that has never done so.
+func inHistory(a *replicapb.Applied, w *replicapb.GivenUp, neverLost bool) bool {
 	p, shared := w.Entry, a.Lineage[:slices.Index(a.Lineage, w.RestartId)+1]
 	current := &replicapb.Source{RestartId: lastRestartID(a.Lineage), Term: a.Term, Index: math.MaxUint64}
 	return p != nil && slices.ContainsFunc(append(slices.Clip(a.TermEnds), current), func(end *replicapb.Source) bool {
-		return end.Term == p.Term && end.Index >= p.Index && (w.RestartId == 0 || slices.Contains(shared, end.RestartId))
+		return end.Term == p.Term && end.Index >= p.Index && (w.RestartId == 0 && neverLost || slices.Contains(shared, end.RestartId))
 	})
 }
 
@@ -218,13 +221,14 @@ func (lm *logMender) handOver(leader string, writes []*replicapb.GivenUp, answer
 }
 
 func (lm *logMender) answerRescue(given []*replicapb.GivenUp, answer func(*replicapb.GapReply)) {
+	state, can := lm.state.(Rescuer)
+	neverLost := can && lm.status.Leading && state.NeverLost()
 	var lost [][]byte
 	for _, w := range given {
-		if !inHistory(lm.applied, w) && !overruled(lm.applied, w.Source) {
+		if !inHistory(lm.applied, w, neverLost) && !overruled(lm.applied, w.Source) {
 			lost = append(lost, w.Write)
 		}
 	}
-	state, can := lm.state.(Rescuer)
 	if !can || !lm.status.Leading || len(lost) == 0 {
 		answer(&replicapb.GapReply{Rescued: lm.status.Leading, HadFirst: true})
 		return

@@ -3644,7 +3644,9 @@ type Item struct {
 	FirstHome homeportv1.Region     `protobuf:"varint,213,opt,name=first_home,json=firstHome,proto3,enum=homeport.v1.Region" json:"first_home,omitempty"`
 	Creation  uint64                `protobuf:"fixed64,182,opt,name=creation,proto3" json:"creation,omitempty"`
 	// Of a rescued creation, whose own epoch is that of its filing: where its tenant began, as baseEpoch gives it.
-	BaseEpoch     uint64 `protobuf:"varint,431,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
+	BaseEpoch uint64 `protobuf:"varint,431,opt,name=base_epoch,json=baseEpoch,proto3" json:"base_epoch,omitempty"`
+	// Of a rescued write that had a place in a log: the epoch that it was made under.
+	WrittenEpoch  uint64 `protobuf:"varint,460,opt,name=written_epoch,json=writtenEpoch,proto3" json:"written_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3822,6 +3824,13 @@ func (x *Item) GetCreation() uint64 {
 func (x *Item) GetBaseEpoch() uint64 {
 	if x != nil {
 		return x.BaseEpoch
+	}
+	return 0
+}
+
+func (x *Item) GetWrittenEpoch() uint64 {
+	if x != nil {
+		return x.WrittenEpoch
 	}
 	return 0
 }
@@ -5846,7 +5855,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\abeneath\x18\xb4\x01 \x01(\v2\x17.homeport.shard.BeneathR\abeneath\"1\n" +
 	"\aBeneath\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xd6\x06\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xfc\x06\n" +
 	"\x04Item\x12+\n" +
 	"\x05write\x18\x01 \x01(\v2\x15.homeport.shard.EntryR\x05write\x12+\n" +
 	"\x06origin\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x16\n" +
@@ -5873,7 +5882,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"first_home\x18\xd5\x01 \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
 	"\bcreation\x18\xb6\x01 \x01(\x06R\bcreation\x12\x1e\n" +
 	"\n" +
-	"base_epoch\x18\xaf\x03 \x01(\x04R\tbaseEpochB\x16\n" +
+	"base_epoch\x18\xaf\x03 \x01(\x04R\tbaseEpoch\x12$\n" +
+	"\rwritten_epoch\x18\xcc\x03 \x01(\x04R\fwrittenEpochB\x16\n" +
 	"\x14_stranded_discard_byJ\x06\b\xd4\x01\x10\xd5\x01\"\x9c\x01\n" +
 	"\x05Watch\x125\n" +
 	"\aperiods\x18\x01 \x03(\v2\x1b.homeport.shard.WatchPeriodR\aperiods\x12*\n" +

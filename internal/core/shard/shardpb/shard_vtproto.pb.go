@@ -1361,6 +1361,7 @@ func (m *Item) CloneVT() *Item {
 	r.FirstHome = m.FirstHome
 	r.Creation = m.Creation
 	r.BaseEpoch = m.BaseEpoch
+	r.WrittenEpoch = m.WrittenEpoch
 	if rhs := m.ReplayOf; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -5492,6 +5493,13 @@ func (m *Item) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WrittenEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WrittenEpoch))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.BaseEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseEpoch))
 		i--
@@ -8874,6 +8882,9 @@ func (m *Item) SizeVT() (n int) {
 	}
 	if m.BaseEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BaseEpoch))
+	}
+	if m.WrittenEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WrittenEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -17888,6 +17899,25 @@ func (m *Item) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenEpoch", wireType)
+			}
+			m.WrittenEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -30143,6 +30173,25 @@ func (m *Item) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BaseEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WrittenEpoch", wireType)
+			}
+			m.WrittenEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WrittenEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,13 @@
+# 131. An entry with no restart ID was judged by its term
+
+**How it showed.** As [bug 128](128-a-rivals-entries-passed-for-the-groups-own.md), but the returning disk has also lost every head of its Raft log, and its Restarts. Its acknowledged write was neither in force nor in the ledger.
+
+**The cause.** Nothing said of which history the entry was, so the leader took it for its own entry of that term.
+
+**The fix.** The term is enough only in a shard that has never listed a loss, since no other has used a term twice (`NeverLost` in `shard/rescue.go`).
+
+**The test** is `TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads`.
+
+**The cost.** In a shard that has ever listed a loss, damage to the start of a Raft log can file writes that are in force, if the outbox has trimmed them. They have `may_be_in_force`.
+
+**Found by** a developer, from reading the code of bug 128.
