@@ -134,7 +134,7 @@ func TestATenantIsCreatedAboveTheEpochOfACreationThatAReseedWentWithout(t *testi
 }
 
 func rescueOf(offset uint64) *shardpb.Command {
-	item := &shardpb.Item{Origin: pb.East, Offset: offset, Write: &shardpb.Entry{Tenant: "acme", Fingerprint: 1, Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}}
+	item := &shardpb.Item{Origin: pb.East, Offset: offset, FirstHome: pb.East, Write: &shardpb.Entry{Tenant: "acme", Fingerprint: 1, Ops: []*pb.Op{{Key: "a", Value: []byte("1")}}}}
 	return &shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{item}}}}
 }
 

@@ -38,7 +38,7 @@ func TestAWholeWriteIsNotMadeAgainAfterItsPieceWasEmptied(t *testing.T) {
 	piece := &shardpb.Entry{Tenant: whole.Tenant, Ops: whole.Ops, Fingerprint: 7, Incomplete: true}
 	fileAndForce := func(e *shardpb.Entry, offset uint64) {
 		item := placedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 100}, e.CloneVT())
-		item.Offset = offset
+		item.Offset, item.FirstHome = offset, pb.East
 		east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{item}}}})
 		for _, listed := range east.ledger() {
 			east.resolve(&pb.ResolveRequest{Id: listed.Id, Force: true})

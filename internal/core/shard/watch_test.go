@@ -293,7 +293,7 @@ func TestTheRetryOfARescuedWriteDoesNotPassForThatOfAnEarlierOne(t *testing.T) {
 func TestTheReplayOfARescuedWriteDoesNotPassForThatOfAnEarlierBranch(t *testing.T) {
 	east, west := peerShards(t)
 	ops := []*pb.Op{{Key: "a", Value: []byte("2")}}
-	rescued := &shardpb.Item{Origin: pb.East, Offset: 1, Write: &shardpb.Entry{Tenant: "acme", Ops: ops, Fingerprint: fingerprint(ops)}}
+	rescued := &shardpb.Item{Origin: pb.East, Offset: 1, FirstHome: pb.East, Write: &shardpb.Entry{Tenant: "acme", Ops: ops, Fingerprint: fingerprint(ops)}}
 	east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{rescued}}}})
 	west.takeOver()
 	east.rejoin(west)
