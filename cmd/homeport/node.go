@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -9,12 +10,14 @@ import (
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/local"
 	"tidewell.dev/homeport/internal/node"
 	"tidewell.dev/homeport/internal/system/memory"
 )
 
 func nodeCommand() *cobra.Command {
 	c := node.Config{Memory: memory.Share(1), LogBudget: core.DefaultLogBudgetBytes}
+	c.NameIsNew = os.Getenv(local.NewNameVariable) != ""
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one node of a region",

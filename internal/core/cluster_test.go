@@ -73,8 +73,10 @@ func startCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *clu
 			c.nodes[region] = append(c.nodes[region], &node{name: name, peer: machine.Peer{Site: machine.Site(region), Address: name + ":1"}, disk: memfs.NewCrashable()})
 		}
 	}
+	c.config.NameIsNew = true
 	c.start(east)
 	c.start(west)
+	c.config.NameIsNew = false
 	t.Cleanup(func() {
 		c.kill(east)
 		c.kill(west)

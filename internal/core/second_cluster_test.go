@@ -235,13 +235,13 @@ func TestASecondEastWaitsOutTheLeaseThatTheFirstHadAsItMoved(t *testing.T) {
 	for name, configure := range map[string]func(*core.Config){"two sites": twoSites, "a witness": manualFailover} {
 		t.Run(name, func(t *testing.T) {
 			onOldAndEmptyDisks(t, func(t *testing.T, empty bool) {
-				startAsEastMoves(secondCluster{cluster: newCluster(t, configure)}, empty)
+				startAsEastMoves(secondCluster{cluster: newCluster(t, configure)}, empty, func() {})
 			})
 		})
 	}
 }
 
-func startAsEastMoves(c secondCluster, empty bool) {
+func startAsEastMoves(c secondCluster, empty bool, meanwhile func()) {
 	c.create("acme", east)
 	c.Run(5 * time.Second)
 	c.cut()
@@ -266,6 +266,7 @@ func startAsEastMoves(c secondCluster, empty bool) {
 		}
 		c.startNode(east, n, old[i])
 	}
+	meanwhile()
 	for end := c.Now() + 15*time.Second; c.Now() < end; c.Run(20 * time.Millisecond) {
 		equal(c.cluster, "that both Easts hold a lease", holdsLease(c.later) && holdsLease(c.founders), false)
 		equal(c.cluster, "that West took over too soon", c.tenant(west, "acme").GetOwner() == west && holdsLease(c.later), false)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -34,12 +35,18 @@ func TestANewClusterThatWaitedForTheWitnessWaitsOutItsLeases(t *testing.T) {
 
 // The witness restarts at the very moment at which the cluster on empty disks starts.
 func TestANewClusterThatStartsWithTheWitnessWaitsOutItsLeases(t *testing.T) {
-	knownissue.Expect(t, 26, "that both clusters hold a lease is true")
 	c := prepareSecondCluster(newCluster(t, manualFailover), true)
 	c.start()
 	c.bootWitnessAgain()
 	c.isolate(c.isFirst)
 	c.demandOneLease(15 * time.Second)
+	equal(c.cluster, "that the second East holds a lease", holdsLease(c.founders), true)
+}
+
+// Between two sites the first East grants its own lease until its second change of address. Both regions start on empty disks just then.
+func TestANewClusterWaitsOutTheLeaseThatAnEarlierEastHadAsItMoved(t *testing.T) {
+	c := secondCluster{cluster: newCluster(t, twoSites, func(c *core.Config) { c.Lease = lease.Longest })}
+	startAsEastMoves(c, true, func() { c.restartWith(west, nil) })
 }
 
 // A restarted witness hears the first East and West in turn, and so has granted nothing when the second cluster asks it.

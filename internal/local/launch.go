@@ -16,6 +16,10 @@ import (
 	"tidewell.dev/homeport/internal/system/shm"
 )
 
+// NewNameVariable is set in the environment of the first processes of a cluster whose name has just been drawn at random.
+// No earlier cluster can hold a lease in that name, so they wait none out.
+const NewNameVariable = "HOMEPORT_LOCAL_NEW_NAME"
+
 // launchMembers launches those that are not running.
 func (c *Cluster) launchMembers(s *state, members []member) error {
 	// A node takes threads as its load grows. This keeps one from crowding out the others altogether.
@@ -26,6 +30,9 @@ func (c *Cluster) launchMembers(s *state, members []member) error {
 			_ = shm.FreeOnceGone(c.path("data", m.name), s.Name+"/"+m.name) // a failure costs only a page of memory until the next boot
 			command := exec.Command(s.Binary, c.arguments(s, m)...)
 			command.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
+			if s.nameIsNew {
+				command.Env = append(command.Env, NewNameVariable+"=1")
+			}
 			err = c.launch(m.name, command)
 		}
 	}

@@ -37,6 +37,9 @@ type state struct {
 	Name   string
 	Added  map[string]int // nodes beyond the founders, by region
 	Blocks []link.Block
+
+	// nameIsNew is never saved, so only the first launch has it.
+	nameIsNew bool
 }
 
 // member is a node, the witness or a gateway.

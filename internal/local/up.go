@@ -127,7 +127,7 @@ func (c *Cluster) plan(o Options) (*state, error) {
 	if o.Binary == "" {
 		o.Binary, err = os.Executable()
 	}
-	s.Options, s.Blocks = o, nil
+	s.Options, s.Blocks, s.nameIsNew = o, nil, s.Name == ""
 	s.Name = cmp.Or(s.Name, "local-"+strings.ToLower(rand.Text()[:8]))
 	return &s, err
 }

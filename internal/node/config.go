@@ -61,6 +61,9 @@ type Config struct {
 	LogRetention   time.Duration
 	LogBudget      memory.Bytes
 	DefaultQuota   memory.Bytes
+
+	// NameIsNew is no setting, since it is true of one start only. See lease.Config.
+	NameIsNew bool
 }
 
 // problems gathers all that is wrong, so that one attempt to start reports all of it.

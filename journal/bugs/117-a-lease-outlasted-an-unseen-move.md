@@ -4,7 +4,7 @@
 
 **Cause.** Such a move stops the renewals ([bug 26](26-a-region-was-founded-twice.md)), but nobody waited out the last of them. West knew only of the leases that it had granted itself.
 
-**Fix.** A directory that waits is confirmed no sooner than the longest lease after it gained its leader, unless its region is deposed, its disks are vouched for, or the cluster is new (`formerLeaseOver` in `lease/seats.go`). If the region cannot have granted its own lease, it waits only until the leases of the other region and of the witness are over.
+**Fix.** A directory that waits is confirmed no sooner than the longest lease after it gained its leader, unless its region is deposed, its disks are vouched for, or the cluster's name has just been drawn (`formerLeaseOver` in `lease/seats.go`). If the region cannot have granted its own lease, it waits only until the leases of the other region and of the witness are over.
 A re-seed waits for the longest lease too, if the founding that was replaced may have granted its own.
 
 **Test.** `TestASecondEastWaitsOutTheLeaseThatTheFirstHadAsItMoved`, in `internal/core`; `model/copies.pml`. At first the wait followed `vouch disks` too, which the audit found (`TestARegionGoesOnSoonAfterAVouchForItsDisks`).

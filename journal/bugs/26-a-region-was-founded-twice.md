@@ -25,11 +25,12 @@ The other region cannot tell a loss of disks from a move that it has not heard o
 Former machines that start on *copies* of their disks look like a power loss, after which nothing is re-seeded. So the witness notes the seats of each region's last lease holder, or survivor. A directory that waits to be confirmed,
 and sits elsewhere, goes on waiting until that lease is over (`namesakeWrites`).
 
-The lease that a region had as it moved is waited out ([bug 117](117-a-lease-outlasted-an-unseen-move.md)).
+The lease that a region had as it moved is waited out ([bug 117](117-a-lease-outlasted-an-unseen-move.md)). A new cluster waits too: it used to have a lease after 2.75 s, while an earlier one of the same name could still have its own.
+Only the first launch of `homeport local` is spared, since it has just drawn the name at random. It tells its nodes so in their environment, and not by a setting, which would outlive its truth.
 
 Both regions may start on old or empty disks, and then confirm each other. Only the witness can know of a move that both have forgotten (`lease/blackout.go`):
 
-- Two directories that wait deal with each other only once the witness has answered, and last saw each region where its directory now sits. That memory does not expire, since a survivor needs nobody. The leases of a witness that has restarted are waited out, except by a new cluster that it answers at once.
+- Two directories that wait deal with each other only once the witness has answered, and last saw each region where its directory now sits. That memory does not expire, since a survivor needs nobody. The leases of a witness that has restarted are waited out.
 - What it has told them stays true while they wait ([bug 118](118-the-witness-noted-a-move-too-late.md)). Afterwards it serves no East that sits elsewhere than the one which West deals with.
 
 If two Easts do come to write, that ends when the first reaches West. West answers that it keeps to a rival, and the first East then takes no lease, its own or the witness's, and records that (`supplanted`). It writes until its lease runs out, which is 3.25 s by default.
@@ -50,7 +51,7 @@ The first East writes alone meanwhile, under raised epochs, as after any takeove
 - Out of contact, a second dead machine of the directory is not replaced, and a second is not drained. Two changes of address then stop writes until a vouch. If the other region loses power or its disks before it has heard of them, both wait for one.
 - A region that starts on other machines than it last ran on waits until its last lease is over, and for as long as the witness hears the earlier machines write.
 - After an epoch bump, a shard that has been through a re-seed takes no writes until it has met its peer shard, unless the same leader has already met it in that founding.
-- With a witness, a new cluster and one that has lost power in both regions wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted. A new cluster whose witness is late starts 5.25 s after that.
+- With a witness, a new cluster and one that has lost power in both regions wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted. A new cluster starts 5.25 s after that, or after its directories have leaders if there are two sites: in 7.9 s on one machine, where it took 3.4 s.
 - The lease record, a founding, the ask and the answers have more fields.
 
 **What is left.** East has moved, grants its own lease, and is out of everyone's reach. Its former machines and West start on disks from before the move, or on empty ones. Either there are two sites, or East is the survivor and the witness has been restarted and has not heard it since.
@@ -63,9 +64,6 @@ The same holds if *both* regions have moved and give each other their leases, an
 A first East that was *replaced* may still run, cut off, or only be frozen. West then comes back on old or empty disks, and reaches it but neither the second East nor a witness. West grants it a lease, while the second East has the witness's or its own. Only the possible loss is reported.
 If West does reach the witness, that stops the second East, whose last lease may overlap the first's. `TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced` is expected to fail.
 Those two see what they would if West had lost power while the witness was down, so the only fix is the first of those that failed, below.
-
-A cluster on *empty* disks waits out no earlier lease if the witness answers it at once, or if there is none. It has a lease 2.75 s after it starts, and a first East that lost its renewals at that moment has its own for half a second more, by default.
-Only a tenant that is created again in that time has two writers. `TestANewClusterThatStartsWithTheWitnessWaitsOutItsLeases` shows the two leases, and is expected to fail. Making every new cluster wait 5.25 s would close this form. That was not built.
 
 **What the operator is told.** Each side says what it cannot rule out. A region that has ever moved, and renews its own lease out of contact, has the alarm that it "once ran on other machines", and that those may be writing.
 After old disks, the second cluster has the alarm that the regions "restarted together", until its possible losses are cleared. One on empty disks has no alarm, since it is a new cluster for all that it can know.

@@ -49,8 +49,13 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let a new cluster trust a witness that restarted while it waited",
-		[]edit{{"region/lease/blackout.go", " && k.witnessSince.Sub(k.began) < contactTimeout", ""}},
+		[]edit{{"region/lease/blackout.go", "k.firstOfItsName()", "k.founding"}},
 		catcher{"internal/core", "TestANewClusterThatWaitedForTheWitnessWaitsOutItsLeases"},
+	},
+	{
+		"identity: take empty disks in both regions for proof that there was no earlier lease",
+		[]edit{{"region/lease/seats.go", "k.config.NameIsNew && ", ""}},
+		catcher{"internal/core", "TestANewClusterWaitsOutTheLeaseThatAnEarlierEastHadAsItMoved"},
 	},
 	{
 		"identity: overlook where a region sits until the witness grants it a lease",

@@ -27,13 +27,12 @@ func (k *keeper) awaitsWitness(remoteSeats []string) bool {
 }
 
 // blackoutHolds reports whether it keeps this directory from being confirmed. A witness that has just started knows nothing of the
-// leases that its last boot gave, so those are waited out. A new cluster has no tenant to write, and does without that if the witness answered it at once.
+// leases that its last boot gave, so those are waited out.
 func (k *keeper) blackoutHolds(now machine.Instant) bool {
 	if !k.remoteWaits || k.twoSites() || k.confirmedDown() {
 		return false
 	}
-	startedTogether := k.leaseRecord.GetIncarnation() == 0 && k.witnessSince.Sub(k.began) < contactTimeout
-	leasesOver := startedTogether || now.Sub(k.witnessSince) >= Longest.WaitOut()
+	leasesOver := k.firstOfItsName() || now.Sub(k.witnessSince) >= Longest.WaitOut()
 	return !leasesOver || k.awaitsWitness(k.leaseRecord.GetRemoteFounding().GetSeats())
 }
 

@@ -89,12 +89,17 @@ func (k *keeper) amendSeats(c *leasepb.LeaseRecord) bool {
 // Disks that are vouched for, as current or as all that is left, have forgotten no move to machines that still run.
 // If it cannot have granted that lease itself, the other region and the witness say when theirs are over, which is usually long ago.
 func (k *keeper) formerLeaseOver(now machine.Instant) bool {
-	isNew := k.leaseRecord.GetIncarnation() == 0 && !k.remoteEstablished
-	if isNew || k.disksVouched || k.followsDisksVouch || k.share.failoverTerm.Deposed() == k.region || now.Sub(k.began) >= Longest.WaitOut() {
+	if k.firstOfItsName() || k.disksVouched || k.followsDisksVouch || k.share.failoverTerm.Deposed() == k.region || now.Sub(k.began) >= Longest.WaitOut() {
 		return true
 	}
 	witnessed := k.witness.GetActive() && k.remoteSettings.HasWitness() && !k.share.failoverTerm.IsSurvivor(k.region)
 	return witnessed && now >= k.grantedUntil
+}
+
+// firstOfItsName reports whether no lease can have been given in this cluster's name. Empty disks in both regions do not show that,
+// since the machines of an earlier cluster may still run. Only whoever made up the name can know.
+func (k *keeper) firstOfItsName() bool {
+	return k.config.NameIsNew && k.founding && !k.remoteEstablished
 }
 
 func (k *keeper) noteGranted(now machine.Instant, nanoseconds int64) {

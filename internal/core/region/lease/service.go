@@ -32,7 +32,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// Config is a node's own settings. All but Length count only once the region has agreed on them: see settings.go.
+// Config is a node's own settings. Witness and ManualFailover count only once the region has agreed on them: see settings.go.
 type Config struct {
 	// Length is that of the leases which this node asks for while it leads the directory. Zero means Default.
 	Length Length
@@ -40,6 +40,8 @@ type Config struct {
 	Witness string
 	// ManualFailover leaves every takeover to an operator's order.
 	ManualFailover bool
+	// NameIsNew says that the cluster's name was made up for this start, so that there is no earlier lease to wait out.
+	NameIsNew bool
 }
 
 // Service is one node's part in the right to write. It implements Holder.
