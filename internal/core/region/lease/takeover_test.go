@@ -245,6 +245,7 @@ func TestAVoteOnOldDisksIsNotTrusted(t *testing.T) {
 		c.sever(machine.East, machine.Witness)
 		c.sever(machine.West, machine.Witness)
 		c.start(c.nodes...)
+		c.vouch(pb.East) // That lets it confirm West without the witness. It is deposed, so it gets no lease.
 		c.within(10*time.Second, "west, confirmed by east, takes itself for the survivor", c.every(pb.West, oldLeaseExpired))
 
 		c.heal()
