@@ -189,7 +189,6 @@ func TestAnUnseenMoveThatMeetsARestartedWestEndsOnAWordForEither(t *testing.T) {
 // The first East was cut off from everyone, and was replaced. West comes back on disks from before that, and reaches only the first East.
 // To those two, West has lost power while the witness was down. But the witness serves the second East.
 func TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced(t *testing.T) {
-	knownissue.Expect(t, 26, "acknowledged a write under epoch [0-9]+, after one under")
 	c := newCluster(t, manualFailover)
 	c.create("acme", east)
 	founders, later := c.readdressFounders()

@@ -31,7 +31,11 @@ Only the first launch of `homeport local` is spared, since it has just drawn the
 Both regions may start on old or empty disks, and then confirm each other. Only the witness can know of a move that both have forgotten (`lease/blackout.go`):
 
 - Two directories that wait deal with each other only once the witness has answered, and last saw each region where its directory now sits. That memory does not expire, since a survivor needs nobody. The leases of a witness that has restarted are waited out.
+- A directory that does not wait, but has no lease, is no better a source. It may have been replaced or deposed while it was cut off, and a region on old disks used to give it a lease again, beside its successor. So it confirms the other only after the same answer, or on a vouch for either.
 - What it has told them stays true while they wait ([bug 118](118-the-witness-noted-a-move-too-late.md)). Afterwards it serves no East that sits elsewhere than the one which West deals with.
+
+Old disks have old seats, so West may take copies on East's former machines for a power loss. It used to keep to them, and stop the East that wrote, even if that answered before the copies were confirmed. A founding with a lease now replaces one that waits (`answererStillWrites`).
+The copies' shards may have met West's by then. Writes that West had missed then go to the ledger, as in [bug 126](126-disks-that-were-put-back-undid-later-writes.md).
 
 If two Easts do come to write, that ends when the first reaches West. West answers that it keeps to a rival, and the first East then takes no lease, its own or the witness's, and records that (`supplanted`). It writes until its lease runs out, which is 3.25 s by default.
 West keeps to the second even if that is silent, unless the first goes on by an operator's word or West may itself have forgotten it.
@@ -40,7 +44,7 @@ The takeover for a re-seed is in no failover term, so West's directory can forge
 A shard that has ever been through a re-seed ([bug 116](116-a-later-failover-hid-a-re-seed.md)) puts that bump off, and so takes no writes, until it has met its peer shard in the founding that its directory now names (`awaitsFounding` in `mirror/upkeep.go`).
 The first East writes alone meanwhile, under raised epochs, as after any takeover that was forgotten. The directory could not enforce this itself without waiting for every shard after each restart.
 
-**Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `second_cluster_test.go`, `unheard_cluster_test.go`, `unseen_move_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml`, `model/copies.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
+**Tests.** `founding_test.go`, `copied_founding_test.go`, `second_founding_test.go`, `second_cluster_test.go`, `unheard_cluster_test.go`, `unseen_move_test.go`, `revival_test.go` and `stale_seats_test.go` in `internal/core`; `model/foundings.pml`, `model/copies.pml` and `model/seats.pml`. Seeds 2000100055, 2000100112 and 70000281 had a region that stayed a stranger after it had only lost its disks.
 
 **Cost.** [The runbook](../../docs/runbooks/needs-a-human.md) has each wait and its end.
 
@@ -51,7 +55,7 @@ The first East writes alone meanwhile, under raised epochs, as after any takeove
 - Out of contact, a second dead machine of the directory is not replaced, and a second is not drained. Two changes of address then stop writes until a vouch. If the other region loses power or its disks before it has heard of them, both wait for one.
 - A region that starts on other machines than it last ran on waits until its last lease is over, and for as long as the witness hears the earlier machines write.
 - After an epoch bump, a shard that has been through a re-seed takes no writes until it has met its peer shard, unless the same leader has already met it in that founding.
-- With a witness, a new cluster and one that has lost power in both regions wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted. A new cluster starts 5.25 s after that, or after its directories have leaders if there are two sites: in 7.9 s on one machine, where it took 3.4 s.
+- With a witness, a new cluster, one that has lost power in both regions, and a region that has lost power or its disks while the other has no lease, wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted. A new cluster starts 5.25 s after that, or after its directories have leaders if there are two sites: in 7.9 s on one machine, where it took 3.4 s.
 - The lease record, a founding, the ask and the answers have more fields.
 
 **What is left.** East has moved, grants its own lease, and is out of everyone's reach. Its former machines and West start on disks from before the move, or on empty ones. Either there are two sites, or East is the survivor and the witness has been restarted and has not heard it since.
@@ -61,9 +65,7 @@ Both then write until the first East reaches West. [No fix is possible](../findi
 The same holds if *both* regions have moved and give each other their leases, and the witness has restarted or has heard of neither move. The first cluster then says only that it cannot reach the witness.
 `TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved` is expected to fail too.
 
-A first East that was *replaced* may still run, cut off, or only be frozen. West then comes back on old or empty disks, and reaches it but neither the second East nor a witness. West grants it a lease, while the second East has the witness's or its own. Only the possible loss is reported.
-If West does reach the witness, that stops the second East, whose last lease may overlap the first's. `TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced` is expected to fail.
-Those two see what they would if West had lost power while the witness was down, so the only fix is the first of those that failed, below.
+The former machines need not start again. A first East that was *replaced* may still run, cut off. If West comes back on old or empty disks and reaches only that, it is the case above, with the second East as the survivor that a restarted witness has not heard.
 
 **What the operator is told.** Each side says what it cannot rule out. A region that has ever moved, and renews its own lease out of contact, has the alarm that it "once ran on other machines", and that those may be writing.
 After old disks, the second cluster has the alarm that the regions "restarted together", until its possible losses are cleared. One on empty disks has no alarm, since it is a new cluster for all that it can know.
@@ -73,7 +75,7 @@ A false `vouch` for a second founding gives two writers too, as any false word m
 
 **What failed.**
 
-- No directory at all was confirmed until the witness had answered. A region that lost power while the witness was down then stayed down. Only two that wait together need it.
+- No directory at all was confirmed until the witness had answered. A region that lost power while the witness was down then stayed down. It is now asked only if the other region has no lease, so a survivor still takes that region back. Otherwise a power loss during an outage of the witness does wait, which is the price of the rule above.
 - Every founding on empty disks was made a stranger, whatever its addresses. A region that had only lost its disks could then not rejoin by itself between two sites or as the survivor.
 - A region that awaited confirmation accepted any founding, and later any at its recorded seats. Both let a second East in.
 - The re-seed waited a fixed time for the witness, which went on renewing the first East's lease if West could not reach it.

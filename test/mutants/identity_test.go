@@ -43,6 +43,16 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestASecondClusterWaitsForASurvivorThatTheWitnessNoLongerHears"},
 	},
 	{
+		"identity: let a region that has no lease confirm the other without the witness",
+		[]edit{{"region/lease/keeper.go", "a.GetFounding().GetLeased()", "!a.GetWaiting()"}},
+		catcher{"internal/core", "TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced"},
+	},
+	{
+		"identity: keep to copies that wait, though the region that writes answers",
+		[]edit{{"region/lease/founding.go", "return k.waiting() && k.remoteWaits &&", "return false &&"}},
+		catcher{"internal/core", "TestOldDisksKeepToTheEastThatStillWrites"},
+	},
+	{
 		"identity: trust a witness that has just restarted",
 		[]edit{{"region/lease/blackout.go", "return !leasesOver ||", "return !leasesOver && false ||"}},
 		catcher{"internal/core", "TestASecondClusterWaitsOutTheLeasesOfAWitnessThatHasRestarted"},

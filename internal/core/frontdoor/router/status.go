@@ -145,8 +145,8 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 		"if it has only moved and lost power, see `homeport vouch`; otherwise start the earlier ones, or if they are down and no witness votes, see `homeport failover --confirm-down`", here, other)
 	raise(standing.Disowned, "%[2]s or the witness knows another directory of %[1]s than this one, so this one gets no lease; "+
 		"do not vouch for %[1]s unless that directory's machines are stopped for good. If both have held a lease, keep the disks of both", here, other)
-	raise(standing.AwaitsWitness, "%s and %s have both started on disks that may be old or empty, and wait for the witness: it is silent, or last saw one of them on other machines. "+
-		"Start it. If it answers, stop those machines for good and restart it. If these disks are current, see `homeport vouch`", here, other)
+	raise(standing.AwaitsWitness, "%s has started on disks that may be old or empty, and %s has no lease, so both wait for the witness: it is silent, or last saw one of them on other machines. "+
+		"Start it. If it answers, stop the machines that are not to be kept for good, and restart it. If either region's disks are current and it was not taken over or replaced, see `homeport vouch region`", here, other)
 	raise(standing.AfterBlackout && status.LossesOpen > 0, "%s and %s restarted together; if either had moved to other machines since these disks were written, "+
 		"and those still run, they may be writing the same tenants. Stop them, and keep their disks", here, other)
 	raise(standing.HasMoved && !standing.LinkUp, "%[1]s once ran on other machines, and now renews its own lease; if those and %[2]s have been started on old or empty disks, "+

@@ -14,10 +14,18 @@ import (
 // and last heard each region's confirmed directory on the machines that now ask. It is not enough that the first East has fallen silent,
 // since a survivor grants its own lease, and any other may reach the witness again.
 //
+// A directory that does not wait, but has no lease, proves no more than one that does wait:
+//
+//  1. East is cut off from everyone, and is founded again on other machines. West takes the first East over, and deals with the second.
+//  2. West comes back on disks from before that, and reaches only the first East.
+//  3. To those two, West has lost power while the witness was down. West grants a lease, and the witness serves the second East.
+//
+// So only a region with a lease, or one that an operator has vouched for, confirms the other without the witness.
+//
 // Between two sites nothing can tell them, nor can a witness that has restarted and does not hear the first East. The status
 // then says on both sides what may have happened: see Standing.AfterBlackout and Standing.HasMoved.
 
-// awaitsWitness reports whether that rule keeps this directory from dealing with one at those seats, which waits.
+// awaitsWitness reports whether that rule keeps this directory from relying on one at those seats, which has no lease.
 func (k *keeper) awaitsWitness(remoteSeats []string) bool {
 	if !k.waiting() || k.twoSites() || k.confirmedDown() {
 		return false
@@ -29,7 +37,7 @@ func (k *keeper) awaitsWitness(remoteSeats []string) bool {
 // blackoutHolds reports whether it keeps this directory from being confirmed. A witness that has just started knows nothing of the
 // leases that its last boot gave, so those are waited out.
 func (k *keeper) blackoutHolds(now machine.Instant) bool {
-	if !k.remoteWaits || k.twoSites() || k.confirmedDown() {
+	if k.remoteInForce || k.twoSites() || k.confirmedDown() {
 		return false
 	}
 	leasesOver := k.firstOfItsName() || now.Sub(k.witnessSince) >= Longest.WaitOut()
@@ -39,6 +47,6 @@ func (k *keeper) blackoutHolds(now machine.Instant) bool {
 // heldByWitness reports whether the directories are in contact, and have for some time waited on the witness alone.
 func (k *keeper) heldByWitness(now machine.Instant) bool {
 	newcomer := k.answererWaits && k.answerer != nil && now.Sub(k.answererAsked) < contactTimeout && k.awaitsWitness(k.answerer.GetSeats())
-	named := k.remoteWaits && now.Sub(k.remoteHeard) < contactTimeout && k.awaitsWitness(k.leaseRecord.GetRemoteFounding().GetSeats())
+	named := !k.remoteInForce && k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout && k.awaitsWitness(k.leaseRecord.GetRemoteFounding().GetSeats())
 	return (newcomer || named) && now.Sub(k.awake) >= contactTimeout
 }

@@ -60,6 +60,8 @@ type foundings struct {
 	wordGiven machine.Instant
 	// remoteWaits says that the named founding waited to be confirmed at its latest answer, and remoteWaited that it has at any.
 	remoteWaits, remoteWaited bool
+	// remoteInForce says that it has answered this leader while it had a lease or an operator's word. See blackout.go.
+	remoteInForce bool
 	// grantedUntil is when the leases that the other region and the witness gave this region are over, as they have told a directory that waits.
 	grantedUntil machine.Instant
 	// witnessSince is when the witness's present boot first answered.
@@ -76,9 +78,10 @@ func (k *keeper) dealsWith(incarnation uint64) bool {
 	return named == nil || named.GetIncarnation() == incarnation
 }
 
-func (k *keeper) ownFounding() *leasepb.Founding {
+func (k *keeper) ownFounding(now machine.Instant) *leasepb.Founding {
 	f := &leasepb.Founding{Incarnation: k.incarnation, Seats: k.seatsToTell(), Empty: k.leaseRecord.GetIncarnation() == 0}
 	f.OnWord = !k.waiting() && (k.leaseRecord.GetVouched() || k.leaseRecord.GetEpochBumpOwed())
+	f.Leased = !k.waiting() && now < k.share.expires
 	if f.Empty {
 		f.Vacated = k.vacated
 	}
@@ -92,6 +95,7 @@ func (k *keeper) observeFounding(now machine.Instant, c *leasepb.LeaseRecord) {
 		k.named, k.predecessorUntil = now, now.Add(Longest.WaitOut())
 	case c.GetRemoteFounding().GetIncarnation() != k.leaseRecord.GetRemoteFounding().GetIncarnation():
 		k.named, k.predecessorUntil, k.answerer, k.witnessTold = now, k.outstanding, nil, false
+		k.remoteInForce = false
 		if k.leaseRecord.GetRemoteFounding() != nil && !k.isSurvivor() && (k.twoSites() || k.share.failoverTerm.Deposed() == k.region) {
 			k.predecessorUntil = now.Add(Longest.WaitOut()) // it may have granted its own lease until it moved unseen, just now
 		}
@@ -187,10 +191,20 @@ func (k *keeper) mayReplace(now machine.Instant) bool {
 	if k.answererWaits && k.awaitsWitness(k.answerer.GetSeats()) || k.mayHaveSuccessor() {
 		return false
 	}
-	if !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) {
+	if k.answererStillWrites() || !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) {
 		return true
 	}
 	return now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout && (!k.isStranger() || k.current() && k.isSurvivor() && now >= k.outstanding)
+}
+
+// answererStillWrites reports whether the answerer has a lease, while this directory and the named founding both wait.
+// It then counts, even if this directory has just replaced it:
+//
+//  1. East moves. Its former machines and West start on disks from before that, and meet. West takes that for a power loss of East's.
+//  2. Before either is confirmed, the East that has moved reaches West.
+//  3. If West kept to the copies, it would stop the only East that has the latest writes.
+func (k *keeper) answererStillWrites() bool {
+	return k.waiting() && k.remoteWaits && k.answerer.GetLeased()
 }
 
 // isStranger reports whether the answerer may be running beside the founding that the lease record names.
@@ -198,7 +212,7 @@ func (k *keeper) mayReplace(now machine.Instant) bool {
 // One that does not wait was vouched for, or was confirmed by this region at a time that it has forgotten. If the named one
 // has confirmed this region since then, it had no word and yet writes, so each is a rival of the other.
 func (k *keeper) isStranger() bool {
-	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) {
+	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) || k.answererStillWrites() {
 		return false
 	}
 	if slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) {
@@ -269,7 +283,7 @@ func (k *keeper) mustMakeWay(now machine.Instant) bool {
 // foundingNews fills in the bulletin's part on foundings.
 func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb.Bulletin {
 	c := k.leaseRecord
-	b.Founding, b.RemoteFounding, b.PredecessorLingers = k.ownFounding(), c.GetRemoteFounding(), c.GetPredecessorLingers()
+	b.Founding, b.RemoteFounding, b.PredecessorLingers = k.ownFounding(now), c.GetRemoteFounding(), c.GetPredecessorLingers()
 	b.MovedUnseen, b.HasMoved = k.movedUnseen(), k.hasMoved() && k.grantsItself(now)
 	b.AwaitsWitness, b.AfterBlackout = k.heldByWitness(now), c.GetAfterBlackout()
 	b.NamesakeMayRun = c.GetNamesakeMayRun()

@@ -120,7 +120,7 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 	ask := &leasepb.Ask{
 		LeaseRecord: k.leaseRecord,
 		Waiting:     k.waiting(),
-		Founding:    k.ownFounding(),
+		Founding:    k.ownFounding(now),
 		Seats:       k.seats,
 		RemoteEcho:  k.remoteStamp,
 		Deaf:        now.Sub(max(k.awake, k.remoteHeard, k.witnessHeard)) >= k.config.Length.Gap(),
@@ -154,7 +154,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	best := k.share.failoverTerm
 	if !k.dealsWith(ask.GetFounding().GetIncarnation()) {
 		return &leasepb.RegionAnswer{
-			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(), Waiting: k.waiting(),
+			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(now), Waiting: k.waiting(),
 			Disowns: true, KnownSeats: slices.Concat(k.leaseRecord.GetRemoteFounding().GetSeats(), k.witnessedSeats()),
 			Supplanted: k.supplants(now, ask.GetFounding().GetIncarnation()),
 		}
@@ -178,7 +178,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
 		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
 		Settings: k.leaseRecord.GetSettings(), InEffectFor: int64(k.inEffectFor(now)),
-		Founding: k.ownFounding(), Waiting: k.waiting(), KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
+		Founding: k.ownFounding(now), Waiting: k.waiting(), KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
 	}
 }
 
@@ -197,6 +197,7 @@ func (k *keeper) hearRegion(now machine.Instant, a *leasepb.RegionAnswer) {
 	if asked >= k.remoteHeard {
 		k.remoteSettings, k.echoedSeats = a.GetSettings(), a.GetKnownSeats()
 		k.remoteWaits, k.remoteWaited = a.GetWaiting(), k.remoteWaited || a.GetWaiting()
+		k.remoteInForce = k.remoteInForce || a.GetFounding().GetLeased() || a.GetFounding().GetOnWord()
 	}
 	k.remoteHeard, k.remoteUnsure = max(k.remoteHeard, asked), k.remoteUnsure || a.GetUnsure()
 	k.remoteEstablished = k.remoteEstablished || a.GetEstablished()

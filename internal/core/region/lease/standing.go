@@ -63,7 +63,7 @@ type Standing struct {
 	RemoteFounding uint64
 	// MovedUnseen says that the directory has left the machines that the other region knows, and so grants itself no lease.
 	MovedUnseen bool
-	// AwaitsWitness says that both directories wait, and that the witness is silent or last saw one of them on other machines.
+	// AwaitsWitness says that this directory waits, that the other has no lease, and that the witness is silent or last saw one of them on other machines.
 	AwaitsWitness bool
 	// AfterBlackout says that both directories had restarted when this one was last confirmed, so both may be from before a move.
 	AfterBlackout bool

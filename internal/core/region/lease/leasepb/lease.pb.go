@@ -507,7 +507,9 @@ type Founding struct {
 	// While it is empty: those seats of the founding before it at which it has members that hold no directory.
 	Vacated []string `protobuf:"bytes,4,rep,name=vacated,proto3" json:"vacated,omitempty"`
 	// It goes on because of an operator's word, and the other region has yet to agree.
-	OnWord        bool `protobuf:"varint,70,opt,name=on_word,json=onWord,proto3" json:"on_word,omitempty"`
+	OnWord bool `protobuf:"varint,70,opt,name=on_word,json=onWord,proto3" json:"on_word,omitempty"`
+	// It is confirmed, and held a lease as it said so.
+	Leased        bool `protobuf:"varint,71,opt,name=leased,proto3" json:"leased,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *Founding) GetVacated() []string {
 func (x *Founding) GetOnWord() bool {
 	if x != nil {
 		return x.OnWord
+	}
+	return false
+}
+
+func (x *Founding) GetLeased() bool {
+	if x != nil {
+		return x.Leased
 	}
 	return false
 }
@@ -2023,13 +2032,14 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x125\n" +
 	"\x17remote_namesake_may_run\x18Q \x01(\bR\x14remoteNamesakeMayRun\x12)\n" +
-	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\"\x8b\x01\n" +
+	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\"\xa3\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
 	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x18\n" +
 	"\avacated\x18\x04 \x03(\tR\avacated\x12\x17\n" +
-	"\aon_word\x18F \x01(\bR\x06onWord\"k\n" +
+	"\aon_word\x18F \x01(\bR\x06onWord\x12\x16\n" +
+	"\x06leased\x18G \x01(\bR\x06leased\"k\n" +
 	"\bSettings\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12'\n" +
 	"\x0fmanual_failover\x18\x02 \x01(\bR\x0emanualFailover\x12\x1c\n" +

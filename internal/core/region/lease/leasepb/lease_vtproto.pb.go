@@ -116,6 +116,7 @@ func (m *Founding) CloneVT() *Founding {
 	r.Incarnation = m.Incarnation
 	r.Empty = m.Empty
 	r.OnWord = m.OnWord
+	r.Leased = m.Leased
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -972,6 +973,18 @@ func (m *Founding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Leased {
+		i--
+		if m.Leased {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.OnWord {
 		i--
@@ -2656,6 +2669,9 @@ func (m *Founding) SizeVT() (n int) {
 		}
 	}
 	if m.OnWord {
+		n += 3
+	}
+	if m.Leased {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -4386,6 +4402,26 @@ func (m *Founding) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnWord = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Leased", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Leased = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
