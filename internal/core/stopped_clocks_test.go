@@ -8,7 +8,6 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // East is paused and taken over, and wakes out of reach. If its clocks stood still it has its lease, and must say so afterwards.
@@ -63,14 +62,13 @@ func TestTheAlarmOfStoppedClocksOutlivesTheDirectoriesLeaders(t *testing.T) {
 	restartLeader(west)
 	c.heal()
 	c.converge()
-	equal(c, "that East warns", c.hasAlarm(east, "clocks had stopped"), true)
+	equal(c, "that East warns", c.hasAlarm(east, "still held a lease"), true)
 	restartLeader(east)
-	equal(c, "that East still warns", c.hasAlarm(east, "clocks had stopped"), true)
+	equal(c, "that East still warns", c.hasAlarm(east, "still held a lease"), true)
 }
 
 // As above, but whoever finds East awake restarts its machines before the link is mended.
 func TestTheAlarmOfStoppedClocksOutlivesARestartOfTheRegion(t *testing.T) {
-	knownissue.Expect(t, 80, "neither region tells that both had written")
 	const pause = 15 * time.Second
 	c := newCluster(t)
 	c.create("acme", east)
@@ -89,4 +87,10 @@ func TestTheAlarmOfStoppedClocksOutlivesARestartOfTheRegion(t *testing.T) {
 	if !c.hasAlarm(east, "clocks had stopped") && !c.hasAlarm(west, "clocks had stopped") {
 		t.Error("neither region tells that both had written")
 	}
+	for _, region := range []pb.Region{east, west} {
+		c.restartWith(region, c.disks(region))
+	}
+	c.converge()
+	equal(c, "that East still warns", c.hasAlarm(east, "clocks had stopped"), true)
+	equal(c, "that West does", c.hasAlarm(west, "clocks had stopped"), false)
 }

@@ -53,6 +53,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestOldDisksKeepToTheEastThatStillWrites"},
 	},
 	{
+		"identity: say nothing of stopped clocks once a restart has removed their trace",
+		[]edit{{"region/lease/service.go", "v.share.lastDeposedTerm != 0", "false"}},
+		catcher{"internal/core", "TestTheAlarmOfStoppedClocksOutlivesARestartOfTheRegion"},
+	},
+	{
 		"identity: trust a witness that has just restarted",
 		[]edit{{"region/lease/blackout.go", "return !leasesOver ||", "return !leasesOver && false ||"}},
 		catcher{"internal/core", "TestASecondClusterWaitsOutTheLeasesOfAWitnessThatHasRestarted"},

@@ -189,6 +189,9 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(status.StrandedOpen > 0 && status.StrandedComplete, "%d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.StrandedOpen > 0 && !status.StrandedComplete, "at least %d stranded writes await a decision; see `homeport stranded`", status.StrandedOpen)
 	raise(status.CreationsOpen > 0, "%d stranded creations of tenants await a decision; see `homeport stranded`", status.CreationsOpen)
+	raise(standing.WasDeposed && !standing.Overlapped && status.StrandedOpen+status.CreationsOpen > 0,
+		"if %s was paused before a takeover and its clocks had stopped, it may have acknowledged stranded writes while %s already wrote the same tenants; "+
+			"a restart leaves no trace of that", here, other)
 	raise(status.LossesOpen > 0, "acknowledged writes may have been lost, in %d loss windows. A takeover that was lost with them "+
 		"puts writes that were provisionally called stranded back in force, and a provisional revocation of a credential may be undone. "+
 		"If shards went on from old disks with no current copy in either region, their epochs may have fallen or been used again; see `homeport losses`", status.LossesOpen)

@@ -10,6 +10,10 @@ import (
 // A region whose clocks all stop during a pause wakes with its lease, though it may have been taken over. Only a round trip to
 // another site for each write could prevent that. But it can be seen afterwards: the survivor says for how long its takeover has
 // been in effect, and by the deposed region's own clock it held a lease since then. A false word leaves the same trace.
+//
+// That trace is only in memory, and no disk could keep it: a region that wrote and was then paused leaves the same disks as one that
+// was paused and then wrote. But every such write reaches the ledger. So while that has open items, the status of a region that
+// has been deposed says that it may have happened, whether or not a trace was found.
 
 // overlapShown is how long the status tells of that.
 const overlapShown = time.Hour

@@ -117,8 +117,8 @@ func (s *Service) Standing() Standing {
 		MovedUnseen: bulletin.GetMovedUnseen(), Overlapped: bulletin.GetOverlapped(), Unchecked: uncheckedOf(failoverTerm, v.share.region),
 		AwaitsWitness: bulletin.GetAwaitsWitness(), AfterBlackout: bulletin.GetAfterBlackout(), HasMoved: bulletin.GetHasMoved(),
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(),
-		NamesakeMayRun: bulletin.GetNamesakeMayRun(),
-		DisksVouched:   bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
+		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
+		DisksVouched: bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
 		DecidedAt: v.share.decision.in(failoverTerm.GetTerm()),
 	}
 }

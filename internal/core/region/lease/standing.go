@@ -73,6 +73,8 @@ type Standing struct {
 	NamesakeMayRun bool
 	// Overlapped says that the region has lately found that it held a lease after the other had taken over.
 	Overlapped bool
+	// WasDeposed says that the region may have been taken over in some term, and so may have done that without finding it. See overlap.go.
+	WasDeposed bool
 }
 
 // Holder is a node's share of its region's lease. It is safe from any goroutine.
