@@ -305,6 +305,8 @@ what that cost and which test shows it.
 - [129. A rescued write was given to another tenant of its name](bugs/129-a-rescued-write-was-given-to-a-namesake.md)
 - [130. A rescued write was forced into another tenant of its name](bugs/130-a-rescued-write-was-forced-into-a-namesake.md)
 - [131. An entry with no restart ID was judged by its term](bugs/131-an-entry-with-no-restart-id-was-judged-by-its-term.md)
+- [132. A dry run of a failover ended the wait for a machine](bugs/132-a-dry-run-ended-the-wait-for-a-machine.md)
+- [133. A vouch made itself too old](bugs/133-a-vouch-made-itself-too-old.md)
 
 ## Old words and new
 

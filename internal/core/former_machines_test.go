@@ -1,11 +1,13 @@
 package core_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
@@ -131,6 +133,48 @@ func TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss(t *testing.T) {
 	c.restartApart()
 	c.epochOfAWrite(east, "acme")
 	equal(c, "the losses", len(c.losses(east)), 0)
+}
+
+// The second process returns in the end, so nothing need be suspected.
+func TestAFailoverThatIsNotCarriedOutEndsNoWaitForAMachine(t *testing.T) {
+	for name, order := range map[string]*pb.FailoverRequest{"a dry run": {From: west, DryRun: true}, "a refusal": {From: east}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, manualFailover)
+			c.create("acme", east)
+			c.cut()
+			first, second := c.nodes[east][0], c.nodes[east][1]
+			first.crash()
+			second.crash()
+			c.startNode(east, first, first.disk)
+			c.Run(5 * time.Second)
+			c.doAt(c.nodes[east][2], &pb.Request{Body: &pb.Request_Failover{Failover: order}})
+			c.Run(5 * time.Second)
+			c.startNode(east, second, second.disk)
+			c.epochOfAWrite(east, "acme")
+			equal(c, "the losses", len(c.losses(east)), 0)
+		})
+	}
+}
+
+// The directory has a leader, and records the word before the shard has acted on it.
+func TestOneVouchEndsTheWaitOfAShardForADeadMachine(t *testing.T) {
+	for i := range 3 {
+		t.Run(fmt.Sprint("the replica that stays up: ", i), func(t *testing.T) {
+			c := newClusterOf(t, 6, manualFailover)
+			seats := nodesHolding(c, east, replica.DirectoryGroup)
+			tenant := tenantApartFrom(c, east, seats)
+			c.create(tenant, east)
+			c.cut()
+			holders := nodesHolding(c, east, replica.GroupID(pb.ShardOf(tenant, c.config.Shards)))
+			dead, restarted := holders[(i+1)%3], holders[(i+2)%3]
+			dead.kill()
+			restarted.crash()
+			c.startNode(east, restarted, restarted.disk)
+			c.Run(10 * time.Second)
+			equal(c, "the refusal of the word", c.doAt(seats[0], vouch("region")).GetError(), nil)
+			c.eventually("east writes", func() bool { return c.doAt(seats[0], put(tenant, "x", "1", "")).GetCommit() != nil })
+		})
+	}
 }
 
 func TestTheWaitForADeadMachineInACutEnds(t *testing.T) {

@@ -8,8 +8,8 @@ Promise D14 says that it goes on by itself, and lists no loss.
 **Cause.** It is the price of [bug 3's fix](03-a-former-folder-passed-for-current.md). The first process waited 3 s for the second, and then could not rule out that it had itself run on another machine meanwhile.
 
 **Fix.** To go on with that suspicion gains no write in a cut, since only the other region or an operator can then let the shard write. So the replica goes on waiting for the silent voter (`shouldLinger` in `replica/absent.go`).
-If that returns with its proof, nothing is suspected. The replica stops waiting, and suspects a loss as before, when the other region is heard, when its own has taken over, or on `vouch region`, `vouch disks` or `failover`.
-Every node is told of those orders, since the directory that must record them may be waiting too. For the same reason they are no longer sent to a leader of the directory that has fallen silent.
+If that returns with its proof, nothing is suspected. The replica stops waiting, and suspects a loss as before, when the other region is heard, when its own has taken over, or on `vouch region` or `vouch disks`.
+Every node is told of those orders, since the directory that must record them may be waiting too. For the same reason they, and a failover, are no longer sent to a leader of the directory that has fallen silent.
 The rule only delays a comparison. No proof has changed, and none rests on a clock.
 
 **Tests.** `TestProcessesThatRestartSecondsApartInACutNeedNoOperator` and `TestTheWaitForADeadMachineInACutEnds`, in `internal/core`.

@@ -147,6 +147,9 @@ func (s *Shard) LedAt() machine.Instant { return s.group.LedAt() }
 // VotersMetAt returns an instant since which no other voter is known to have restarted.
 func (s *Shard) VotersMetAt() machine.Instant { return s.group.VotersMetAt() }
 
+// Hurried reports whether a vouch for the region has lately found one of its voters silent.
+func (s *Shard) Hurried() bool { return s.group.Hurried() }
+
 // State returns the shard's state, which must not be changed or kept.
 func (s *Shard) State() *shardpb.State { return s.state }
 

@@ -277,9 +277,9 @@ func (g *gatherer) putCredential(actor string, request *pb.Request, reply func(*
 	})
 }
 
-func hurries(request *pb.Request) bool {
-	return request.GetVouch().GetFor() == "region" || request.GetFailover() != nil
-}
+// hurries reports whether a request ends the wait of replicas that linger. A failover does not, since it may be a dry run or be refused.
+// One that is carried out ends that wait by making the region the survivor.
+func hurries(request *pb.Request) bool { return request.GetVouch().GetFor() == "region" }
 
 // hurry tells every node that the region is to go on alone. The directory, which must record that, may be among the groups that linger.
 func (g *gatherer) hurry(actor string) {

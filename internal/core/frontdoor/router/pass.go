@@ -134,8 +134,8 @@ func (r *relay) declined(j *job, by machine.Peer) {
 
 func (r *relay) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 	if j.isOrder() {
-		if hurries(j.GetRequest()) && r.directory.LeaderIsSilent() {
-			return machine.Peer{}, false // the order may bring an election about, and cannot be sent twice
+		if (hurries(j.GetRequest()) || j.GetRequest().GetFailover() != nil) && r.directory.LeaderIsSilent() {
+			return machine.Peer{}, false // a vouch may be bringing an election about, and the order cannot be sent twice
 		}
 		return r.directory.Leader()
 	}

@@ -54,11 +54,15 @@ func (vf *verifier) shouldLinger() bool {
 
 // Hurry says that an operator has told the region to go on alone, so that its replicas must not linger. It vouches for no disk.
 func (h *Host) Hurry() {
+	silent := func(name string) bool { p := h.peers[raftID(name)]; return p == nil || !p.heard }
 	h.hurriedUntil = h.now + vouchLasts
 	for _, g := range h.sorted {
-		g.verifier.nextPoll = 0
+		g.verifier.nextPoll, g.verifier.hurried = 0, slices.ContainsFunc(without(g.membership().GetVoters(), h.name), silent)
 	}
 }
+
+// Hurried reports whether that word has lately come, and found a voter silent. Its next Restart may then follow from the word.
+func (g *Group) Hurried() bool { return g.verifier.hurried && g.host.now < g.host.hurriedUntil }
 
 // unheardTerms is how far a group raises its term when it goes on without a voter on an operator's word.
 //

@@ -17,6 +17,7 @@ type comparison struct {
 
 	compared      bool
 	lingering     bool          // it waits on for a voter that it could spare (absent.go)
+	hurried       bool          // a voter was silent when an operator last ended such waits
 	outsider      bool          // it is suspect and no voter, so it waits to be sent whole
 	vouched       bool          // another replica has gone on with it, on an operator's word
 	renamed       bool          // it had compared logs, and does so again only because its disk has a new ID (namesake.go)

@@ -62,8 +62,9 @@ func (k *lagProbes) noticeRestart(now machine.Instant) {
 	if a := k.shard.ShardState(); k.shard.Status().Ready {
 		switch {
 		case !a.Waiting && !a.NeedsEpochBump || k.incarnation == a.Incarnation:
-		case k.incarnation == 0:
+		case k.incarnation == 0, k.shard.Hurried():
 			// This replica has been out of touch since it opened. The others may have used the vouch meanwhile, and then lost their disks.
+			// Or a vouch has itself brought the Restart about, and covers the machines that were running when it was given.
 			k.opened = max(k.opened, k.shard.VotersMetAt())
 		default:
 			k.opened = now
