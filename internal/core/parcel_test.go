@@ -213,7 +213,6 @@ func TestAParcelOfAMoveThatWasLostMakesNoSecondWriter(t *testing.T) {
 
 // East loses power after the move, so West draws another inbox key. The two meet, and a second cut begins before the move has crossed.
 func TestAMoveThatACutCaughtOutlivesARestartAndANewLeader(t *testing.T) {
-	knownissue.Expect(t, 110, "the tenant has no writer")
 	c := newCluster(t, manualFailover, func(config *core.Config) { config.Shards = 1 })
 	c.create("acme", east)
 	entries := func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror }
@@ -229,6 +228,24 @@ func TestAMoveThatACutCaughtOutlivesARestartAndANewLeader(t *testing.T) {
 	c.Run(time.Minute)
 	if c.do(west, put("acme", "a", "1", "")).GetCommit() == nil {
 		t.Error("a minute into the second cut, the tenant has no writer")
+	}
+}
+
+// West loses power in the cut, and is vouched for. It has listed a loss that East has not heard of, so it cannot open East's parcels.
+func TestAMoveThatACutCaughtOutlivesAPowerLossOfItsReceiver(t *testing.T) {
+	knownissue.Expect(t, 110, "the tenant has no writer")
+	c := newCluster(t, manualFailover, func(config *core.Config) { config.Shards = 1 })
+	c.create("acme", east)
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	c.begin(east, move(west, "acme"))
+	c.eventually("East gives acme up", func() bool { return c.tenant(east, "acme").GetOwner() == west })
+	c.sever()
+	c.restartWith(west, c.disks(west))
+	c.Run(10 * time.Second)
+	c.must(west, vouch("region"))
+	c.Run(time.Minute)
+	if c.do(west, put("acme", "a", "1", "")).GetCommit() == nil {
+		t.Error("a minute after the vouch, the tenant has no writer")
 	}
 }
 

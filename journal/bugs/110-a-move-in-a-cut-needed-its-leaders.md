@@ -1,6 +1,6 @@
 # 110. A move that a cut had caught was not finished if its shard changed leader
 
-Still open in one case, in which the tenants wait: see below.
+Still open in two cases, in which the tenants wait: see below.
 
 **How it showed.** In an earlier [check of the promises](../../docs/promise-verdicts.md). A cut caught a move, the shard changed leader, and the tenants had no writer until the heal, though both regions reached the witness. Nothing was lost, and the status named them.
 
@@ -10,7 +10,7 @@ A new sender had none of them, and a new receiver had another address and anothe
 **Fix.** None of the three depends on a leader any more (`mirror/parcel.go`).
 
 - The seal's key derives from the receiving shard's token key, which the witness never sees, and from the losses that its restarts have listed. Every replica of both regions has those on its disk.
-- The inbox key is recorded with the move.
+- The inbox key is recorded with the move. The receiver draws another when the sender restarts, and the command that confirms the sender records that (`rekeyMoves`).
 - A sender that gets no receipt asks the peer shard's replicas, with an empty batch, and sends to the one that answers. So a large parcel is never sent to three nodes.
 
 **A hole in the first fix.** The seal derived from the token key alone, so a parcel could be opened for ever. East's shard lost a move with its disks, and West shut that run out with a new inbox key. West then returned on disks with the old key,
@@ -18,9 +18,9 @@ the witness delivered the parcel, and both regions wrote the tenant. A restart o
 Disks from the moment when the shard formed list none. But they are confirmed only by a peer shard that lacks their first entry, and that makes them draw another inbox key.
 
 **What was rejected.** A receipt could tell the inbox key. But that key is drawn anew to [shut out the sender's earlier runs](27-a-shard-was-confirmed-by-a-peer-that-had-more-to-come.md), and one that still ran could then ask for it, and hand over a tenant that its successor writes.
-So one case still waits for the heal or a failover: the shard restarts as a whole after the move, meets its peer shard too briefly to deliver it, and changes leader in a second cut. To record the newer key would only narrow that, since the cut may begin before it is recorded.
+So a move still waits for the heal or a failover if the sender's shard restarts as a whole, and a cut begins after the receiver has drawn the new key and before the sender is confirmed.
 A receiver that restarts in the cut on disks that may be old gets no parcel either, even if it is vouched for. The status names the tenants. Between two sites [no design avoids the wait](../decisions/what-no-design-can-do.md).
 
-**Tests.** `internal/core/parcel_test.go`, and two planted bugs. `TestAMoveThatACutCaughtOutlivesARestartAndANewLeader` is expected to fail.
+**Tests.** `internal/core/parcel_test.go`, and two planted bugs. `TestAMoveThatACutCaughtOutlivesAPowerLossOfItsReceiver` is expected to fail.
 
 **Cost.** A new leader waits its own 10 s before it sends. The witness sees which shard a parcel is for. A hello no longer carries a key, and a move's command and record each have a new field.

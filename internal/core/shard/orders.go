@@ -122,6 +122,19 @@ func (s *Shard) InTransit(delivered uint64) (tenants uint64, names []string) {
 	return tenants, names[:min(len(names), limits.NamedTenants)]
 }
 
+// rekeyMoves gives the moves on record the inbox key that the peer shard drew as it confirmed this run, so that any later
+// leader can finish them in a cut. The disks of an earlier run keep the key that has been shut out.
+func (c *change) rekeyMoves(inboxKey uint64) {
+	orders := slices.Clone(c.state.Orders)
+	for i, order := range orders {
+		if order.GivenUp > 0 {
+			orders[i] = order.CloneVT()
+			orders[i].InboxKey = inboxKey
+		}
+	}
+	c.state.Orders = orders
+}
+
 // LastMove returns the last order of this term that handed tenants over, or nil.
 func (s *Shard) LastMove() *shardpb.OrderRecord {
 	for _, order := range slices.Backward(s.state.Orders) {

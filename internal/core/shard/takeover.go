@@ -120,6 +120,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 			c.doubtKeysBeforeLoss()
 		}
 		a.MayHaveShown, a.ForgotNothing = peerShard.Outbox.End, forgotNothing
+		c.rekeyMoves(peerShard.InboxKey)
 	case ownership.Rejoin:
 		a.Term, a.ForkOffset, a.Phase = peerShard.Term, peerShard.ForkOffset, ownership.Phase_PHASE_UNDOING
 		a.NeedsEpochBump = false // the survivor has every tenant, under a higher epoch

@@ -29,7 +29,7 @@ import (
 // gave out over the link, so the witness can only lose, delay or repeat them.
 //
 // Either shard may change its leader in the cut, so all that the sender needs is in its shard's state. The seal's key derives from the
-// receiver's token key and possible losses, which came over the link. The inbox key was recorded with the move. No receipt tells a newer one, since
+// receiver's token key and possible losses, which came over the link. The inbox key was recorded with the move, and again with each confirmation. No receipt tells a newer one, since
 // that is drawn to shut out an earlier run of the sender (shard/takeover.go).
 
 // parcelsAfter is how long the peer shard must have been silent. A shorter cut is left to heal.
