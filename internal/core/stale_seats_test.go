@@ -189,6 +189,7 @@ func cutDuringADrain(c *cluster) {
 	if err := c.doAt(seats[2], put("acme", "x", "1", "")).GetError(); err != nil {
 		c.Fatalf("East takes no writes in the cut: %v", err)
 	}
+	equal(c, "that the status says why the drain waits", seats[2].hasAlarm(c, "drains or replaces no further"), true)
 	c.heal()
 	c.eventually("the drains end", func() bool { return len(seats[0].core.Vitals().Replicas)+len(seats[1].core.Vitals().Replicas) == 0 })
 }

@@ -140,6 +140,10 @@ func (v *surveys) report() *routerpb.Answer {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("%s refuses every token but the bootstrap one until it has recorded what %s revoked. "+
 			"Mend the link, or its directory's disks. Or, if it was not taken over, see `homeport vouch`", v.region.Name(), v.region.Other().Name()))
 	}
+	if v.directory.ReseatHeld() && !v.lease.Standing().RemoteDirectoryUp {
+		a.Alarms = append(a.Alarms, fmt.Sprintf("%[1]s drains or replaces no further machine of its directory until %[2]s has heard of the last, "+
+			"since that would cost it its lease. Mend the link, or start %[2]s", v.region.Name(), v.region.Other().Name()))
+	}
 	for _, node := range v.host.Awaited() {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("replicas that restarted wait for %s, which may have writes that they lack. Start it, on an empty disk "+
 			"if its own is gone. Or, if each has only one of three missing, see `homeport vouch disks --region %s`", node, v.region.Name()))

@@ -18,6 +18,8 @@ type controller struct {
 	barring  bool            // a barrier is under way
 	hailing  cooldown
 	warning  cooldown
+	// reseatHeld says that the last round of moves left the directory where it is, for the sake of the lease.
+	reseatHeld bool
 
 	proposals  []proposal
 	amendments []amendment

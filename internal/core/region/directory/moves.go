@@ -55,6 +55,7 @@ func (st *controller) aim() {
 func (st *controller) move() *clusterMap {
 	c, change := st.clusterMap(), &clusterMap{}
 	st.aim()
+	st.reseatHeld = false
 	busy := st.transfers()
 	rested := st.m.Now().Sub(st.goal.since) >= calm
 	handovers := 0
@@ -131,6 +132,7 @@ func (st *controller) step(g *group, target []string, repairing bool, busy map[s
 		return nil
 	}
 	if g.Id == uint32(replica.DirectoryGroup) && !st.mayReseat(append(slices.Clip(staying), coming)) {
+		st.reseatHeld = true
 		return nil
 	}
 	busy[coming]++
@@ -143,6 +145,9 @@ func (st *controller) step(g *group, target []string, repairing bool, busy map[s
 
 // SetMaySit gives the test of whether the directory can move to some addresses without costing the region its lease.
 func (s *Service) SetMaySit(maySit func(addresses []string) bool) { s.maySit = maySit }
+
+// ReseatHeld reports whether this node leads the directory, and that test holds a move back. Call it on the loop.
+func (s *Service) ReseatHeld() bool { return s.controller != nil && s.controller.reseatHeld }
 
 // mayReseat reports whether the directory may go to these nodes now.
 func (st *controller) mayReseat(nodes []string) bool {
