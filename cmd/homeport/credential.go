@@ -73,11 +73,7 @@ func credentialRotateCommand() *cobra.Command {
 
 // findCredential returns a region that answers, and its credential of that name, if any.
 func findCredential(s *session, name string) (*client.Client, *pb.Credential, error) {
-	c, err := s.either()
-	if err != nil {
-		return nil, nil, err
-	}
-	all, err := c.Credentials(s.ctx)
+	c, all, err := either(s, (*client.Client).Credentials)
 	if i := slices.IndexFunc(all, func(c *pb.Credential) bool { return c.Name == name }); i >= 0 {
 		return c, all[i], nil
 	}
@@ -145,11 +141,7 @@ func credentialListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	return remote(command, func(s *session, _ []string) error {
-		c, err := s.either()
-		if err != nil {
-			return err
-		}
-		credentials, err := c.Credentials(s.ctx)
+		_, credentials, err := either(s, (*client.Client).Credentials)
 		table := s.table("NAME", "ROLE", "TENANT", "CREATED", "STATE")
 		for _, c := range credentials {
 			state := "active"

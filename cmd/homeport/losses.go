@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tidewell.dev/homeport/client"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -24,11 +25,7 @@ says what to check first. With --json, each row names all the tenants that may b
 	all := command.Flags().Bool("all", false, "list those that were cleared too")
 	command.AddCommand(lossesClearCommand())
 	return remote(command, func(s *session, _ []string) error {
-		region, err := s.either()
-		if err != nil {
-			return err
-		}
-		losses, err := region.Losses(s.ctx)
+		_, losses, err := either(s, (*client.Client).Losses)
 		table := s.table("LOG", "AFTER OFFSET", "FROM", "TO", "CAUSE", "CLEARED BY", "ID", "TENANTS")
 		for _, loss := range losses {
 			if w := loss.Window; *all || !loss.Cleared {
@@ -67,15 +64,11 @@ name, and the order is recorded in the audit trail.`,
 	}
 	yes := yesFlag(command)
 	return remote(command, func(s *session, ids []string) error {
-		region, err := s.either()
+		region, losses, err := either(s, (*client.Client).Losses)
 		if err != nil {
 			return err
 		}
 		if len(ids) == 0 {
-			losses, err := region.Losses(s.ctx)
-			if err != nil {
-				return err
-			}
 			for _, loss := range losses {
 				if !loss.Cleared {
 					ids = append(ids, loss.Id)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -49,15 +50,19 @@ func failures[T any](answers []answer[T]) (err error) {
 	return err
 }
 
-// either returns the client of a region that answers, for requests that would not try the other by themselves.
-func (s *session) either() (*client.Client, error) {
-	answers := askEach(s, (*client.Client).Routes)
-	for _, a := range answers {
-		if a.err == nil {
-			return s.client.In(a.region), nil
+// either asks both regions what would not try the other by itself, and returns the first that answers, with its answer.
+// To answer something else is not enough: a region that has lost its quorum still has routes.
+func either[T any](s *session, ask func(*client.Client, context.Context) (T, error)) (_ *client.Client, value T, _ error) {
+	var answers []answer[T]
+	for _, timeout := range []time.Duration{regionTimeout, limits.CallTimeout} {
+		answers = askEachWithin(s, timeout, ask)
+		for _, a := range answers {
+			if a.err == nil {
+				return s.client.In(a.region), a.value, nil
+			}
 		}
 	}
-	return nil, failures(answers)
+	return nil, value, failures(answers)
 }
 
 // inTimeOrder merges the regions' lists.

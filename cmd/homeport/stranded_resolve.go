@@ -16,7 +16,7 @@ func strandedReplayCommand() *cobra.Command {
 		Short: "Make stranded writes again, each once",
 		Long: `Replays the named writes, or the open ones that the flags choose, each tenant's in order. One whose
 records have been written since is left open, unless --force lets it overwrite them. It is safe to
-interrupt and to repeat: only a write that is named alone is forced over the replay of a later one.`,
+interrupt and to repeat: a write that a run leaves behind is forced over a later one only if it is named alone.`,
 		Example: "  homeport stranded replay --tenant acme\n  homeport stranded replay --all --yes\n  homeport stranded replay ID --force",
 	}
 	// This replays a write that has a conflict. Off, since it can undo a client's later write. Give it for an item whose records you have

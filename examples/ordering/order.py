@@ -31,9 +31,9 @@ PATIENCE = 60  # seconds; a failover takes about six
 class Refused(Exception):
     """An answer that sending the request again would not change."""
 
-    def __init__(self, problem):
+    def __init__(self, problem, headers):
         super().__init__(f"{problem['code']}: {problem['detail']}")
-        self.code = problem["code"]
+        self.code, self.token = problem["code"], headers.get("Homeport-Token")
 
 
 class Homeport:
@@ -61,7 +61,7 @@ class Homeport:
                     return json.load(answer), answer.headers
             except urllib.error.HTTPError as answer:
                 if answer.code not in (429, 503):
-                    raise Refused(json.load(answer)) from None
+                    raise Refused(json.load(answer), answer.headers) from None
                 trouble, pause = answer, float(answer.headers.get("Retry-After", 0.2))
             except (OSError, http.client.HTTPException) as error:
                 trouble, pause = error, 0.2  # no answer: a write may have been made, or not
@@ -104,8 +104,9 @@ class Order:
                 return {"lines": []}, {"If-None-Match": "*"}
             if refusal.code not in ("stranded", "lost"):
                 raise
+            self.token = refusal.token  # of what has survived; without one, the deposed region might show the lines that it has cut off
         print("A failover cut off your last changes; making them again.")
-        self.token, self.unsaved = None, list(self.basket)
+        self.unsaved = list(self.basket)
         return self.read()
 
     def write(self, order, condition, line):

@@ -17,7 +17,9 @@ import (
 )
 
 // NewNameVariable is set in the environment of the first processes of a cluster whose name has just been drawn at random.
-// No earlier cluster can hold a lease in that name, so they wait none out.
+// No earlier cluster can hold a lease in that name, so they wait none out, and start in 3.4 s in place of 7.9.
+// It is unset by default, since under a name that was used before it can give two writers. Leave it to `homeport local`.
+// See journal/bugs/26-a-region-was-founded-twice.md.
 const NewNameVariable = "HOMEPORT_LOCAL_NEW_NAME"
 
 // launchMembers launches those that are not running.

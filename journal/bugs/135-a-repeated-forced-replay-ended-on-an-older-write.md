@@ -8,8 +8,13 @@ A takeover during a run did the same, by stranding its first replays.
 **Fix.** A replay can be `in_order`. The shard then refuses it, even by force, if one of its records holds a later item that was made again (`overtaken` in `shard/resolve.go`). A stranded replay has its original's place.
 The command asks for that unless it is given one id alone. The record ends on the later write, and the item stays open for the operator.
 
+**Two holes in the first fix,** found by another tester, were among rescued items. They are listed under the epoch of their filing, so one run could end on an older write if the tenant had moved, or a later write had been stranded.
+The shard now compares the epoch and offset at which each was written (`comesNoLater`), and leaves open what it cannot order. The list's own order is unchanged, since items are looked up by it.
+And without a takeover no tombstones were kept, so the replay of a later delete went unseen. A write that closes an item now always leaves them.
+
 **Test.** `in_order_test.go` in `internal/core/shard`, and `test/commands/testdata/replay-overtaken.txtar`.
 
 **Cost.** A request has one more field. An item that was overtaken must be discarded, or forced alone. If a client has written the record since the later replay, force overwrites that, as it always does.
+It also overwrites the replay of an item that was closed, with all its tenant's others, before this one reached the ledger. By then that is a write like any other, and the item shows it as `current`. The first fix's help text claimed otherwise.
 
 **Found by** an independent tester of the operator's tools, on real processes.

@@ -6,6 +6,8 @@
 
 **Fix.** It writes a line again only after a failover has cut a write off, and then once.
 
+**A hole in the first fix,** found by another tester: after `stranded` the example read with no token, so the deposed region could show it the stranded line, which it then took for saved. It goes on with the refusal's token (`examples/ordering/order_test.py`).
+
 **Test.** The end of `TestThePythonExampleCarriesABuyerThroughAFailover`, in `test/commands`.
 
 **Cost.** None.

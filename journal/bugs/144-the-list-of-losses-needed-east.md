@@ -4,10 +4,10 @@
 
 **Cause.** Those requests stay in one region, and the commands took the first.
 
-**Fix.** They ask whichever region answers.
+**Fix.** They ask both regions, and use the first that has the list. So do the commands for credentials. A first fix took any region that had routes, and another tester showed that one with no quorum still has.
 
 **Test.** The end of `test/commands/testdata/losses.txtar`.
 
-**Cost.** While a region is frozen they may wait 5 s for it.
+**Cost.** They may wait 5 s for a region that cannot answer.
 
 **Found by** an independent tester of the operator's tools, on real processes.

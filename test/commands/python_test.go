@@ -72,3 +72,12 @@ The order has: oysters, mussels, clams, lemons
 		return nil
 	})
 }
+
+func TestThePythonExampleDoesNotTrustADeposedRegion(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("it needs python3")
+	}
+	if output, err := exec.CommandContext(t.Context(), "python3", "-B", "../../examples/ordering/order_test.py").CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+}

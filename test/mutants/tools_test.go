@@ -9,8 +9,18 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: order a stranded replay by its own epoch",
-		[]edit{{"shard/resolve.go", "item.Write, nameOf(s.original(item))", "item.Write, nameOf(item)"}},
+		[]edit{{"shard/resolve.go", "w, first := item.Write, s.original(item)", "w, first := item.Write, item"}},
 		catcher{"internal/core/shard", "TestAStrandedReplayHasThePlaceOfItsOriginalInTheOrder"},
+	},
+	{
+		"tools: order a rescued item by the epoch of its filing",
+		[]edit{{"shard/resolve.go", "cmp.Or(a.WrittenEpoch, a.Write.Epoch), cmp.Or(b.WrittenEpoch, b.Write.Epoch)", "a.Write.Epoch, b.Write.Epoch"}},
+		catcher{"internal/core/shard", "TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten"},
+	},
+	{
+		"tools: keep no tombstone of a replay without a takeover",
+		[]edit{{"shard/watch.go", "len(e.Resolutions) > 0 || period != nil", "period != nil"}},
+		catcher{"internal/core/shard", "TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten"},
 	},
 	{
 		"tools: name an item that differs only at the last look",

@@ -3,6 +3,8 @@ package shard
 import (
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -73,5 +75,29 @@ func TestAReplayAndItsRepeatGiveTheTokenOfTheNewWrite(t *testing.T) {
 			t.Fatalf("the region that lacks the replay answers %v", there)
 		}
 		west.put("b", "2")
+	}
+}
+
+// A disk returns with a write of East's, and with a later one that West made after a move, at a lower offset of its own log.
+func TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten(t *testing.T) {
+	for name, deletes := range map[string]bool{"a put": false, "a delete": true} {
+		t.Run(name, func(t *testing.T) {
+			east, _ := peerShards(t)
+			east.put("a", "1")
+			salvage, _ := east.ReadSalvage(pb.East, east.ShardState().Outbox.End, nil, nil)
+			w := salvage.Entries[0]
+			earlier := placedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 54}, &shardpb.Entry{Tenant: w.Tenant, Epoch: 1, Ops: w.Ops, Fingerprint: 7})
+			op := w.Ops[0].CloneVT()
+			if deletes {
+				op.Value = nil
+			}
+			later := placedItem(ownership.Position{Origin: pb.West, Incarnation: 8, Offset: 2}, &shardpb.Entry{Tenant: w.Tenant, Epoch: 2, Ops: []*pb.Op{op}, Fingerprint: 8})
+			earlier.FirstHome, later.FirstHome = pb.East, pb.East
+			east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: []*shardpb.Item{earlier, later}}}})
+			items := east.ledger()
+			if first, second := east.forceInOrder(items[0]), east.forceInOrder(items[1]); first != 0 || second != pb.Code_CODE_PRECONDITION_FAILED {
+				t.Fatalf("the later write, which is listed first, was answered %v, and then the earlier %v", first, second)
+			}
+		})
 	}
 }

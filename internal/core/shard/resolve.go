@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -167,7 +168,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	}
 	if r.Request.InOrder {
 		if key, overtaken := c.overtaken(item, before); overtaken {
-			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write, which was made again first; discard this one, or force it alone", key)
+			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write, or one that may be, which was made again first; discard this one, or force it alone", key)
 		}
 	}
 	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
@@ -187,8 +188,8 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 // Say a=1 and a=2 are forced in order, and a quota refuses a=1, or a takeover strands its replay. It is then open behind a=2,
 // which is closed. To force it now would end on the older write.
 func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, overtaken bool) {
-	w, name := item.Write, nameOf(s.original(item))
-	isEarlier := func(other *shardpb.Item) bool { return bytes.Compare(nameOf(s.original(other)), name) <= 0 }
+	w, first := item.Write, s.original(item)
+	isEarlier := func(other *shardpb.Item) bool { return comesNoLater(s.original(other), first) }
 	for i, op := range w.Ops {
 		// One write may have made several namesakes again. It stands where the first of them does.
 		if remade := s.remadeBy(w.Tenant, s.lastWrite(w.Tenant, op.Key, records[i], true)); len(remade) > 0 && !slices.ContainsFunc(remade, isEarlier) {
@@ -196,4 +197,23 @@ func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, ov
 		}
 	}
 	return "", false
+}
+
+// comesNoLater reports whether a is known to have been written no later than b. The ledger's own order does not say so
+// of a rescued item, which is listed under the epoch of its filing. One that never had a place in a log can be compared only with its like.
+func comesNoLater(a, b *shardpb.Item) bool {
+	if isRescued(b) && !isPlaced(b) && !isRescued(a) {
+		return false
+	}
+	offset := func(item *shardpb.Item) uint64 {
+		if isRescued(item) {
+			return item.LogOffset
+		}
+		return item.Offset
+	}
+	order := cmp.Compare(cmp.Or(a.WrittenEpoch, a.Write.Epoch), cmp.Or(b.WrittenEpoch, b.Write.Epoch))
+	if (isRescued(a) || isRescued(b)) && offset(a) != 0 && offset(b) != 0 { // The writes of one epoch are in one region's log.
+		order = cmp.Or(order, cmp.Compare(offset(a), offset(b)))
+	}
+	return cmp.Or(order, bytes.Compare(nameOf(a), nameOf(b))) <= 0
 }

@@ -98,9 +98,10 @@ func (l *ledger) unwatchCreated(c *change, tenant string) {
 	l.editWatch(c, tenant, func(w *shardpb.Watch) { w.Periods = nil })
 }
 
-// keepTombstones records a write's deletes, if its tenant is watched.
+// keepTombstones records a write's deletes, if its tenant is watched. Those of a write that closes an item are always kept: a rescued
+// item begins no period, and an older one must still see that it has been overtaken.
 func (l *ledger) keepTombstones(c *change, e *shardpb.Entry) {
-	if keys, period := l.countDeletes(c, e, 1); period != nil && (period.Deletes <= mostTombstones || isReplay(e)) {
+	if keys, period := l.countDeletes(c, e, 1); len(e.Resolutions) > 0 || period != nil && period.Deletes <= mostTombstones {
 		for _, key := range keys {
 			c.set(c.tombstone(e.Tenant, key, e.Seq), nil)
 		}
@@ -116,7 +117,7 @@ func (l *ledger) dropTombstones(c *change, e *shardpb.Entry) {
 }
 
 // countDeletes adds a write's deletes to its tenant's current period, or with a sign of -1 takes them
-// off. It returns nothing if the write deletes nothing or the tenant is not watched.
+// off. It returns no period if the write deletes nothing or the tenant has none.
 func (l *ledger) countDeletes(c *change, e *shardpb.Entry, sign int64) (keys []string, period *shardpb.WatchPeriod) {
 	if !c.state.Watching {
 		return nil, nil
@@ -131,7 +132,7 @@ func (l *ledger) countDeletes(c *change, e *shardpb.Entry, sign int64) (keys []s
 	}
 	w := c.watchOf(e.Tenant)
 	if len(w.Periods) == 0 {
-		return nil, nil
+		return keys, nil
 	}
 	period = w.Periods[len(w.Periods)-1]
 	if !isReplay(e) { // The ledger bounds what replays can delete, and they must not leave the items after them in doubt.
