@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories a shard is damaged on all of East's replicas, and West lacks some of its writes.
@@ -395,4 +396,31 @@ func TestARecordThatAnOlderCheckpointLacksIsNotTakenForDeleted(t *testing.T) {
 	}, c.awaitSurrender)
 	c.givesUpOnAWord("acme")
 	equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[a]")
+}
+
+// damagedAgain has a shard lose its state after it has given way with a hole among its records.
+func damagedAgain(t *testing.T, spoil func(*cluster)) *cluster {
+	c := stockedWithBadIndexes(t)
+	c.forgetsAfterTheSurrender(func(c *cluster) {
+		c.pushOutOfTheRaftLog()
+		c.checkpoint()
+		spoil(c)
+		c.losesAPageOfRecords(east, "small 150.")
+	}, c.awaitSurrender)
+	c.checkpoint()
+	c.spoilState(c.nodes[east])
+	c.start(east)
+	c.givesUpOnAWord("acme")
+	return c
+}
+
+func TestAShardThatIsDamagedAgainAfterGivingWayGivesTheLedgerADeleteBesideAHole(t *testing.T) {
+	c := damagedAgain(t, unloadable["without its tenants"])
+	equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[a]")
+}
+
+// The shard can still be loaded, so it restarts and trims that before it gives way. Its summary then names no incarnation that West has.
+func TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart(t *testing.T) {
+	knownissue.Expect(t, 13, "has record a of acme neither in force nor in its ledger")
+	damagedAgain(t, func(*cluster) {}).wantKept("acme", map[string]string{"a": ""})
 }

@@ -1,5 +1,7 @@
 # 13. A returning replica was erased with its unsent writes
 
+Still open in part.
+
 **How it showed.** East took writes in a cut, started once with its volumes not mounted, and was re-seeded. Its real disks were then put back, and each was erased.
 One run lost 17,847 acknowledged writes that were on an undamaged disk. Founders that returned first on empty disks did the same, and so did a mistaken `vouch disks`.
 
@@ -81,6 +83,9 @@ They keep only the records whose last put was lost, at eight bytes each, since n
 A disk that had lost its state missed such a delete in either order, since its list spoke of a `seq` and a rescued put has none. Its lists now name offsets too, and its ledger's keys say which of those were undone
 (`TestADiskThatHasLostItsStateFilesTheDeleteOfARecordThatOnlyAnotherDiskHas`).
 
+**What is still open.** A list of records shows no delete if the disk has lost its state, and both regions have lost every incarnation that its log's summary names. Nothing then tells a record that it deleted from one that it never had.
+A summary names only the incarnations since the last trimmed entry, because it must fit in a head of the Raft log. To name more would narrow this, and was not built.
+`TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart` is expected to fail. A loss window covers it.
+
 **What no design can bring back.** A write is gone if no byte of it is left: a put that was overwritten and whose entry has left the files, or a delete whose entry has, on a disk that has lost the page where its record is missing.
-Nor can a list of records show a delete if the disk has lost its state, and both regions have lost every incarnation that its log's summary names. Nothing then tells a record that it deleted from one that it never had.
-A loss window covers all three, and a disk with a damaged index keeps its files, with an alarm.
+A loss window covers both, and a disk with a damaged index keeps its files, with an alarm.

@@ -93,8 +93,8 @@ If the node that has reassembled a shard dies just after its marker, the shard w
 (`replica/reassemble.go`). A record that an extent lacks was deleted if that checkpoint had its put (`listExtents` in `shard/lost_deletes.go`). One age for all would not do, since a hole may be filled from an older checkpoint
 (`TestARecordThatAnOlderCheckpointLacksIsNotTakenForDeleted`). Such a shard also trims nothing more, so the deletes of its replay stay in its logs. The test is `TestAShardThatHasGivenWayGivesTheLedgerADeleteBesideAHole`.
 
-Nothing can tell of a trimmed delete whose key lay in a hole of every replica. Nor can an extent, if damage has also taken both copies of the checkpoint's position, or strikes the reassembled keys again before the re-seed: then only whole tenants are listed.
-A loss is listed for all these, and the files are kept.
+Nothing can tell of a trimmed delete whose key lay in a hole of every replica. The extents are kept with the checkpoint's position, which is stored twice, since a second fault could take the shard's state. If both copies are lost too, nothing says how old the keys are, and only whole tenants are listed.
+A loss is listed for both, and the files are kept.
 
 **Damage in both regions.** If each had lost pages of a shard's index on all its replicas, neither could re-seed the other, and the status named no word. To each it looked like a cut, since a shard that cannot be loaded greets nobody.
 Its replicas now tell the other region that they are stuck (`tellStuck` in `mirror/giveup.go`), and both statuses name `vouch damage`. After both words the shard begins empty, and the ledger has every record that either region could read

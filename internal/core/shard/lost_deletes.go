@@ -89,12 +89,8 @@ func (a *audit) auditKeys() {
 // listExtents lists the records between the holes of reassembled keys. Each extent may be of another age, so it speaks only of the
 // puts that its own checkpoint had. The replay cannot have taken such a record away, but by a later delete.
 func (a *audit) listExtents() {
-	extents, state := storedExtents(a.old.Extents), &shardpb.State{}
-	if hasState := a.load(a.stateKey(), state); a.checked() && hasState && extents == nil {
-		extents = state.Extents
-	}
 	start, end := a.table(tableRecords)
-	for _, e := range extents {
+	for _, e := range a.old.Extents {
 		then, all := ownership.NewShardState(a.own.Region), &shardpb.KeyList{}
 		if then.UnmarshalVT(e.Summary) != nil || then.SecondBank != (a.bank != 0) ||
 			!(engine.Range{Start: start, End: end}).Overlaps(engine.Range{Start: e.Start, End: e.End}) {

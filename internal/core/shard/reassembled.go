@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
@@ -24,7 +23,6 @@ import (
 
 // beginReplay runs as reassembled keys are loaded, before the ends of the logs are looked up.
 func (rc *recovery) beginReplay(c *change, stateLost bool) {
-	c.state.Extents = storedExtents(c.holes.Extents)
 	if r := c.state.Replay; r != nil { // the keys are from a checkpoint or a snapshot of a replay that is under way
 		c.holes.Skipping = r.StoppedAt != 0
 		return
@@ -47,13 +45,6 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 	if stateLost || c.holes.Everywhere || slices.ContainsFunc(c.holes.Ranges, func(hole engine.Range) bool { return rc.swaysOutcomes(c, hole) }) {
 		c.stopReplay(a.Outbox.End)
 	}
-}
-
-func storedExtents(extents []replica.Extent) (stored []*shardpb.Extent) {
-	for _, e := range extents {
-		stored = append(stored, &shardpb.Extent{Start: e.Start, End: e.End, Summary: e.Summary})
-	}
-	return stored
 }
 
 // secondBankInUse is for a shard that has lost its state. A re-seed leaves no tenants in the old bank, and brings them nearly last. But the

@@ -128,7 +128,7 @@ func (rc *recovery) adopt(c *change, survivor *shardpb.State) {
 	for _, origin := range []pb.Region{pb.East, pb.West} { // A snapshot that passed a lost run has brought the runs before it.
 		rc.logs.drop(c, c.log(origin), 0, a.Log(origin).Trimmed)
 	}
-	a.Entrusted, state.Extents, state.DeliveredBeforeAbandoning = nil, nil, nil
+	a.Entrusted, state.DeliveredBeforeAbandoning = nil, nil
 	rc.confirm(c)
 	state.Takeovers, state.IdempotencyGeneration, state.HeldGenerations = survivor.Takeovers, survivor.IdempotencyGeneration, nil
 	state.GenerationBeganMs, state.Milestones, state.Alarm = state.AgeMs, nil, ""

@@ -135,7 +135,7 @@ func (j *applyJob) run() {
 	j.applied = &replicapb.Applied{
 		Index: j.applied.Index, Term: j.applied.Term, Membership: j.applied.Membership, RestartTerm: j.applied.RestartTerm, Lineage: j.applied.Lineage,
 		Heeded: j.applied.Heeded, Marker: j.applied.Marker, TermEnds: j.applied.TermEnds, Summary: j.applied.Summary,
-		SettledEnds: j.applied.SettledEnds, UnsettledEnds: j.applied.UnsettledEnds, Reassembled: j.applied.Reassembled,
+		SettledEnds: j.applied.SettledEnds, UnsettledEnds: j.applied.UnsettledEnds, Reassembled: j.applied.Reassembled, Extents: j.applied.Extents,
 	}
 	j.err = j.group.state.Apply(j.batch, func(yield func(Entry) bool) {
 		for i, e := range j.offered {

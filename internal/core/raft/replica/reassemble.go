@@ -60,22 +60,20 @@ type Holes struct {
 	Skipping bool
 	// Entrusted is what the Checklist returned.
 	Entrusted []byte
-	// Extents are in order, and may lie within holes.
-	Extents []Extent
 }
 
-// Extent is a range of keys that is just as some checkpoint had it, so that a key which it lacks was missing there too.
-type Extent struct {
-	engine.Range
-	Summary []byte
-}
-
-// extentOf returns nothing for a checkpoint that cannot be told, or that has holes of its own.
-func extentOf(saved *replicapb.Applied, keys engine.Range) []Extent {
-	if saved == nil || saved.Reassembled || bytes.Compare(keys.Start, keys.End) >= 0 {
-		return nil
+// extentsOf returns those of a checkpoint, within a range. One that cannot be told has none.
+func extentsOf(saved *replicapb.Applied, keys engine.Range) (within []*replicapb.Extent) {
+	all := saved.GetExtents()
+	if saved != nil && !saved.Reassembled {
+		all = []*replicapb.Extent{{Start: keys.Start, End: keys.End, Summary: saved.Summary}}
 	}
-	return []Extent{{keys, saved.Summary}}
+	for _, e := range all {
+		if start, end := max(string(e.Start), string(keys.Start)), min(string(e.End), string(keys.End)); start < end {
+			within = append(within, &replicapb.Extent{Start: []byte(start), End: []byte(end), Summary: bytes.Clone(e.Summary)})
+		}
+	}
+	return within
 }
 
 // Holes returns nil unless the keys were reassembled and the marker is still to come. It is for StateMachine.Load, and blocks.
@@ -86,9 +84,6 @@ func (g *Group) Holes() (*Holes, error) {
 	}
 	d := decoder{rest: value[1:]}
 	holes := &Holes{Everywhere: value[0] != 0, Entrusted: d.bytes()}
-	for range d.number() {
-		holes.Extents = append(holes.Extents, Extent{engine.Range{Start: d.bytes(), End: d.bytes()}, d.bytes()})
-	}
 	for len(d.rest) > 0 {
 		holes.Ranges = append(holes.Ranges, engine.Range{Start: d.bytes(), End: d.bytes()})
 	}
@@ -111,10 +106,6 @@ func (rr *repairer) keepSkipped() {
 
 func (h *Holes) encode() []byte {
 	b := appendBytesField([]byte{byte(flagIf(h.Everywhere, 1))}, h.Entrusted)
-	b = appendNumbers(b, uint64(len(h.Extents)))
-	for _, e := range h.Extents {
-		b = appendBytesField(appendBytesField(appendBytesField(b, e.Start), e.End), e.Summary)
-	}
 	for _, r := range h.Ranges {
 		b = appendBytesField(appendBytesField(b, r.Start), r.End)
 	}
@@ -144,7 +135,7 @@ type Checklist interface {
 func (rr *repairer) summarize() {
 	if s, can := rr.state.(Summarizer); can {
 		if summary := s.Summary(); summary != nil {
-			rr.applied.Summary, rr.applied.Reassembled = summary, false
+			rr.applied.Summary, rr.applied.Reassembled, rr.applied.Extents = summary, false, nil
 		}
 	}
 }
@@ -273,7 +264,7 @@ func (rr *repairer) reassembleFrom(donors []donor) {
 	if followed(base) {
 		r.applied = base.Saved.CloneVT()
 	}
-	r.applied.Summary, r.applied.Reassembled = base.summary(), true
+	r.applied.Summary, r.applied.Reassembled, r.applied.Extents = base.summary(), true, nil
 	r.holes.Everywhere = !followed(base) || base.Abandoned || base.Saved.Marker != nil
 	// The log has all that came after a checkpoint which it follows. Otherwise any replica's may have had the last entries.
 	summaries := [][]byte{base.summary()}
@@ -377,18 +368,15 @@ func (r *reassembly) take(s stretch, reply *replicapb.RepairReply) error {
 			r.todo = append(r.todo, stretch{hole, s.donor + 1, !bytes.Equal(hole.End, after(hole.Start))})
 		}
 	}
-	r.holes.noteExtents(extentOf(reply.Saved, read))
-	return r.builder.Pause()
-}
-
-func (h *Holes) noteExtents(extents []Extent) {
-	for _, e := range extents {
-		if n := len(h.Extents) - 1; n >= 0 && bytes.Equal(h.Extents[n].End, e.Start) && bytes.Equal(h.Extents[n].Summary, e.Summary) {
-			h.Extents[n].End = bytes.Clone(e.End)
+	for _, e := range extentsOf(reply.Saved, read) {
+		all := r.applied.Extents
+		if n := len(all) - 1; n >= 0 && bytes.Equal(all[n].End, e.Start) && bytes.Equal(all[n].Summary, e.Summary) {
+			all[n].End = e.End
 		} else {
-			h.Extents = append(h.Extents, Extent{engine.Range{Start: bytes.Clone(e.Start), End: bytes.Clone(e.End)}, bytes.Clone(e.Summary)})
+			r.applied.Extents = append(all, e)
 		}
 	}
+	return r.builder.Pause()
 }
 
 func (r *reassembly) set(key, value []byte) {

@@ -74,7 +74,7 @@ type OldKeys struct {
 	Reassembled bool
 	KeepFiles   func()
 	// Extents has one for all the keys, unless they were reassembled or their checkpoint cannot be told.
-	Extents []Extent
+	Extents []*replicapb.Extent
 }
 
 func (er *eraser) holdings() []byte {
@@ -131,7 +131,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			old.Batch = er.keys.Batch()
 			keep, saved := false, savedIn(er.id, er.repairer.savedKeys())
 			old.Reassembled, old.KeepFiles = saved.GetMarker() != nil, func() { keep = true }
-			old.Extents = extentOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})
+			old.Extents = extentsOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})
 			for _, e := range entriesOf(fragments) {
 				order := e.GetIndex() << placeBits
 				yieldProposals(e, func(data []byte) bool {

@@ -3169,68 +3169,6 @@ func (x *KeyList) GetKept() bool {
 	return false
 }
 
-// Extent is a range of reassembled keys that came whole from one checkpoint.
-type Extent struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	// That checkpoint's.
-	Summary       []byte `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Extent) Reset() {
-	*x = Extent{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Extent) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Extent) ProtoMessage() {}
-
-func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Extent.ProtoReflect.Descriptor instead.
-func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *Extent) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *Extent) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-func (x *Extent) GetSummary() []byte {
-	if x != nil {
-		return x.Summary
-	}
-	return nil
-}
-
 type FirstStranded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -3241,7 +3179,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3191,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3204,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -3301,7 +3239,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3313,7 +3251,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3326,7 +3264,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -3377,7 +3315,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3389,7 +3327,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3402,7 +3340,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Handover) GetTenant() string {
@@ -3486,7 +3424,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3436,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3449,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -3569,7 +3507,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3519,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3532,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -3653,7 +3591,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3665,7 +3603,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3678,7 +3616,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -3851,7 +3789,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3863,7 +3801,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3876,7 +3814,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -3924,7 +3862,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +3874,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +3887,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -4000,7 +3938,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +3950,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +3963,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -4059,7 +3997,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4071,7 +4009,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4084,7 +4022,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -4184,8 +4122,6 @@ type State struct {
 	NotedEnd   uint64 `protobuf:"varint,24,opt,name=noted_end,json=notedEnd,proto3" json:"noted_end,omitempty"`
 	// Set from when the keys were reassembled until the re-seed begins. See reassembled.go.
 	Replay *Replay `protobuf:"bytes,90,opt,name=replay,proto3" json:"replay,omitempty"`
-	// Set from when the keys were reassembled until a snapshot replaces them. See lost_deletes.go.
-	Extents []*Extent `protobuf:"bytes,460,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Names the last copy that each replica was to make of its Raft log. See preserve.go.
 	PreservedLog string `protobuf:"bytes,96,opt,name=preserved_log,json=preservedLog,proto3" json:"preserved_log,omitempty"`
 	// A re-seed has brought stand-ins, or notes of values that it lacked, and some may be left.
@@ -4207,7 +4143,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4219,7 +4155,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4232,7 +4168,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -4592,13 +4528,6 @@ func (x *State) GetReplay() *Replay {
 	return nil
 }
 
-func (x *State) GetExtents() []*Extent {
-	if x != nil {
-		return x.Extents
-	}
-	return nil
-}
-
 func (x *State) GetPreservedLog() string {
 	if x != nil {
 		return x.PreservedLog
@@ -4670,7 +4599,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4682,7 +4611,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4695,7 +4624,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -4730,7 +4659,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4742,7 +4671,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4755,7 +4684,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -4787,7 +4716,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4799,7 +4728,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4812,7 +4741,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -4848,7 +4777,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4860,7 +4789,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4873,7 +4802,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -4910,7 +4839,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4922,7 +4851,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4935,7 +4864,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -4972,7 +4901,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4984,7 +4913,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +4926,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -5033,7 +4962,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5045,7 +4974,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5058,7 +4987,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -5097,7 +5026,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5038,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5051,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -5188,7 +5117,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5129,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5142,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -5295,7 +5224,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5307,7 +5236,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5320,7 +5249,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -5378,7 +5307,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5390,7 +5319,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5403,7 +5332,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -5436,7 +5365,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5448,7 +5377,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5461,7 +5390,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -5481,7 +5410,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5493,7 +5422,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5506,7 +5435,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -5820,11 +5749,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06shared\x18\xcd\x03 \x01(\v2\x17.homeport.shard.LogEndsR\x06shared\x12\x17\n" +
 	"\x06recent\x18\xce\x03 \x03(\x06R\x06recent\x12\x13\n" +
 	"\x04kept\x18\xcf\x03 \x01(\bR\x04keptB\x0e\n" +
-	"\f_through_seq\"J\n" +
-	"\x06Extent\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
-	"\asummary\x18\x03 \x01(\fR\asummary\"7\n" +
+	"\f_through_seq\"7\n" +
 	"\rFirstStranded\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\x9e\x01\n" +
@@ -5901,7 +5826,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xac\x15\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xf9\x14\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -5969,8 +5894,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vnoted_floor\x18\x17 \x01(\x04R\n" +
 	"notedFloor\x12\x1b\n" +
 	"\tnoted_end\x18\x18 \x01(\x04R\bnotedEnd\x12.\n" +
-	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x121\n" +
-	"\aextents\x18\xcc\x03 \x03(\v2\x16.homeport.shard.ExtentR\aextents\x12#\n" +
+	"\x06replay\x18Z \x01(\v2\x16.homeport.shard.ReplayR\x06replay\x12#\n" +
 	"\rpreserved_log\x18` \x01(\tR\fpreservedLog\x12+\n" +
 	"\x12may_have_stand_ins\x18a \x01(\bR\x0fmayHaveStandIns\x12'\n" +
 	"\x0fitems_set_aside\x18\x84\x02 \x01(\bR\ritemsSetAside\x12\"\n" +
@@ -6085,7 +6009,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -6115,44 +6039,43 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Setting)(nil),                    // 25: homeport.shard.Setting
 	(*Decision)(nil),                   // 26: homeport.shard.Decision
 	(*KeyList)(nil),                    // 27: homeport.shard.KeyList
-	(*Extent)(nil),                     // 28: homeport.shard.Extent
-	(*FirstStranded)(nil),              // 29: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 30: homeport.shard.Undo
-	(*Handover)(nil),                   // 31: homeport.shard.Handover
-	(*Resolution)(nil),                 // 32: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 33: homeport.shard.Beneath
-	(*Item)(nil),                       // 34: homeport.shard.Item
-	(*Watch)(nil),                      // 35: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 36: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 37: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 38: homeport.shard.Namesakes
-	(*State)(nil),                      // 39: homeport.shard.State
-	(*Replay)(nil),                     // 40: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 41: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 42: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 43: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 44: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 45: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 46: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 47: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 48: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 49: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 50: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 51: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 52: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 53: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 54: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 55: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 56: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 57: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 58: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 59: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 60: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 61: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 62: homeport.v1.Loss
+	(*FirstStranded)(nil),              // 28: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 29: homeport.shard.Undo
+	(*Handover)(nil),                   // 30: homeport.shard.Handover
+	(*Resolution)(nil),                 // 31: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 32: homeport.shard.Beneath
+	(*Item)(nil),                       // 33: homeport.shard.Item
+	(*Watch)(nil),                      // 34: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 35: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 36: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 37: homeport.shard.Namesakes
+	(*State)(nil),                      // 38: homeport.shard.State
+	(*Replay)(nil),                     // 39: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 40: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 41: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 42: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 43: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 44: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 45: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 46: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 47: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 48: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 49: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 50: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 51: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 52: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 53: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 54: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 55: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 56: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 57: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 58: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 59: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 60: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 61: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	53,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	52,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	9,   // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	5,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	7,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -6164,8 +6087,8 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	15,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	16,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	19,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	51,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	52,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	50,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	51,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	6,   // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	15,  // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	15,  // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
@@ -6178,93 +6101,92 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	15,  // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
 	4,   // 24: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	3,   // 25: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	54,  // 26: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	54,  // 27: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	53,  // 26: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	53,  // 27: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	2,   // 28: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	55,  // 29: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	56,  // 30: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	55,  // 31: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	57,  // 32: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	55,  // 33: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	58,  // 34: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	54,  // 29: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	55,  // 30: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	54,  // 31: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	56,  // 32: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	54,  // 33: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	57,  // 34: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	24,  // 35: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	55,  // 36: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	34,  // 37: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	34,  // 38: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	34,  // 39: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	39,  // 40: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	54,  // 36: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	33,  // 37: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	33,  // 38: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	33,  // 39: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	38,  // 40: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	23,  // 41: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
 	23,  // 42: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	32,  // 43: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	31,  // 43: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,   // 44: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	59,  // 45: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	30,  // 46: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	31,  // 47: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	32,  // 48: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	60,  // 49: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	34,  // 50: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	41,  // 51: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	41,  // 52: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	58,  // 45: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	29,  // 46: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	30,  // 47: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	31,  // 48: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	59,  // 49: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	33,  // 50: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	40,  // 51: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	40,  // 52: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
 	25,  // 53: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	34,  // 54: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	48,  // 55: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	34,  // 56: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	33,  // 54: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	47,  // 55: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	33,  // 56: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
 	0,   // 57: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
 	26,  // 58: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
 	26,  // 59: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	55,  // 60: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	54,  // 60: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
 	26,  // 61: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	55,  // 62: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	55,  // 63: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	29,  // 64: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	41,  // 65: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	41,  // 66: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	55,  // 67: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	55,  // 68: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	55,  // 69: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	55,  // 70: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	55,  // 71: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	61,  // 72: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	33,  // 73: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	54,  // 62: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	54,  // 63: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	28,  // 64: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	40,  // 65: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	40,  // 66: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	54,  // 67: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	54,  // 68: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	54,  // 69: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	54,  // 70: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	54,  // 71: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	60,  // 72: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	32,  // 73: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
 	24,  // 74: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	55,  // 75: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	61,  // 76: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	33,  // 77: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	58,  // 78: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	54,  // 75: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	60,  // 76: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	32,  // 77: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	57,  // 78: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
 	27,  // 79: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	55,  // 80: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	36,  // 81: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	37,  // 82: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	58,  // 83: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	47,  // 84: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	48,  // 85: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	48,  // 86: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	50,  // 87: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	49,  // 88: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	46,  // 89: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	45,  // 90: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	41,  // 91: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	41,  // 92: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	41,  // 93: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	42,  // 94: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	42,  // 95: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	41,  // 96: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	43,  // 97: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	60,  // 98: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	40,  // 99: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	28,  // 100: homeport.shard.State.extents:type_name -> homeport.shard.Extent
-	17,  // 101: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	44,  // 102: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	41,  // 103: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	41,  // 104: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	60,  // 105: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	62,  // 106: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	50,  // 107: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	54,  // 80: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	35,  // 81: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	36,  // 82: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	57,  // 83: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	46,  // 84: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	47,  // 85: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	47,  // 86: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	49,  // 87: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	48,  // 88: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	45,  // 89: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	44,  // 90: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	40,  // 91: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	40,  // 92: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	40,  // 93: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	41,  // 94: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	41,  // 95: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	40,  // 96: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	42,  // 97: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	59,  // 98: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	39,  // 99: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	17,  // 100: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	43,  // 101: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	40,  // 102: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	40,  // 103: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	59,  // 104: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	61,  // 105: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	49,  // 106: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	107, // [107:107] is the sub-list for method output_type
+	107, // [107:107] is the sub-list for method input_type
+	107, // [107:107] is the sub-list for extension type_name
+	107, // [107:107] is the sub-list for extension extendee
+	0,   // [0:107] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -6307,15 +6229,15 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[33].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[38].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   52,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -218,6 +218,8 @@ type Applied struct {
 	Summary []byte `protobuf:"bytes,61,opt,name=summary,proto3" json:"summary,omitempty"`
 	// The keys were reassembled, and the summary is from before that.
 	Reassembled bool `protobuf:"varint,460,opt,name=reassembled,proto3" json:"reassembled,omitempty"`
+	// Of reassembled keys, in order.
+	Extents []*Extent `protobuf:"bytes,461,rep,name=extents,proto3" json:"extents,omitempty"`
 	// Of the latest terms before this one, oldest first: the last entries of those that are known to have lost nothing,
 	// and of the later ones, of which that is not known yet. See overruled.go.
 	SettledEnds   []*Source `protobuf:"bytes,210,rep,name=settled_ends,json=settledEnds,proto3" json:"settled_ends,omitempty"`
@@ -324,6 +326,13 @@ func (x *Applied) GetReassembled() bool {
 		return x.Reassembled
 	}
 	return false
+}
+
+func (x *Applied) GetExtents() []*Extent {
+	if x != nil {
+		return x.Extents
+	}
+	return nil
 }
 
 func (x *Applied) GetSettledEnds() []*Source {
@@ -2749,6 +2758,68 @@ func (x *GapReply) GetHadFirst() bool {
 	return false
 }
 
+// Extent is a range of keys that is just as some checkpoint had it, so that a key which it lacks was missing there too.
+type Extent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// That checkpoint's.
+	Summary       []byte `protobuf:"bytes,3,opt,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Extent) Reset() {
+	*x = Extent{}
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Extent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Extent) ProtoMessage() {}
+
+func (x *Extent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Extent.ProtoReflect.Descriptor instead.
+func (*Extent) Descriptor() ([]byte, []int) {
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Extent) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Extent) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Extent) GetSummary() []byte {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
 var File_internal_core_raft_replica_replicapb_replica_proto protoreflect.FileDescriptor
 
 const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
@@ -2759,7 +2830,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xf4\x03\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xa9\x04\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
@@ -2773,7 +2844,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06marker\x18< \x01(\v2\x1a.homeport.replica.PositionR\x06marker\x125\n" +
 	"\tterm_ends\x18\f \x03(\v2\x18.homeport.replica.SourceR\btermEnds\x12\x18\n" +
 	"\asummary\x18= \x01(\fR\asummary\x12!\n" +
-	"\vreassembled\x18\xcc\x03 \x01(\bR\vreassembled\x12<\n" +
+	"\vreassembled\x18\xcc\x03 \x01(\bR\vreassembled\x123\n" +
+	"\aextents\x18\xcd\x03 \x03(\v2\x18.homeport.replica.ExtentR\aextents\x12<\n" +
 	"\fsettled_ends\x18\xd2\x01 \x03(\v2\x18.homeport.replica.SourceR\vsettledEnds\x12@\n" +
 	"\x0eunsettled_ends\x18\xd3\x01 \x03(\v2\x18.homeport.replica.SourceR\runsettledEndsJ\x04\b\v\x10\f\"Q\n" +
 	"\x06Source\x12\x1d\n" +
@@ -3011,7 +3083,11 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"termBefore\x12\x16\n" +
 	"\x06scraps\x18\x04 \x03(\fR\x06scraps\x12\x18\n" +
 	"\arescued\x18\x05 \x01(\bR\arescued\x12\x1b\n" +
-	"\thad_first\x18\x06 \x01(\bR\bhadFirstB<Z:tidewell.dev/homeport/internal/core/raft/replica/replicapbb\x06proto3"
+	"\thad_first\x18\x06 \x01(\bR\bhadFirst\"J\n" +
+	"\x06Extent\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
+	"\asummary\x18\x03 \x01(\fR\asummaryB<Z:tidewell.dev/homeport/internal/core/raft/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_core_raft_replica_replicapb_replica_proto_rawDescOnce sync.Once
@@ -3026,7 +3102,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP() []byt
 }
 
 var file_internal_core_raft_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(Kept_Reason)(0),           // 0: homeport.replica.Kept.Reason
 	(Reply_Verdict)(0),         // 1: homeport.replica.Reply.Verdict
@@ -3059,48 +3135,50 @@ var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(*GapRequest)(nil),         // 28: homeport.replica.GapRequest
 	(*GivenUp)(nil),            // 29: homeport.replica.GivenUp
 	(*GapReply)(nil),           // 30: homeport.replica.GapReply
+	(*Extent)(nil),             // 31: homeport.replica.Extent
 }
 var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: homeport.replica.Applied.membership:type_name -> homeport.replica.Membership
 	5,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Position
 	4,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Source
-	4,  // 3: homeport.replica.Applied.settled_ends:type_name -> homeport.replica.Source
-	4,  // 4: homeport.replica.Applied.unsettled_ends:type_name -> homeport.replica.Source
-	8,  // 5: homeport.replica.Head.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 6: homeport.replica.Head.state:type_name -> homeport.replica.Applied
-	7,  // 7: homeport.replica.Head.kept:type_name -> homeport.replica.Kept
-	0,  // 8: homeport.replica.Kept.reason:type_name -> homeport.replica.Kept.Reason
-	5,  // 9: homeport.replica.Kept.last:type_name -> homeport.replica.Position
-	8,  // 10: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	2,  // 11: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
-	2,  // 12: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
-	15, // 13: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
-	14, // 14: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
-	12, // 15: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
-	12, // 16: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
-	11, // 17: homeport.replica.NodeHeartbeat.room:type_name -> homeport.replica.Room
-	12, // 18: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
-	19, // 19: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	20, // 20: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	21, // 21: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	8,  // 22: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 23: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	26, // 24: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 25: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	26, // 26: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	25, // 27: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	23, // 28: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	25, // 29: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 30: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	24, // 31: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	29, // 32: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	5,  // 33: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	4,  // 34: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	31, // 3: homeport.replica.Applied.extents:type_name -> homeport.replica.Extent
+	4,  // 4: homeport.replica.Applied.settled_ends:type_name -> homeport.replica.Source
+	4,  // 5: homeport.replica.Applied.unsettled_ends:type_name -> homeport.replica.Source
+	8,  // 6: homeport.replica.Head.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 7: homeport.replica.Head.state:type_name -> homeport.replica.Applied
+	7,  // 8: homeport.replica.Head.kept:type_name -> homeport.replica.Kept
+	0,  // 9: homeport.replica.Kept.reason:type_name -> homeport.replica.Kept.Reason
+	5,  // 10: homeport.replica.Kept.last:type_name -> homeport.replica.Position
+	8,  // 11: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	2,  // 12: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
+	2,  // 13: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
+	15, // 14: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
+	14, // 15: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
+	12, // 16: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
+	12, // 17: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
+	11, // 18: homeport.replica.NodeHeartbeat.room:type_name -> homeport.replica.Room
+	12, // 19: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
+	19, // 20: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	20, // 21: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	21, // 22: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	8,  // 23: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 24: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	26, // 25: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 26: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	26, // 27: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	25, // 28: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	23, // 29: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	25, // 30: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 31: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	24, // 32: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	29, // 33: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	5,  // 34: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	4,  // 35: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }
@@ -3120,7 +3198,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
