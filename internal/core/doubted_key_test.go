@@ -160,7 +160,7 @@ func TestARepeatIsAnsweredAfterAShortBlackout(t *testing.T) {
 	equal(c, "the answer to a repeat", c.must(east, hourlyJob()).GetCommit().Token, first.Token)
 }
 
-// No process has run through the lost stretch, so both regions are just as after a blackout of a minute. A possible loss is listed.
+// No process has run through the lost stretch, and every boot has a wrong calendar, so both regions are just as after a blackout of a minute. A possible loss is listed.
 func TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKey(t *testing.T) {
 	knownissue.Expect(t, 8, "the retry was answered with seq 1, and a=2")
 	c := loseTheSecondUseOfAKey(t, func(c *cluster) { c.restartWith(west, c.disks(west)) })

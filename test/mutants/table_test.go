@@ -1351,6 +1351,26 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestTheRetryOfALostWriteIsNotAnsweredFromAnOlderUseOfItsKey"},
 	},
 	{
+		"believe no calendar that says a key from before a possible loss is old",
+		[]edit{{"shard/key_doubts.go", "return byCalendar || r.within(", "return byCalendar && false || r.within("}},
+		catcher{"internal/core", "TestAnOldKeyIsRefusedAfterAVouch"},
+	},
+	{
+		"believe one machine's calendar",
+		[]edit{{"shard/key_doubts.go", "c.calendarAgreed && ", ""}},
+		catcher{"internal/core", "TestOneWrongCalendarRefusesNoRepeat"},
+	},
+	{
+		"answer from an old key before the peer shard has told of its losses",
+		[]edit{{"shard/key_doubts.go", " || a.Inbox.EpochBumps < a.Outbox.EpochBumps", ""}},
+		catcher{"internal/core", "TestAnOldKeyIsRefusedBeforeThePeerShardHasToldOfItsLoss"},
+	},
+	{
+		"answer from an old key while the peer shard is re-seeded",
+		[]edit{{"shard/key_doubts.go", "|| reseeding ||", "|| reseeding && false ||"}},
+		catcher{"internal/core", "TestAnOldKeyIsRefusedWhileThePeerShardIsReseeded"},
+	},
+	{
 		"count no time for a region that was down",
 		[]edit{{"shard/key_doubts.go", "unknownTime = 2 * time.Hour", "unknownTime = time.Second"}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfSurvivorsThatWereDownAndOfRivalsAgreeWithTheModelOfTheLedger"},

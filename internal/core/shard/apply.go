@@ -28,6 +28,7 @@ type change struct {
 	// Of the command being applied.
 	defaultMaxBytes uint64
 	unixMs          int64
+	calendarAgreed  bool
 	mayRecount      bool
 	sendersAge      uint64 // of a batch, in seconds
 	late            uint64 // at most how long that was on its way, in seconds
@@ -169,7 +170,7 @@ func (ap *applier) command(c *change, data []byte) {
 		return
 	}
 	c.unixMs, c.defaultMaxBytes = command.UnixMs, command.DefaultMaxBytes
-	c.mayRecount = command.MayRecount
+	c.mayRecount, c.calendarAgreed = command.MayRecount, command.CalendarAgreed
 	c.awaited = command.Id>>proposalBits == c.shard.proposer
 	if len(c.state.TokenKey) == 0 {
 		c.state.TokenKey, c.restated = bytes.Clone(command.TokenKey), true

@@ -38,6 +38,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 		if loss := c.lossThatMayHaveUsed(first); loss != nil {
 			return refused(errKeyBeforeLoss(loss))
 		}
+		if c.mayLackWrites() && c.overAnHourOld(first) {
+			return refused(errOldKeyAfterLoss())
+		}
 		if first.fingerprint != fingerprint {
 			return refused(pb.Errorf(pb.Code_CODE_IDEMPOTENCY_MISMATCH, "this idempotency key was used for a different write; use a new key for each write"))
 		}
@@ -142,6 +145,7 @@ func (ef *effects) enactWrite(c *change, origin pb.Region, offset uint64, e *sha
 	if e.IdempotencyKey != "" {
 		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{
 			fingerprint: e.Fingerprint, origin: origin, offset: offset, epoch: e.Epoch, seq: e.Seq, replaced: e.Replaced,
+			unixSeconds: uint64(max(e.UnixMs, 0) / 1000),
 		})
 		c.dateKey(origin, offset, e)
 		ef.ledger.keepRetry(c, e)

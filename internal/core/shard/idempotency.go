@@ -28,17 +28,15 @@ type idempotencyRecord struct {
 	fingerprint        uint64
 	origin             pb.Region
 	offset, epoch, seq uint64
-	replaced           uint64 // as in the write's entry; stored only if it is not zero
+	replaced           uint64 // as in the write's entry
+	unixSeconds        uint64 // the date of that entry, or zero if it is unknown
 	generation         uint32 // in which a commit found it; not stored
 }
 
 func (r idempotencyRecord) appendTo(b []byte) []byte {
 	b = append(binary.LittleEndian.AppendUint64(b, r.fingerprint), byte(r.origin))
 	b = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(b, r.offset), r.epoch), r.seq)
-	if r.replaced != 0 {
-		b = binary.AppendUvarint(b, r.replaced)
-	}
-	return b
+	return binary.AppendUvarint(binary.AppendUvarint(b, r.replaced), r.unixSeconds)
 }
 
 func parseIdempotencyRecord(b []byte) *idempotencyRecord {
@@ -46,7 +44,7 @@ func parseIdempotencyRecord(b []byte) *idempotencyRecord {
 		return nil
 	}
 	r := &idempotencyRecord{fingerprint: binary.LittleEndian.Uint64(b), origin: pb.Region(b[8])}
-	uvarints(b[9:], &r.offset, &r.epoch, &r.seq, &r.replaced)
+	uvarints(b[9:], &r.offset, &r.epoch, &r.seq, &r.replaced, &r.unixSeconds)
 	return r
 }
 

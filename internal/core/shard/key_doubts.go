@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -175,7 +176,7 @@ func (s *Shard) RefusesKeys() bool {
 //  2. It comes back on disks from between the two. To East that is like any power loss, and the key is young.
 //
 // But West knows when it last had all of East's log. If that was LongBehind ago, the keys on those disks are refused for
-// as long as the possible loss is open, or until they expire. If West has been down too, nobody knows (bug 8).
+// as long as the possible loss is open, or until they expire.
 
 // LongBehind is less than any key is kept, with a margin for clocks that drift.
 const LongBehind = 58 * time.Minute
@@ -203,4 +204,29 @@ func (c *change) lossThatMayHaveUsed(r *idempotencyRecord) *pb.Loss {
 func errKeyBeforeLoss(loss *pb.Loss) *pb.Error {
 	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but may be over an hour old, and %s may have made another with it and lost that. "+
 		"Read the records, and use a new key if you still want the write; or try again once an operator has cleared the possible loss %s", loss.Region.Name(), loss.Id)
+}
+
+// West's word is not always to be had. It may have been down too, or East may go on by a vouch, or have lost a whole
+// takeover. But a key is used again only once it is over an hour old, and no answer is promised to so late a repeat. So a shard that may
+// lack writes answers from no such key.
+//
+// The shard's age does not count the time that was lost with the disks. Only a calendar can show that, so one is believed here
+// if two machines have it. It can only cause a refusal. Where the calendars are wrong too, nobody knows (bug 8).
+
+// mayLackWrites reports whether a possible loss is open, or may yet be listed. The peer shard tells of its losses before it
+// sends the entry that ends a re-seed, or the one that raises its epochs.
+func (c *change) mayLackWrites() bool {
+	a := c.shardState
+	reseeding := a.ForkOpen() && ownership.Term(a.Term).Round() > 0
+	return openLosses(c.state.Losses) > 0 || reseeding || a.Inbox.EpochBumps < a.Outbox.EpochBumps
+}
+
+func (c *change) overAnHourOld(r *idempotencyRecord) bool {
+	byCalendar := c.calendarAgreed && r.unixSeconds != 0 && c.unixMs/1000-int64(r.unixSeconds) >= int64(survivorTrustsKey.Seconds())
+	return byCalendar || r.within(surelyOldKeys(c.state))
+}
+
+func errOldKeyAfterLoss() *pb.Error {
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key is in force, but is over an hour old, and another may have been made with it and lost. "+
+		"Read the records, and use a new key if you still want the write; or try again once an operator has cleared the possible losses in /v1/losses")
 }

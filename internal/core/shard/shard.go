@@ -172,10 +172,11 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	s.requests.Add(1)
 	s.lastProposal++
-	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), s.m.Wall().UnixMilli()
+	now, wall := s.m.Now(), s.m.Wall()
+	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), wall.UnixMilli()
+	c.CalendarAgreed = s.group.CalendarAgreed(wall, now)
 	c.Delivery, s.delivery = s.delivery, nil
 	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
-	now := s.m.Now()
 	s.clock.attach(c, now, s.status.RaftTerm)
 	if len(s.state.TokenKey) == 0 { // Replicas must agree on the key, so it comes to them in a command.
 		c.TokenKey = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, s.m.Random()), s.m.Random())

@@ -38,6 +38,7 @@ type peer struct {
 	room       peerRoom
 	handicaps  map[GroupID]*replicapb.Handicap
 	standings  standings
+	calendar   calendarReading
 	changedAt  ticks // when it last came up or went down
 
 	// unansweredSince is when the first roll call since its last answer was made. See rollcall.go.
@@ -122,7 +123,7 @@ func (p *peer) heartbeat() {
 	}
 	heartbeat := &replicapb.NodeHeartbeat{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
 	heartbeat.TurnaroundUs, heartbeat.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
-	heartbeat.Clock = int64(h.m.Now())
+	heartbeat.Clock, heartbeat.UnixMs = int64(h.m.Now()), h.m.Wall().UnixMilli()
 	h.tellRoom(heartbeat)
 	heartbeat.Disk, heartbeat.PeerDisks = h.disksToTell()
 	if p.heard && !p.clogged {
@@ -153,6 +154,7 @@ func (h *Host) receiveNodeHeartbeat(from machine.Sender, body []byte) {
 	p.hearHandicaps(heartbeat.Handicaps)
 	p.hearStandings(&heartbeat)
 	p.hearRoom(&heartbeat)
+	p.calendar = calendarReading{unixMs: heartbeat.UnixMs, at: h.m.Now()}
 	p.address, p.stalled = from.Peer, heartbeat.Stalled
 
 	wasSilent := !p.heard

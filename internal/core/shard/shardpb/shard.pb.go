@@ -161,9 +161,11 @@ type Command struct {
 	// Of a commit that has no scope: the tenant that had the name when it was proposed. Only a rescue reads it.
 	ProposedFor *homeportv1.TenantScope `protobuf:"bytes,413,opt,name=proposed_for,json=proposedFor,proto3" json:"proposed_for,omitempty"`
 	// Rides with a leader's first command, and then with one every few seconds.
-	TimePassed    *TimePassed `protobuf:"bytes,300,opt,name=time_passed,json=timePassed,proto3" json:"time_passed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimePassed *TimePassed `protobuf:"bytes,300,opt,name=time_passed,json=timePassed,proto3" json:"time_passed,omitempty"`
+	// Another of the shard's machines has the same calendar as the one that gave unix_ms. See key_doubts.go.
+	CalendarAgreed bool `protobuf:"varint,458,opt,name=calendar_agreed,json=calendarAgreed,proto3" json:"calendar_agreed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -546,6 +548,13 @@ func (x *Command) GetTimePassed() *TimePassed {
 		return x.TimePassed
 	}
 	return nil
+}
+
+func (x *Command) GetCalendarAgreed() bool {
+	if x != nil {
+		return x.CalendarAgreed
+	}
+	return false
 }
 
 type isCommand_Body interface {
@@ -5456,7 +5465,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xe5\x0f\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8f\x10\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5506,7 +5515,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05scope\x18\xa0\x01 \x01(\v2\x18.homeport.v1.TenantScopeR\x05scope\x12<\n" +
 	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedFor\x12<\n" +
 	"\vtime_passed\x18\xac\x02 \x01(\v2\x1a.homeport.shard.TimePassedR\n" +
-	"timePassedB\x06\n" +
+	"timePassed\x12(\n" +
+	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreedB\x06\n" +
 	"\x04body\"G\n" +
 	"\n" +
 	"TimePassed\x12\x1c\n" +

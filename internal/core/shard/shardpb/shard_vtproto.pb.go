@@ -36,6 +36,7 @@ func (m *Command) CloneVT() *Command {
 	r.Delivery = m.Delivery.CloneVT()
 	r.MayRecount = m.MayRecount
 	r.TimePassed = m.TimePassed.CloneVT()
+	r.CalendarAgreed = m.CalendarAgreed
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCommand_Body }).CloneVT()
 	}
@@ -1943,6 +1944,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.CalendarAgreed {
+		i--
+		if m.CalendarAgreed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.ProposedFor != nil {
 		if vtmsg, ok := interface{}(m.ProposedFor).(interface {
@@ -7247,6 +7260,9 @@ func (m *Command) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CalendarAgreed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10841,6 +10857,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 458:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CalendarAgreed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CalendarAgreed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22914,6 +22950,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 458:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CalendarAgreed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CalendarAgreed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
