@@ -1356,6 +1356,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAnOldKeyIsRefusedAfterAVouch"},
 	},
 	{
+		"call a write of a later term lost because another entry has its offset",
+		[]edit{{"shard/ownership/shard_state.go", " && p.Term <= Term(log.Head().Term)", ""}},
+		catcher{"internal/core", "TestAWriteOfALaterTermIsNotCalledLostBecauseItsOffsetIsTaken"},
+	},
+	{
 		"believe one machine's calendar",
 		[]edit{{"shard/key_doubts.go", "c.calendarAgreed && ", ""}},
 		catcher{"internal/core", "TestOneWrongCalendarRefusesNoRepeat"},

@@ -56,11 +56,16 @@ func (r *reading) markAt(q *pb.ReadLogRequest, offset uint64) string {
 }
 
 // fateOfMark differs from a token's in that a reader whose place is in the log, but stranded, reads on to the rejoin.
+// And one whose offset another entry has must not be given what follows that entry, whichever history is kept.
 func (v *view) fateOfMark(p ownership.Position) ownership.Fate {
-	if p.Incarnation == 0 || v.Log(p.Origin).Has(p.Incarnation, p.Offset) {
+	switch log := v.Log(p.Origin); {
+	case p.Incarnation == 0 || log.Has(p.Incarnation, p.Offset):
 		return ownership.Served
+	case p.Offset <= log.End && log.StrandingOf(p.Incarnation, p.Offset) == nil:
+		return ownership.Lost
+	default:
+		return v.Fate(p)
 	}
-	return v.Fate(p)
 }
 
 // LostMark is the answer to a mark whose entry is gone.

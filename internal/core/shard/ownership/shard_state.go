@@ -164,8 +164,10 @@ func (a *ShardState) Fate(p Position) Fate {
 		return Stranded
 	case log.Has(p.Incarnation, p.Offset):
 		return Served
-	case p.Offset <= log.End:
-		return Lost // another entry has its offset
+	case p.Offset <= log.End && p.Term <= Term(log.Head().Term):
+		// Another entry has its offset. That says nothing of a later term: West may have taken over on old
+		// disks, and used offsets again that East has. Its write stays, and East's entry is the one that will go.
+		return Lost
 	case p.Incarnation != log.Head().Incarnation && log.hadIncarnation(p.Incarnation):
 		return Lost // its incarnation ended short of it
 	case p.Term < Term(log.Head().Term):
