@@ -105,8 +105,7 @@ func TestRestartsInTurnOnReadinessCostNothing(t *testing.T) {
 }
 
 // restartApart stops two of East's processes, on machines that stay up, and starts them 5 s apart.
-func (c *cluster) restartApart() {
-	restarted := c.nodes[east][:2]
+func (c *cluster) restartApart(restarted []*node) {
 	for _, n := range restarted {
 		n.crash()
 	}
@@ -121,7 +120,7 @@ func TestProcessesThatRestartSecondsApartInACutNeedNoOperator(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
 	c.cut()
-	c.restartApart()
+	c.restartApart(c.nodes[east][:2])
 	c.epochOfAWrite(east, "acme")
 	equal(c, "the losses", len(c.losses(east)), 0)
 }
@@ -130,7 +129,7 @@ func TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss(t *testing.T) {
 	knownissue.Expect(t, 124, "the losses")
 	c := newCluster(t)
 	c.create("acme", east)
-	c.restartApart()
+	c.restartApart(c.nodes[east][:2])
 	c.epochOfAWrite(east, "acme")
 	equal(c, "the losses", len(c.losses(east)), 0)
 }
@@ -206,6 +205,26 @@ func TestTheWaitForADeadMachineInACutEnds(t *testing.T) {
 			end(c)
 			c.epochOfAWrite(east, "acme")
 			c.eventually("a possible loss is listed", func() bool { return len(c.losses(east)) > 0 })
+		})
+	}
+}
+
+func TestProcessesOfASurvivorThatRestartSecondsApartNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	for name, nodes := range map[string]int{"beside the directory": 3, "apart from the directory": 6} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterOf(t, nodes)
+			tenant, machines := "acme", c.nodes[east]
+			if nodes > 3 {
+				tenant, machines = c.tenantApartFromTheDirectory(east)
+			}
+			c.create(tenant, east)
+			c.kill(west)
+			c.eventually("East has taken over", func() bool { return len(c.takeovers(east)) > 0 })
+			c.Run(10 * time.Second)
+			c.restartApart(machines[:2])
+			c.epochOfAWrite(east, tenant)
+			equal(c, "the losses", len(c.losses(east)), 0)
 		})
 	}
 }

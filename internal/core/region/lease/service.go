@@ -49,6 +49,7 @@ type Service struct {
 	m         machine.Machine
 	directory *directory.Service
 	config    Config
+	started   machine.Instant
 
 	view view
 	// published is the copy of view that other goroutines read.
@@ -77,7 +78,7 @@ type view struct {
 // New starts the service. Call it on the loop.
 func New(m machine.Machine, d *directory.Service, c Config) *Service {
 	c.Length = cmp.Or(c.Length, Default)
-	s := &Service{m: m, directory: d, config: c, proposals: proposals{}}
+	s := &Service{m: m, directory: d, config: c, started: m.Now(), proposals: proposals{}}
 	s.view.share.region = m.Self().Site.Region()
 	s.publish()
 	d.SetMaySit(s.maySit)
@@ -123,11 +124,13 @@ func (s *Service) Standing() Standing {
 	}
 }
 
-// Isolated reports whether nothing suggests that the other region could confirm a restart, and this one has no takeover to carry out. Call it on the loop.
+// Isolated reports whether nothing suggests that the other region could confirm a restart, and this one has decided on no takeover
+// since this process started. Call it on the loop.
 func (s *Service) Isolated() bool {
 	standing := s.Standing()
 	heard := s.remoteHeard != 0 && s.m.Now().Sub(s.remoteHeard) < limits.LinkTimeout
-	return s.directory.Remote() != nil && !heard && !standing.LinkUp && !standing.RemoteDirectoryUp && standing.Deposed != s.view.share.region.Other()
+	takingOver := standing.Deposed == s.view.share.region.Other() && standing.DecidedAt > s.started
+	return s.directory.Remote() != nil && !heard && !standing.LinkUp && !standing.RemoteDirectoryUp && !takingOver
 }
 
 // Lapses implements Holder.
