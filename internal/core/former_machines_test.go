@@ -8,6 +8,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
@@ -24,10 +25,10 @@ func (c *cluster) moveAway(region pb.Region, n *node) (moveBack func()) {
 	}
 }
 
-// writeOnAFormerMachine has two voters acknowledge a write in a cut, one of them on a new machine, while the third is down. Both die.
-// Then all three start together, and none on a disk that has the write. moveOther says what becomes of the second voter.
-func writeOnAFormerMachine(t *testing.T, moveOther func(*cluster, *node) (start func())) {
-	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
+// writeOnASuccessor has two voters acknowledge a write in a cut, one of them on a new machine, while the third is down. Both die.
+// start starts all three together, and none on a disk that has the write. moveOther says what becomes of the second voter.
+func writeOnASuccessor(t *testing.T, moveOther func(*cluster, *node) (start func())) (c *cluster, start func(), first *pb.CommitResponse) {
+	c = newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
 	c.create("acme", east)
 	other, moved, third := c.nodes[east][0], c.nodes[east][1], c.nodes[east][2]
 	c.cut()
@@ -37,7 +38,6 @@ func writeOnAFormerMachine(t *testing.T, moveOther func(*cluster, *node) (start 
 		c.Run(10 * time.Second)
 		c.eventually("the word is taken", func() bool { return c.doAt(other, vouch(what)).GetError() == nil })
 	}
-	var first *pb.CommitResponse
 	c.eventually("a write is acknowledged", func() bool {
 		first = c.doAt(other, put("acme", "x", "1", "once")).GetCommit()
 		return first != nil
@@ -45,9 +45,20 @@ func writeOnAFormerMachine(t *testing.T, moveOther func(*cluster, *node) (start 
 
 	other.kill()
 	moved.kill()
-	moveBack()
-	startOther()
-	c.startNode(east, third, third.disk)
+	return c, func() {
+		moveBack()
+		startOther()
+		c.startNode(east, third, third.disk)
+	}, first
+}
+
+func writeOnTwoSuccessors(t *testing.T) (c *cluster, start func(), first *pb.CommitResponse) {
+	return writeOnASuccessor(t, func(c *cluster, n *node) func() { return c.moveAway(east, n) })
+}
+
+func writeOnAFormerMachine(t *testing.T, moveOther func(*cluster, *node) (start func())) {
+	c, start, first := writeOnASuccessor(t, moveOther)
+	start()
 	c.Run(20 * time.Second)
 	c.heal()
 	if epoch := c.epochOfAWrite(east, "acme"); epoch <= first.Epoch {
@@ -63,8 +74,53 @@ func TestAnEmptyDiskDoesNotSpeakForAFormerMachine(t *testing.T) {
 }
 
 func TestTwoFormerMachinesDoNotPassForCurrent(t *testing.T) {
-	knownissue.Expect(t, 3, "without it")
 	writeOnAFormerMachine(t, func(c *cluster, n *node) func() { return c.moveAway(east, n) })
+}
+
+// The cut ends as the former machines start, so West could confirm them before a slow witness has answered.
+func TestTwoFormerMachinesWaitForTheWitness(t *testing.T) {
+	c, start, first := writeOnTwoSuccessors(t)
+	usual := c.Delay
+	c.Delay = func(from, to machine.Peer) time.Duration {
+		if from.Site == machine.Witness {
+			return 900 * time.Millisecond
+		}
+		return usual(from, to)
+	}
+	c.heal()
+	start()
+	equal(c, "that the epoch has risen", c.epochOfAWrite(east, "acme") > first.Epoch, true)
+}
+
+// They have gone on by the time that the witness answers. Once the loss is listed, it is not listed again at the next restart.
+func TestTwoFormerMachinesThatHearTheWitnessLateListALoss(t *testing.T) {
+	c, start, first := writeOnTwoSuccessors(t)
+	c.Blocked = func(from, to machine.Peer) bool { return from.Site == machine.Witness && to.Site == machine.East }
+	start()
+	c.Run(20 * time.Second)
+	c.heal()
+	c.Run(10 * time.Second)
+	c.converge()
+	equal(c, "that a possible loss is listed", len(c.losses(west)) > 0, true)
+	equal(c, "that the epoch has risen", c.epochOfAWrite(east, "acme") > first.Epoch, true)
+
+	listed := len(c.losses(east))
+	c.crash(east)
+	c.start(east)
+	c.converge()
+	equal(c, "the losses", len(c.losses(east)), listed)
+}
+
+// Every process that heard the other machines has ended. All is as after a restart of East's three processes and of the witness.
+func TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted(t *testing.T) {
+	knownissue.Expect(t, 3, "without it")
+	writeOnAFormerMachine(t, func(c *cluster, n *node) func() {
+		moveBack := c.moveAway(east, n)
+		return func() {
+			c.bootWitnessAgain()
+			moveBack()
+		}
+	})
 }
 
 // That counts as a possible loss, but with the link up it costs no more than an alarm and an epoch bump.

@@ -66,6 +66,7 @@ const (
 	TopicRepair      Topic = 30 // values that a replica cannot read, from either region
 	TopicGap         Topic = 31 // entries that a replica's log has lost to damage
 	TopicParcel      Topic = 25 // sealed moves, which the witness passes on during a cut
+	TopicDisks       Topic = 27 // the IDs of nodes' disks, which the witness remembers
 	TopicLeaseRaft   Topic = 24 // as TopicRaft, for the directory, on which the lease depends
 )
 
@@ -108,7 +109,7 @@ func (t Topic) Allowed(from, to Site) bool {
 	switch t {
 	case TopicGrant:
 		return true
-	case TopicParcel:
+	case TopicParcel, TopicDisks:
 		return (from == Witness) != (to == Witness)
 	case TopicRepair:
 		return from != Witness && to != Witness

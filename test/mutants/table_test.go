@@ -1361,6 +1361,21 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAWriteOfALaterTermIsNotCalledLostBecauseItsOffsetIsTaken"},
 	},
 	{
+		"pay no heed to the witness's word of a later disk",
+		[]edit{{"raft/replica/witnessed.go", "w.successor = w.latest", ""}},
+		catcher{"internal/core", "TestTwoFormerMachinesDoNotPassForCurrent"},
+	},
+	{
+		"go on by a proof before the witness has answered",
+		[]edit{{"raft/replica/report.go", "if vf.awaitsWitness() {", "if false {"}},
+		catcher{"internal/core", "TestTwoFormerMachinesWaitForTheWitness"},
+	},
+	{
+		"suspect no loss when the witness tells of a later disk late",
+		[]edit{{"raft/replica/witnessed.go", "vf.hadSuccessor() && vf.compared &&", "false &&"}},
+		catcher{"internal/core", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
+	},
+	{
 		"believe one machine's calendar",
 		[]edit{{"shard/key_doubts.go", "c.calendarAgreed && ", ""}},
 		catcher{"internal/core", "TestOneWrongCalendarRefusesNoRepeat"},

@@ -54,6 +54,8 @@ type diskRecords struct {
 	// silentUntil is the sync which records that its own disk was outdated.
 	silentUntil uint64
 	warnAt      ticks
+
+	witness witnessRecord
 }
 
 type diskRecord struct {

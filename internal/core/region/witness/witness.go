@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -25,13 +27,21 @@ type Witness struct {
 	m     machine.Machine
 	boot  *boot
 	ready atomic.Bool
+	// disks has the latest disk that each node has told of. See replica/witnessed.go.
+	disks map[nodeName]*replicapb.Disk
+}
+
+type nodeName struct {
+	site machine.Site
+	name string
 }
 
 // New starts a witness that knows nothing. Call it on the loop.
 func New(m machine.Machine) *Witness {
-	w := &Witness{m: m, boot: newBoot(m.Random())}
+	w := &Witness{m: m, boot: newBoot(m.Random()), disks: map[nodeName]*replicapb.Disk{}}
 	machine.Receive(m, machine.TopicGrant, w.receive)
 	machine.Receive(m, machine.TopicParcel, w.passOn)
+	machine.Receive(m, machine.TopicDisks, w.recordDisk)
 	return w
 }
 
@@ -42,6 +52,13 @@ func (w *Witness) Ready() bool { return w.ready.Load() }
 func (w *Witness) passOn(from machine.Sender, p *leasepb.Parcel) {
 	to := machine.Peer{Site: machine.Site(from.Site.Region().Other()), Address: p.GetAddress()}
 	w.m.Send(to, machine.TopicParcel, codec.Encode(&leasepb.Parcel{Address: from.Address, Sealed: p.GetSealed()}))
+}
+
+// recordDisk answers a node with the latest disk that has run under its name.
+func (w *Witness) recordDisk(from machine.Sender, claim *replicapb.DiskClaim) {
+	node := nodeName{from.Site, from.Name}
+	w.disks[node] = replica.JudgeClaim(w.disks[node], claim)
+	w.m.Send(from.Peer, machine.TopicDisks, codec.Encode(w.disks[node]))
 }
 
 func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {

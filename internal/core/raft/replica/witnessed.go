@@ -1,0 +1,93 @@
+package replica
+
+import (
+	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A node's peers cannot tell it of a later disk if they have gone back too:
+//
+//  1. In a cut, c is down. a and b are moved to other machines, are vouched for, and acknowledge a write.
+//  2. Both are started on their former machines, whose watermarks still prove their folders, and c returns.
+//
+// But the region needed the witness's lease in step 1. So each node tells the witness its disk's ID, and a process that starts asks
+// what the witness has. If that is a later disk of which no peer has told (namesake.go), the replicas go on as in absent.go: by their
+// proof, but with a Lossy Restart. The node then has the witness forget that disk, so that its next start raises no alarm.
+//
+// Only the first answer is heeded, since two foundings of a region may both run under the same names. The witness may be dead, so it is
+// awaited only for a moment. A replica that has gone on meanwhile compares logs again when the answer comes.
+const (
+	witnessWait = second
+	// retellEvery is for a witness that has restarted.
+	retellEvery = 2 * second
+)
+
+// witnessRecord is what a node knows of the witness's record of its disk.
+type witnessRecord struct {
+	// latest is the last answer. successor is the first, if that named a later disk than this one.
+	latest, successor *replicapb.Disk
+	toldAt            ticks
+}
+
+// tellWitness runs at the start, and then once a tick.
+func (h *Host) tellWitness() {
+	w, every, overrules := &h.disks.witness, retellEvery, h.disks.witness.successor
+	if overrules != nil && h.actOnSuccessor() {
+		overrules = nil
+	}
+	if diskIDOf(w.latest).before(h.ownDisk()) {
+		every = pollEvery
+	}
+	if h.config.Witness != "" && (w.toldAt == 0 || h.now >= w.toldAt+every) {
+		w.toldAt = h.now
+		claim := &replicapb.DiskClaim{Disk: h.disks.describe(h.name), Overrules: overrules}
+		h.m.Send(machine.Peer{Site: machine.Witness, Address: h.config.Witness}, machine.TopicDisks, codec.Encode(claim))
+	}
+}
+
+// actOnSuccessor reports whether some replica has yet to see its Lossy Restart.
+func (h *Host) actOnSuccessor() (pending bool) {
+	for _, g := range h.sorted {
+		vf := &g.verifier
+		if pending = pending || vf.hadSuccessor(); vf.hadSuccessor() && vf.compared && !vf.suspectedLoss.lossy && !g.eraser.occupied() {
+			g.snapshotter.abortIncoming()
+			vf.suspect()
+			vf.renamed = true
+			g.publish()
+		}
+	}
+	return pending
+}
+
+func (h *Host) hearWitness(_ machine.Sender, latest *replicapb.Disk) {
+	w := &h.disks.witness
+	first := w.latest == nil
+	if w.latest = latest.CloneVT(); !first || h.closed {
+		return
+	}
+	if h.ownDisk().before(diskIDOf(latest)) {
+		h.m.Log().Warn("the witness has heard this node on another disk since it last ran on this one")
+		w.successor = w.latest
+	}
+	for _, g := range h.sorted {
+		g.verifier.disputed, g.verifier.nextPoll = w.successor != nil, 0
+	}
+}
+
+// hadSuccessor reports whether only the witness knows that this replica has gone on from another disk.
+func (vf *verifier) hadSuccessor() bool { return vf.disputed && vf.intact }
+
+// awaitsWitness reports whether a replica must keep its proof to itself. Until it reports, no replica can compare logs with it.
+func (vf *verifier) awaitsWitness() bool {
+	h := vf.host
+	return vf.intact && h.config.Witness != "" && h.disks.witness.latest == nil && h.now <= witnessWait
+}
+
+// JudgeClaim is the witness's part. It returns what to record of a node, given what was recorded.
+func JudgeClaim(recorded *replicapb.Disk, claim *replicapb.DiskClaim) *replicapb.Disk {
+	if was := diskIDOf(recorded); diskIDOf(claim.GetDisk()).before(was) && was != diskIDOf(claim.GetOverrules()) {
+		return recorded
+	}
+	return &replicapb.Disk{Generation: claim.GetDisk().GetGeneration(), Name: claim.GetDisk().GetName()}
+}
