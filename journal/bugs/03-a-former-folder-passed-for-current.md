@@ -37,10 +37,17 @@ With the link up it needs no operator (`TestARestartBesideADeadMachineNeedsNoOpe
 In a cut it waits until the third returns or a word is given. With the link up, two processes that restart together pay it if one returns over 3 s after the other, although no machine has stopped ([bug 124](124-processes-that-return-apart-count-as-a-loss.md)). A survivor whose other region is dead then waits for an operator too.
 One machine's failure, and restarts or reboots in turn on `/readyz`, cost nothing (`TestRestartsInTurnOnReadinessCostNothing`). Writes no longer wait 6 s after `vouch disks`.
 
-**What is still open.** Two voters can both be moved, be vouched for in a cut while the third is down, write, and both be started on their former machines, which have not rebooted. All three disks are then proved, and none knows of the write.
-They are, to the last byte, as after a restart of the three processes, and so is the other region. So is a witness that was cut off too, or has restarted. One that heard them could in principle tell, if the directory sat on those machines, but nothing asks it.
+**Two former machines.** Two voters can both be moved, be vouched for in a cut while the third is down, write, and both be started on their former machines, which have not rebooted. All three disks are then proved, and none knows of the write.
+But those writes needed the witness's lease. So every node tells the witness its disk's ID, and a process that starts asks what the witness has (`replica/witnessed.go`). If that is a later disk of which no peer has told, its replicas go on, but list a possible loss and raise their epochs.
+The tests are `TestTwoFormerMachinesDoNotPassForCurrent` and the two after it. At first the witness's word took the proof away, as a peer's does. One former machine beside a dead one then needed an operator.
+
+A proved replica waits up to 1 s for that answer, so a restart takes a round trip to the witness longer, or a second if the witness is dead. Each node sends it a few bytes every 2 s.
+A false witness can cause a needless possible loss at a start, and so can a second founding under the same names.
+
+**What is still open.** If the answer comes later than 1 s, the shard may use a `seq` again until it does, and lists the loss only then. And there may be no witness, or it may have restarted since, or the region may be a survivor that it could not hear.
+Every process is then, to the last byte, as after a restart of the three, and the other region heard nothing in the cut.
 The only way to tell the operator in every case would be to list a loss at every such restart, and in a cut to wait for a word.
-We did not do that: the watermark exists to spare just that alarm, which would soon be cleared unread. `TestTwoFormerMachinesDoNotPassForCurrent` is expected to fail. Rebooting a former machine before its node runs there again avoids it.
+We did not do that: the watermark exists to spare just that alarm, which would soon be cleared unread. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` is expected to fail. Rebooting a former machine before its node runs there again avoids it.
 
 **What the word must cover.** The former *process* must have stopped. If it still runs, and reaches the absent voter, those two are a majority that never stopped. The two that are vouched for see the same as if both were dead,
 so no design can keep one pair from writing without stopping the other. The runbook and the command now say so.

@@ -1,6 +1,6 @@
 # 08. An older use of its idempotency key superseded a stranded write
 
-Still open, if the key's second use is lost with its disks and the other region cannot say how long that may have taken. A possible loss is then listed.
+Still open, if the key's second use is lost with its disks, no process ran through that time, and the calendars are wrong too. A possible loss is then listed.
 
 **How it showed.** A job used one idempotency key every 80 minutes. East had let the key expire, and accepted the write as new. West had received the first use late, and still had the key.
 When the second was stranded, West closed it as `superseded` by the first, and even a forced replay wrote nothing. If both uses were stranded, the replay of the first closed the second.
@@ -55,9 +55,15 @@ but the other knows when it last had all of its log. If that was 58 minutes ago 
 | The Go client went on retrying a refused repeat for as long as its deadline allowed, and so until the key had expired and the write was made again | It gives up on a write that may have been applied after 55 minutes |
 | Only the refused client knew of the refusal | The status has an alarm |
 
-**What is open.** The second use is lost with its disks, and no process can say that an hour had passed: the other region was down too, or the first goes on without it by a `vouch`. A retry then gets the answer of the first use, and writes nothing.
-`TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKey` shows it, and is expected to fail. The same holds for a survivor that doubted the key, once the other region has rejoined without that write, and for a rival's takeover that is lost with the write.
-The first case looks just like a short blackout, and no calendar can be trusted. To close it, the retries of the very writes that a blackout interrupts would have to be refused for an hour. The runbook says to use a new key.
+**The sixth fix.** The other region's word was missing after a `vouch`, a blackout, a lost takeover, and a rejoin without the second use. But no key is used again within the hour, and no answer is promised after it.
+So a shard that may lack writes refuses every key that is over an hour old, and answers the younger ones as before (`mayLackWrites` in `shard/key_doubts.go`). It may lack writes while a possible loss is open, while it re-seeds its peer shard, and from an epoch bump until the peer shard's raise arrives.
+The shard's age does not count the time that was lost with the disks, so a key is also old if the calendar says so and a second voter has the same calendar. An idempotency record now has its write's date. The calendar can only cause a refusal.
+
+It was suspected that a loss of only two replicas made no key doubtful. It does: such a restart counts as one of the whole shard (`TestAnOldKeyIsRefusedAfterTwoReplicasLoseItsSecondUse` passed before this fix).
+
+**What is open.** The second use is lost with its disks, no process can say that an hour had passed, and the calendars have gone back by about that time, or disagree. A retry then gets the answer of the first use, and writes nothing.
+`TestTheRetryOfAWriteThatIsLostInABlackoutIsNotAnsweredFromAnOlderUseOfItsKey` shows it, and is expected to fail. Disks, messages and clocks are then the same as after a short blackout with those calendars, when the repeat must get its first answer.
+So no design that lets keys expire is right in both. The same goes for a `vouch` after a short power loss. Once the loss is cleared the old key is answered from again, so the runbook says to use a new one.
 
 | Way out | Why it was not taken |
 |---|---|
@@ -72,11 +78,13 @@ The first case looks just like a short blackout, and no calendar can be trusted.
 **Only a refusal could close it.** Say a survivor was down, and is sent a write under a key that it has. If it was down for a minute, that is a repeat, and must write nothing. If it was down for two hours, it may be the retry of a second use, and must be written.
 Its disks and its messages are the same in both, so it can be right in both only by refusing until it meets the other region. Rivals that were up could do with less: no key is used again before 77 minutes, and a survivor refuses those that are between 61 and 77. That was not built.
 
-**The tests.** Those of `expired_key_test.go`, `doubted_key_test.go` and `key_dates_test.go` in `internal/core`, and of `key_model_test.go` in `internal/core/shard`.
+**The tests.** Those of `expired_key_test.go`, `doubted_key_test.go`, `key_dates_test.go` and `lost_key_use_test.go` in `internal/core`, and of `key_model_test.go` in `internal/core/shard`.
 
 **What it cost.** A repeat reads the ledger's index if some item is open. Each region adds one small entry to the log of a busy shard every quarter of an hour, and a long cut holds up to twice as many keys.
 A write with a key is up to six bytes longer in the log, and a batch about twelve. A shard goes on ticking for up to 77 minutes after one, and a busy shard's state has about 4 KB of dates. None of this was measured.
 The expiry is a new kind of entry, and the shard's state has new fields.
 A survivor that restarted as a whole in the hour before its takeover may refuse the repeats of writes from before that restart, until the rejoin or for up to 62 minutes. So may one that stayed up, if a shard's new leader was never current under the last.
 A region that loses power, and is out of touch for about an hour without being taken over, refuses earlier keys until its possible loss is cleared.
+An idempotency record is up to six bytes longer, a command three, and a heartbeat eight. While a possible loss is open, a repeat that comes after the hour is refused. So is a younger one if the calendars
+of two of the shard's machines are then an hour ahead of the one that dated the write.
 A client of the HTTP API that goes on repeating such a write until its key has expired has it made again.

@@ -8,15 +8,18 @@ Promise D14 says that it goes on by itself, and lists no loss.
 **Cause.** It is the price of [bug 3's fix](03-a-former-folder-passed-for-current.md). The first process waited 3 s for the second, and then could not rule out that it had itself run on another machine meanwhile.
 
 **Fix.** To go on with that suspicion gains no write in a cut, since only the other region or an operator can then let the shard write. So the replica goes on waiting for the silent voter (`shouldLinger` in `replica/absent.go`).
-If that returns with its proof, nothing is suspected. The replica stops waiting, and suspects a loss as before, when the other region is heard, when its own has taken over, or on `vouch region` or `vouch disks`.
+If that returns with its proof, nothing is suspected. The replica stops waiting, and suspects a loss as before, when the other region is heard, when its own decides on a takeover, or on `vouch region` or `vouch disks`.
 Every node is told of those orders, since the directory that must record them may be waiting too. For the same reason they, and a failover, are no longer sent to a leader of the directory that has fallen silent.
 The rule only delays a comparison. No proof has changed, and none rests on a clock.
 
-**Tests.** `TestProcessesThatRestartSecondsApartInACutNeedNoOperator` and `TestTheWaitForADeadMachineInACutEnds`, in `internal/core`.
+At first a survivor never waited, so that no takeover was held up, and it then needed an operator. But a shard that suspects a loss neither writes nor takes over while the other region is silent.
+So it now waits too, unless the takeover was decided after its process started.
+
+**Tests.** `TestProcessesThatRestartSecondsApartInACutNeedNoOperator`, `TestProcessesOfASurvivorThatRestartSecondsApartNeedNoOperator` and `TestTheWaitForADeadMachineInACutEnds`, in `internal/core`.
 
 **Cost.** While it waits, the group has no leader. If it is the directory, it records nothing, such as a change of credentials. The status names the missing node and `vouch disks`, after which it asks for `vouch region`; the latter alone does too.
 Nodes have one more question for each other.
 
 **What is still open.** With the link up, the shard goes on after 3 s, at the cost of a needless alarm and an epoch bump. A longer wait only moves the limit, and holds up every restart beside a machine that is really dead.
-`TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` is expected to fail. A survivor does not wait on either, so that no takeover is held up, and it then needs an operator while the other region is dead. Nor does a replica wait for longer than `vouch-after`.
+`TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` is expected to fail. A replica also waits no longer than `vouch-after`.
 The latecomer's proof could in principle withdraw the suspicion, but by then the others have begun a new history. That was not tried.

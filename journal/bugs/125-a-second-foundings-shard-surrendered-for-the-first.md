@@ -7,6 +7,10 @@
 
 **Fix.** A surrender names no founding, and so is answered by no takeover, unless the shard is placed on its leader's node by a map whose directory sits where that founding does (`founding` in `mirror/hello.go`). A damaged shard is excepted, since it may be unable to move.
 
-**Test.** `TestTheEmptyShardsOfASecondFoundingDoNotSurrenderForTheFirst`, in `internal/core`. It shows the re-seed. The two answers were not reproduced.
+**Test.** `TestTheEmptyShardsOfASecondFoundingDoNotSurrenderForTheFirst`, in `internal/core`. It shows the re-seed.
 
-**Cost.** A re-seed waits while the surrendered shard's leader is on a node that the shard is leaving.
+**The two answers** have a cause of their own, which needs no second founding. West had taken over on old disks, and so used offsets again that East had from before. A replica called a token `lost` whenever another entry had its offset,
+even if the token was of a later term than any that it had seen. It now waits for that write, and asks the token's region (`Fate` in `ownership/shard_state.go`). `TestAWriteOfALaterTermIsNotCalledLostBecauseItsOffsetIsTaken` shows such an answer.
+The first run's tokens were not examined, so that this was its cause is an inference. After a false `vouch region` there is no later term, and the other region still says `lost`.
+
+**Cost.** A re-seed waits while the surrendered shard's leader is on a node that the shard is leaving. In a cut, the token of a lost takeover is answered `not_caught_up`, and no longer `lost`.
