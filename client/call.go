@@ -101,6 +101,10 @@ func (c *Client) Send(spec Call) {
 		request = request.CloneVT()
 		request.GetCreateTenant().IdempotencyKey = c.newKey()
 	}
+	if quota := request.GetSetQuota(); quota != nil && quota.IdempotencyKey == "" && !spec.Once {
+		request = request.CloneVT()
+		request.GetSetQuota().IdempotencyKey = c.newKey()
+	}
 	now, timeout := time.Now(), cmp.Or(spec.Timeout, limits.SendTimeout)
 	if spec.Request.TimeoutMs != 0 {
 		timeout = min(timeout, time.Duration(spec.Request.TimeoutMs)*time.Millisecond)

@@ -65,6 +65,62 @@ func TestAnEarlierAttemptAtAQuotaDoesNotUndoALaterCall(t *testing.T) {
 	}
 }
 
+// deafConn loses the answer to the first request that names the tenant, and holds up any repeat of it.
+type deafConn struct {
+	net.Conn
+	*holdUp
+	deaf *atomic.Bool
+}
+
+func (c deafConn) Write(p []byte) (int, error) {
+	if bytes.Contains(p, []byte(c.tenant)) {
+		if c.left.Add(-1) == 0 {
+			c.deaf.Store(true)
+		} else {
+			<-c.mended
+		}
+	}
+	return c.Conn.Write(p)
+}
+
+func (c deafConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.deaf.Load() {
+		<-c.mended
+		return 0, net.ErrClosed
+	}
+	return n, err
+}
+
+func TestTheRetryOfAQuotaDoesNotUndoAnotherCallersLaterOne(t *testing.T) {
+	t.Parallel()
+	const tenant = "quota-unanswered"
+	other, h, config := open(t, cluster), &holdUp{tenant: tenant, mended: make(chan struct{})}, cluster
+	if _, err := other.CreateTenant(t.Context(), tenant, pb.East); err != nil {
+		t.Fatal(err)
+	}
+	h.left.Store(1)
+	config.Dial = func(ctx context.Context, _ pb.Region, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		return deafConn{conn, h, new(atomic.Bool)}, err
+	}
+	c, ended := open(t, config), make(chan error, 1)
+	go func() {
+		_, err := c.SetQuota(t.Context(), tenant, new(uint64(1)))
+		ended <- err
+	}()
+	for made := false; !made && len(ended) == 0; time.Sleep(10 * time.Millisecond) {
+		shown, _ := other.Tenant(t.Context(), tenant)
+		made = shown.GetMaxBytes() == 1
+	}
+	_, lifted := other.SetQuota(t.Context(), tenant, nil)
+	close(h.mended)
+	set := <-ended
+	if _, err := other.Put(t.Context(), tenant, "order", []byte("12")); set != nil || lifted != nil || err != nil {
+		t.Errorf("the quota was set (%v) and lifted (%v), and then a write got: %v", set, lifted, err)
+	}
+}
+
 func TestAWriteThatWasHeldUpDiesWithItsDeadline(t *testing.T) {
 	t.Parallel()
 	const tenant = "write-held-up"

@@ -308,6 +308,7 @@ what that cost and which test shows it.
 - [132. A dry run of a failover ended the wait for a machine](bugs/132-a-dry-run-ended-the-wait-for-a-machine.md)
 - [133. A vouch made itself too old](bugs/133-a-vouch-made-itself-too-old.md)
 - [145. The status did not say why a drain waited](bugs/145-a-waiting-drain-was-not-named.md)
+- [134. A change of quota was made twice](bugs/134-a-change-of-quota-was-made-twice.md)
 
 ## Old words and new
 

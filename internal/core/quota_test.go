@@ -98,3 +98,38 @@ func TestAQuotaSetDuringAnElectionSurvivesATakeover(t *testing.T) {
 	c.awaitOwner("acme", west)
 	equal(c, "the quota", c.tenant(west, "acme").GetMaxBytes(), 7)
 }
+
+// The first change is made at once, and waits for West, since the cut is not yet known. Its node then sends it to the leader again.
+func TestARepeatedChangeOfQuotaDoesNotUndoALaterOne(t *testing.T) {
+	c := newCluster(t)
+	leader, follower, _ := c.withAFollower()
+	c.sever()
+	_, awaitFirst := c.sendAll(follower, setQuota("acme", new(uint64(100))))
+	c.eventually("the first is in force", func() bool { return c.tenant(east, "acme").GetMaxBytes() == 100 })
+	_, awaitSecond := c.sendAll(leader, setQuota("acme", new(uint64(1000))))
+	c.eventually("the second is in force", func() bool { return c.tenant(east, "acme").GetMaxBytes() == 1000 })
+	awaitFirst()
+	awaitSecond()
+	c.heal()
+	c.holds("acme", 1, 2, 1000)
+}
+
+func TestAChangeOfQuotaIsMadeOnceAcrossATakeover(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	keyed := func(key string, maxBytes uint64) *pb.Request {
+		request := setQuota("acme", &maxBytes)
+		request.GetSetQuota().IdempotencyKey = key
+		return request
+	}
+	c.must(east, keyed("delivered", 100))
+	c.must(east, setQuota("acme", new(uint64(1000))))
+	c.cut()
+	c.must(east, keyed("stranded", 5))
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	equal(c, "the quota after a repeat", c.must(west, keyed("delivered", 100)).GetTenant().GetMaxBytes(), 1000)
+	equal(c, "the quota after the retry of a stranded change", c.must(west, keyed("stranded", 5)).GetTenant().GetMaxBytes(), 5)
+	c.bringBack(east)
+	c.holds("acme", 0, 0, 5)
+}

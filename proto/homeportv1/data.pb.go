@@ -436,9 +436,11 @@ type SetQuotaRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tenant string                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	// Unset lifts the tenant's own quota.
-	MaxBytes      *uint64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBytes *uint64 `protobuf:"varint,2,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
+	// For an hour, a repeat with this key and the same max_bytes changes nothing, and is answered with the tenant as it then is.
+	IdempotencyKey string `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SetQuotaRequest) Reset() {
@@ -483,6 +485,13 @@ func (x *SetQuotaRequest) GetMaxBytes() uint64 {
 		return *x.MaxBytes
 	}
 	return 0
+}
+
+func (x *SetQuotaRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
 }
 
 type EpochChange struct {
@@ -1896,10 +1905,11 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"first_home\x18x \x01(\x0e2\x13.homeport.v1.RegionR\tfirstHome\x12\x1b\n" +
 	"\bcreation\x18\xb4\x01 \x01(\x06R\bcreationB\f\n" +
 	"\n" +
-	"_max_bytes\"Y\n" +
+	"_max_bytes\"\x82\x01\n" +
 	"\x0fSetQuotaRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12 \n" +
-	"\tmax_bytes\x18\x02 \x01(\x04H\x00R\bmaxBytes\x88\x01\x01B\f\n" +
+	"\tmax_bytes\x18\x02 \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\tR\x0eidempotencyKeyB\f\n" +
 	"\n" +
 	"_max_bytes\"\x9a\x01\n" +
 	"\vEpochChange\x12\x14\n" +

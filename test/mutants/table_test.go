@@ -1376,6 +1376,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
 	},
 	{
+		"make the repeat of a change of quota again",
+		[]edit{{"shard/quota.go", "quotaKey(e)); first == nil {", "quotaKey(e)); true {"}},
+		catcher{"internal/core", "TestARepeatedChangeOfQuotaDoesNotUndoALaterOne"},
+	},
+	{
 		"believe one machine's calendar",
 		[]edit{{"shard/key_doubts.go", "c.calendarAgreed && ", ""}},
 		catcher{"internal/core", "TestOneWrongCalendarRefusesNoRepeat"},

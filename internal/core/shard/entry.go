@@ -67,7 +67,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 	case shardpb.Kind_KIND_WRITE:
 		ef.enactWrite(c, origin, offset, e)
 	case shardpb.Kind_KIND_QUOTA:
-		c.edit(e.Tenant).quota = quotaOf(e.MaxBytes)
+		c.enactQuota(origin, offset, e)
 	case shardpb.Kind_KIND_TAKEOVER:
 		c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
 			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers), UnixMs: e.UnixMs, ForgottenEpochs: e.ForgottenEpochs,
@@ -121,7 +121,7 @@ func (ef *effects) retract(c *change, e *shardpb.Entry) {
 	case shardpb.Kind_KIND_WRITE:
 		ef.retractWrite(c, e)
 	case shardpb.Kind_KIND_QUOTA:
-		c.edit(e.Tenant).quota = quotaOf(e.WasMaxBytes)
+		c.retractQuota(e)
 	case shardpb.Kind_KIND_TAKEOVER:
 		ef.forgetTakeover(c, e.Term)
 		ef.ledger.unwatchTenants(c, e.Term)

@@ -3,6 +3,8 @@ package shard
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -144,10 +146,40 @@ func (cm *committer) setQuota(c *change, command *shardpb.SetQuota) Result {
 	if !t.exists() {
 		return refused(noSuchTenant(name))
 	}
-	offset := cm.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: name, MaxBytes: command.Request.MaxBytes, WasMaxBytes: t.quota.maxBytes()})
+	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_QUOTA, Tenant: name, MaxBytes: command.Request.MaxBytes, WasMaxBytes: t.quota.maxBytes()}
+	if key := command.Request.IdempotencyKey; key != "" {
+		e.QuotaRequest = xxh3.HashStringSeed(key, uint64(quotaOf(e.MaxBytes))) | 1
+	}
+	// A repeat must not be made again: it would undo a quota that was set after its first attempt.
+	var offset uint64
+	if first := c.findIdempotencyRecord(name, quotaKey(e)); first == nil {
+		offset = cm.outbox.append(c, e)
+	} else if first.origin == c.here {
+		offset = first.offset
+	}
 	answer := Result{Response: &pb.Response{Body: &pb.Response_Tenant{Tenant: c.shard.describeTenant(name, c.current(name))}}}
 	if command.AwaitDelivery {
 		answer.Offset = offset
 	}
 	return answer
+}
+
+// quotaKey returns what the idempotency record of a change of quota is kept under, or nothing. No client's key is like it.
+func quotaKey(e *shardpb.Entry) string {
+	if e.QuotaRequest == 0 {
+		return ""
+	}
+	return spareKey("", e.QuotaRequest)
+}
+
+func (c *change) enactQuota(origin pb.Region, offset uint64, e *shardpb.Entry) {
+	if c.edit(e.Tenant).quota = quotaOf(e.MaxBytes); e.QuotaRequest != 0 {
+		c.keepIdempotencyRecord(e.Tenant, quotaKey(e), idempotencyRecord{origin: origin, offset: offset})
+	}
+}
+
+func (c *change) retractQuota(e *shardpb.Entry) {
+	if c.edit(e.Tenant).quota = quotaOf(e.WasMaxBytes); e.QuotaRequest != 0 {
+		c.dropIdempotencyRecord(e.Tenant, quotaKey(e))
+	}
 }

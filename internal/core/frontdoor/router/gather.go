@@ -240,6 +240,10 @@ func (g *gatherer) readLedger(actor string, request *pb.Request, mayBeComplete b
 
 // setQuota goes to the tenant's owner as a write does. This region's directory then records it in the audit trail.
 func (g *gatherer) setQuota(actor string, request *pb.Request, reply func(*pb.Response)) {
+	if request.GetSetQuota().GetIdempotencyKey() == "" { // This node may send it more than once.
+		request = request.CloneVT()
+		request.GetSetQuota().IdempotencyKey = strconv.FormatUint(g.jobs.m.Random(), 36)
+	}
 	g.jobs.askGroup(g.local.shardOf(request.Tenant()), actor, request, func(response *pb.Response) {
 		if e := response.GetError(); e != nil && !e.OutcomeUnknown {
 			reply(response)

@@ -2542,7 +2542,9 @@ type Entry struct {
 	// Of a change of the tenant's quota.
 	MaxBytes    *uint64 `protobuf:"varint,80,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	WasMaxBytes *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
-	Rescued     []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
+	// Unless zero, a hash of the request that set the quota, by which its repeats are known.
+	QuotaRequest uint64  `protobuf:"fixed64,134,opt,name=quota_request,json=quotaRequest,proto3" json:"quota_request,omitempty"`
+	Rescued      []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
 	// Of a write that was made up from its records, since its entry was lost.
 	Incomplete bool `protobuf:"varint,96,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	// Of an expiry, or of a takeover that is one too: the keys of the writes up to here.
@@ -2782,6 +2784,13 @@ func (x *Entry) GetMaxBytes() uint64 {
 func (x *Entry) GetWasMaxBytes() uint64 {
 	if x != nil && x.WasMaxBytes != nil {
 		return *x.WasMaxBytes
+	}
+	return 0
+}
+
+func (x *Entry) GetQuotaRequest() uint64 {
+	if x != nil {
+		return x.QuotaRequest
 	}
 	return 0
 }
@@ -5676,7 +5685,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xcb\v\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xf1\v\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -5708,7 +5717,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vbytes_added\x18\x14 \x01(\x12R\n" +
 	"bytesAdded\x12 \n" +
 	"\tmax_bytes\x18P \x01(\x04H\x00R\bmaxBytes\x88\x01\x01\x12'\n" +
-	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01\x12.\n" +
+	"\rwas_max_bytes\x18Q \x01(\x04H\x01R\vwasMaxBytes\x88\x01\x01\x12$\n" +
+	"\rquota_request\x18\x86\x01 \x01(\x06R\fquotaRequest\x12.\n" +
 	"\arescued\x18_ \x03(\v2\x14.homeport.shard.ItemR\arescued\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18` \x01(\bR\n" +

@@ -973,6 +973,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.EpochBumps = m.EpochBumps
 	r.RecordsAdded = m.RecordsAdded
 	r.BytesAdded = m.BytesAdded
+	r.QuotaRequest = m.QuotaRequest
 	r.Incomplete = m.Incomplete
 	r.KeysThrough = m.KeysThrough.CloneVT()
 	r.KeysUnguarded = m.KeysUnguarded.CloneVT()
@@ -4530,6 +4531,14 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.QuotaRequest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.QuotaRequest))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb1
 	}
 	if m.ForgottenEpochs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForgottenEpochs))
@@ -8400,6 +8409,9 @@ func (m *Entry) SizeVT() (n int) {
 	}
 	if m.ForgottenEpochs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForgottenEpochs))
+	}
+	if m.QuotaRequest != 0 {
+		n += 10
 	}
 	if m.KeysThrough != nil {
 		l = m.KeysThrough.SizeVT()
@@ -15217,6 +15229,16 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 134:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaRequest", wireType)
+			}
+			m.QuotaRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QuotaRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysThrough", wireType)
@@ -27328,6 +27350,16 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 134:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaRequest", wireType)
+			}
+			m.QuotaRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QuotaRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeysThrough", wireType)

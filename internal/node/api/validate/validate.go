@@ -70,6 +70,7 @@ func validOrder(request *pb.Request) *pb.Error {
 	switch body := request.Body.(type) {
 	case *pb.Request_SetQuota:
 		return cmp.Or(validName("tenant", body.SetQuota.GetTenant()),
+			validText("the idempotency key", body.SetQuota.GetIdempotencyKey(), limits.IdempotencyKeyBytes),
 			That(body.SetQuota.GetMaxBytes() <= math.MaxInt64, "max_bytes must be a number of bytes, or null to lift the quota"))
 	case *pb.Request_Move:
 		return validMove(body.Move)
