@@ -14,6 +14,7 @@ import (
 // A node runs for a while on a copy of its folder, and is then started on the original, beside the watermark that was left there.
 func TestAFormerFolderDoesNotPassForCurrent(t *testing.T) {
 	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
+	c.keepDisksFromTheWitness()
 	c.create("acme", east)
 	leader, followers := c.leaderOf(east, "acme")
 	moved, third := followers[0], followers[1]
@@ -33,9 +34,11 @@ func TestAFormerFolderDoesNotPassForCurrent(t *testing.T) {
 	c.startNode(east, moved, formerDisk)
 	c.startNode(east, third, third.disk)
 	c.Run(20 * time.Second)
+	c.heal() // In a cut it would wait for the third voter even with a proof.
+	c.Run(20 * time.Second)
+	equal(c, "that the shard goes on without the write", c.doAt(third, put("acme", "y", "1", "")).GetCommit() != nil, false)
 
 	c.startNode(east, leader, leader.disk)
-	c.heal()
 	c.Run(10 * time.Second)
 	c.converge()
 	equal(c, "the record", string(c.must(east, get("acme", "x", "")).GetGet().Value), "1")
@@ -54,6 +57,7 @@ func TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor(t *
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
+			c.keepDisksFromTheWitness()
 			c.create("acme", east)
 			leader, followers := c.leaderOf(east, "acme")
 			moved, third := followers[0], followers[1]
