@@ -325,6 +325,11 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 		g.logMender.answerRescue(request.GivenUp, answer)
 		return
 	}
+	// An asker with no restart ID may be of any history. If this one's entries joined its own by their terms, it would never give its own up.
+	if state, can := g.state.(Rescuer); can && request.RestartId == 0 && (g.verifier.sound || g.verifier.renamed) && !state.NeverLost() {
+		answer(&replicapb.GapReply{Leading: g.status.Leading})
+		return
+	}
 	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
 	var found []*fragment
 	l, scraps, kept := g.log, g.log.scraps, g.log.keptEntries(fillGaps...)
