@@ -423,3 +423,24 @@ func TestTrimmedDisksThatArePutBackUndoNoLaterTenantOrQuota(t *testing.T) {
 	c.wantQuota("acme", 1<<30)
 	equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 1)
 }
+
+// East took West over in the lost history, and does so again, in the same term, while West's disks are swapped.
+func TestDisksThatHadRejoinedALostTakeoverGiveWayToAnotherOfTheSameTerm(t *testing.T) {
+	c := newCluster(t, twoSites)
+	takeOver := func(c *cluster) {
+		c.kill(west)
+		c.Run(2 * time.Second)
+		c.must(east, confirmDown(west))
+		c.awaitOwner("zenith", east)
+	}
+	former := c.goOnFromOldDisks(west, func(c *cluster) {
+		takeOver(c)
+		c.bringBack(west)
+		c.kill(east)
+		c.kill(west)
+	})
+	takeOver(c)
+	c.restartWith(west, former)
+	c.wantTheLaterWriteInForce()
+	equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 10)
+}

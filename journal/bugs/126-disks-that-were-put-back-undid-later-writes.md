@@ -25,7 +25,9 @@ It does not salvage the entries that it still has. They would pass for a whole b
 **Lost epoch bumps.** If [no machine remembered](33-a-failover-asked-for-a-false-vouch.md) the bumps of the lost history, the later one counted them again, and could have as many or fewer.
 Each log now has the offset and the date of its last raise. If both histories have a bump of their own, dated from 2025 to 2049, the later date wins (`datedLater`). Otherwise the counts decide, as before.
 
-The tests of both are in `internal/core/put_back_disks_test.go`.
+**A term that was used twice.** Former disks that had rejoined a lost takeover won against an open one of the same term, whose shard took itself for the one that had gone back. The later epoch bump now decides that too.
+
+The tests of all three are in `internal/core/put_back_disks_test.go`.
 
 **Their cost.** Each replica of such a shard reads it once at the switch, and needs room for the writes with no dictionary. Its items are `outcome_unknown`, have no token, and are replayed only by force. It asks for an epoch bump, since the survivor is not shown its epochs.
 A put that was overwritten, and whose entry was trimmed, is not filed. The writes of a replica whose own file fails rest on the other two until they are filed. A log's description has two new fields.

@@ -869,6 +869,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},
 	},
 	{
+		"put back: give way to disks that rejoined a lost takeover of the same term",
+		[]edit{{"shard/ownership/reconcile.go", "rejoinedLost := ", "rejoinedLost := false && "}},
+		catcher{"internal/core", "TestDisksThatHadRejoinedALostTakeoverGiveWayToAnotherOfTheSameTerm"},
+	},
+	{
 		"put back: go by counts of epoch bumps that were forgotten",
 		[]edit{{"shard/ownership/reconcile.go", "return apart(a.Inbox, b.Outbox) &&", "return false && apart(a.Inbox, b.Outbox) &&"}},
 		catcher{"internal/core", "TestDisksThatArePutBackUndoNoLaterWriteThoughAnEpochBumpWasLostWithThem"},

@@ -168,10 +168,11 @@ func (a *ShardState) yieldsTo(b *ShardState) bool {
 // What only the former disks have was lost in step 1, and can go to the ledger. The later history is that of a shard which is known
 // to be current, or else the one in which the other region made the later epoch bump. It takes that to pass a later term.
 //
-// An open takeover is judged by yieldsTo instead.
+// An open takeover is judged by yieldsTo instead, unless the lost history had one of the same term, which the former disks have rejoined.
 func (a *ShardState) supersedes(b *ShardState) bool {
 	forked := !b.Outbox.Extends(a.Inbox) && (a.lacks(b) || a.Term < b.Term)
-	takingOver := b.ForkOpen() || a.ForkOpen() && a.Term >= b.Term
+	rejoinedLost := a.Term == b.Term && b.heardThisTerm() && a.bumpedLater(b)
+	takingOver := b.ForkOpen() || a.ForkOpen() && a.Term >= b.Term && !rejoinedLost
 	if !forked || takingOver || !a.MayTakeOver() {
 		return false
 	}
