@@ -32,6 +32,7 @@ func TestARegionWhoseClocksStoppedTellsThatItWroteTooLate(t *testing.T) {
 			c.heal()
 			c.converge()
 			equal(c, "that East warns", c.hasAlarm(east, "clocks had stopped"), stopped)
+			equal(c, "that it is sure of that", c.hasAlarm(east, "still held a lease"), stopped)
 			equal(c, "that its write is in the ledger", len(c.ledger(west)) == 1, stopped)
 		})
 	}
