@@ -31,6 +31,8 @@ var findings = []finding{
 		func(r, _ *status) bool { return hasAlarm(r, "replicas that restarted wait for ") }},
 	{"disk-lost", "%s has taken over, but has shards that %s was re-seeding. Bring %[2]s back, or vouch for the disks.",
 		func(r, other *status) bool { return survives(r, other) && r.State == "rejoining" }},
+	{"disk-lost", "%s has taken over from %s, but waits on disks that may be old. Bring %[2]s back, or do as the alarms say.",
+		func(r, other *status) bool { return survives(r, other) && doubtsDisks(r) }},
 	{"needs-a-human", "%s has taken over from %s, but is fenced. If that lasts, vouch for the region.",
 		func(r, other *status) bool { return survives(r, other) && r.State == "fenced" && r.ShardsSilent == 0 }},
 	{"region-died", "%s has taken over from %s, which has not come back.", survives},
@@ -82,6 +84,12 @@ var risks = []finding{
 		func(r, _ *status) bool { return hasAlarm(r, "the settings of ") }},
 	{"witness-gone", "But %[1]s cannot reach the witness.",
 		func(r, _ *status) bool { return r.Witness == "down" }},
+}
+
+// doubtsDisks reports whether a survivor's wait is one that a vouch for the region might end falsely.
+func doubtsDisks(r *status) bool {
+	return hasAlarm(r, "some shards do not take over") || hasAlarm(r, "if the disks of the shards that wait may be old") ||
+		hasAlarm(r, "if "+r.Region.Other().Name()+" may have taken over")
 }
 
 func halted(r *status) bool {

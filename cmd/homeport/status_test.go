@@ -37,6 +37,11 @@ func TestStatusNamesTheRunbookOfTheCause(t *testing.T) {
 			east.Reset()
 			west.State, west.Deposed, west.Link.Up = "fenced", pb.East, false
 		}},
+		{"west lost power, and has then taken over", "disk-lost", false, func(east, west *status) {
+			east.Reset()
+			west.State, west.Deposed, west.Link.Up = "fenced", pb.East, false
+			west.Alarms = []string{"some shards do not take over, since they restarted and may lack writes that both regions had."}
+		}},
 		{"east is back, behind a cut", "region-back", false, func(east, west *status) {
 			takenOver(east, west)
 			east.Link.Up, west.Link.Up = false, false

@@ -12,7 +12,9 @@ nodes also runs on another machine. Their shards will go on without the absent n
 If one of those disks is an old copy, the writes that it shared only with an absent node will be
 lost. If %[1]s has taken over from %[2]s while %[2]s was re-seeding it, those shards
 will go on with what they had before, and report a loss window. If %[1]s restarted and has not caught up
-with %[2]s, it may then take over without what only %[2]s has, even writes that were acknowledged as both.`,
+with %[2]s, it may then take over without what only %[2]s has, even writes that were acknowledged as both.
+Once it has taken over, it judges tokens by its own list. A secret whose revocation only %[2]s has will
+then work again, until you revoke it in %[1]s or %[2]s returns.`,
 	"replaced": `You are saying that every machine on which %[1]s or %[2]s ran before it was founded or restored elsewhere
 is stopped, or has joined the new ones. If one still runs, it will go on honouring secrets that you revoke.`,
 	"damage": `You are saying that neither region has sounder disks for the shards that %[1]s's status names as damaged

@@ -3,6 +3,11 @@ package mutants
 // toolMutants each mislead a caller or an operator, though the regions hold what they should.
 var toolMutants = []mutant{
 	{
+		"credentials: take a word for the disks from before a restart",
+		[]edit{{"region/lease/vouched_disks.go", "GetDisksVouchedFor() == l.keeper.incarnation", "GetDisksVouchedFor() != 0"}},
+		catcher{"internal/core", "TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets"},
+	},
+	{
 		"tools: force an item over the replay of a later one",
 		[]edit{{"shard/resolve.go", "if r.Request.InOrder {", "if false {"}},
 		catcher{"internal/core/shard", "TestAReplayInOrderDoesNotUndoThatOfALaterItem"},

@@ -138,7 +138,8 @@ func (v *surveys) report() *routerpb.Answer {
 	}
 	if v.directory.AwaitsCredentials() {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("%s refuses every token but the bootstrap one until it has recorded what %s revoked. "+
-			"Mend the link, or its directory's disks. Or, if it was not taken over, see `homeport vouch`", v.region.Name(), v.region.Other().Name()))
+			"Mend the link, or its directory's disks. If it has taken over and %[2]s is down, see `homeport vouch disks`; "+
+			"or, if it was not taken over, `homeport vouch region`", v.region.Name(), v.region.Other().Name()))
 	}
 	if v.directory.ReseatHeld() && !v.lease.Standing().RemoteDirectoryUp {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("%[1]s drains or replaces no further machine of its directory until %[2]s has heard of the last, "+

@@ -26,6 +26,9 @@ const leaderlessWait = 30 * time.Second
 // reseedHint ends the detail of a takeover that cannot finish without an operator.
 const reseedHint = "; waiting for shards that the other region was re-seeding: if it will not return, see `homeport vouch disks`"
 
+// restartHint ends it if the shards wait for a region that is silent to confirm them.
+const restartHint = "; waiting for shards that restarted: if the other region will not return, see `homeport status` and `homeport vouch disks`"
+
 // watch is what a leader knows of takeovers. Package lease decides them (lease/takeover.go) and each shard commits its
 // own (decide.go), so there is only their progress to record and their end to notice.
 type watch struct {
@@ -239,11 +242,12 @@ func (l *leadership) reinstate(standing lease.Standing, shards []*pb.ShardStatus
 // follow records how far the shards have taken over.
 func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
 	var left uint64
-	finished, reseeding := len(shards) > 0, false
+	finished, reseeding, restarted := len(shards) > 0, false, false
 	for _, s := range shards {
 		if s.GetTerm() < j.record.GetTerm() {
 			left += s.GetTenants() - s.GetTenantsOwned()
 			finished, reseeding = false, reseeding || s.GetState() == "reseeding"
+			restarted = restarted || s.GetState() == "waiting" || s.GetState() == "rejoining"
 		}
 	}
 	if finished {
@@ -260,10 +264,20 @@ func (l *leadership) follow(j *job, shards []*pb.ShardStatus) {
 	if done := total - left; !slices.Contains(shards, nil) && (done > o.GetDone() || total > o.GetTotal()) {
 		o.Done, o.Total, j.dirty = max(done, o.GetDone()), total, true
 	}
-	if reseeding && !strings.HasSuffix(o.GetDetail(), reseedHint) {
-		o.Detail, j.dirty = o.GetDetail()+reseedHint, true
+	detail := o.GetDetail()
+	if reseeding {
+		detail = withoutHint(detail) + reseedHint
+	} else if restarted && !l.lease.Standing().LinkUp {
+		detail = withoutHint(detail) + restartHint
+	}
+	if detail != o.GetDetail() {
+		o.Detail, j.dirty = detail, true
 	}
 	l.save(j)
+}
+
+func withoutHint(detail string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(detail, reseedHint), restartHint)
 }
 
 // finish ends a takeover with the shards' own count of the tenants that they took.
@@ -282,7 +296,7 @@ func (l *leadership) finish(j *job) {
 			}
 		}
 		o.Done = o.GetTotal()
-		j.end(stateDone, strings.TrimSuffix(o.GetDetail(), reseedHint))
+		j.end(stateDone, withoutHint(o.GetDetail()))
 		l.save(j)
 	})
 }

@@ -280,8 +280,10 @@ type LeaseRecord struct {
 	RemoteNamesakeMayRun bool `protobuf:"varint,81,opt,name=remote_namesake_may_run,json=remoteNamesakeMayRun,proto3" json:"remote_namesake_may_run,omitempty"`
 	// The last term in which this region, as the survivor, was given an operator's word for its disks. See vouched_disks.go.
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The incarnation in which such a word last came, or one that let a waiting directory take over.
+	DisksVouchedFor uint64 `protobuf:"varint,211,opt,name=disks_vouched_for,json=disksVouchedFor,proto3" json:"disks_vouched_for,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -492,6 +494,13 @@ func (x *LeaseRecord) GetRemoteNamesakeMayRun() bool {
 func (x *LeaseRecord) GetDisksVouchedIn() uint64 {
 	if x != nil {
 		return x.DisksVouchedIn
+	}
+	return 0
+}
+
+func (x *LeaseRecord) GetDisksVouchedFor() uint64 {
+	if x != nil {
+		return x.DisksVouchedFor
 	}
 	return 0
 }
@@ -1998,7 +2007,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
 	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\x98\b\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xc5\b\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -2032,7 +2041,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eafter_blackout\x18H \x01(\bR\rafterBlackout\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x125\n" +
 	"\x17remote_namesake_may_run\x18Q \x01(\bR\x14remoteNamesakeMayRun\x12)\n" +
-	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\"\xa3\x01\n" +
+	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12+\n" +
+	"\x11disks_vouched_for\x18\xd3\x01 \x01(\x04R\x0fdisksVouchedFor\"\xa3\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +

@@ -77,6 +77,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.NamesakeMayRun = m.NamesakeMayRun
 	r.RemoteNamesakeMayRun = m.RemoteNamesakeMayRun
 	r.DisksVouchedIn = m.DisksVouchedIn
+	r.DisksVouchedFor = m.DisksVouchedFor
 	if rhs := m.ReplacedFoundings; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -689,6 +690,13 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DisksVouchedFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchedFor))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.DisksVouchedIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchedIn))
@@ -2640,6 +2648,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	if m.DisksVouchedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
 	}
+	if m.DisksVouchedFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedFor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4233,6 +4244,25 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DisksVouchedIn |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedFor", wireType)
+			}
+			m.DisksVouchedFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DisksVouchedFor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
