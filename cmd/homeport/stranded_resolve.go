@@ -16,7 +16,8 @@ func strandedReplayCommand() *cobra.Command {
 		Short: "Make stranded writes again, each once",
 		Long: `Replays the named writes, or the open ones that the flags choose, each tenant's in order. One whose
 records have been written since is left open, unless --force lets it overwrite them. It is safe to
-interrupt and to repeat: a write that a run leaves behind is forced over a later one only if it is named alone.`,
+interrupt and to repeat: a write that a run leaves behind is forced over a later one only if it is named alone.
+So is a creation on another tenant of its name.`,
 		Example: "  homeport stranded replay --tenant acme\n  homeport stranded replay --all --yes\n  homeport stranded replay ID --force",
 	}
 	// This replays a write that has a conflict. Off, since it can undo a client's later write. Give it for an item whose records you have
@@ -75,6 +76,10 @@ func resolveCommand(command *cobra.Command, decide func() (action reconcile.Acti
 		action, plan := decide()
 		if action == reconcile.ForceReplay && len(ids) != 1 {
 			action = reconcile.ForceInOrder
+		} else if action == reconcile.ForceReplay {
+			if w, err := reconcile.Find(s.ctx, s.client, ids[0]); err != nil || w.IsCreation() {
+				plan += ".\nIf it is a tenant's creation, and another has that name now, the two become one: the stranded writes can then enter it"
+			}
 		}
 		if action != reconcile.Replay || len(ids) == 0 {
 			s.note("This will "+plan+".", count(total, "stranded write")+" of "+count(len(chosen), "tenant"))

@@ -808,7 +808,8 @@ type ResolveRequest struct {
 	Brief bool `protobuf:"varint,4,opt,name=brief,proto3" json:"brief,omitempty"`
 	// Replay only if the records still hold the documents that came with this current_digest. Force does not override it.
 	IfCurrent string `protobuf:"bytes,5,opt,name=if_current,json=ifCurrent,proto3" json:"if_current,omitempty"`
-	// Replay only if no record holds a later item that was made again since the tenant last had none open. Force does not override it.
+	// Replay only if no record holds a later item that was made again since the tenant last had none open.
+	// Replay a creation only if no other tenant has its name. Force overrides neither.
 	InOrder       bool `protobuf:"varint,6,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

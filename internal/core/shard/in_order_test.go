@@ -101,3 +101,20 @@ func TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten(t *testing.T) {
 		})
 	}
 }
+
+func TestACreationIsForcedOnItsNamesakeOnlyAlone(t *testing.T) {
+	east, west := peerShards(t)
+	write := strandNewco(east, west)
+	west.createNewco(&shardpb.Create{Creation: 3})
+	page, _ := west.Read(&pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Kind: pb.KindCreation}}})
+	creation := page.GetListStranded().GetItems()[0]
+	for _, item := range []*pb.StrandedWrite{creation, write} {
+		if code := west.forceInOrder(item); code != pb.Code_CODE_PRECONDITION_FAILED {
+			t.Fatalf("the %s was answered %v", item.Kind, code)
+		}
+	}
+	west.resolve(&pb.ResolveRequest{Id: creation.Id, Force: true})
+	if code := west.forceInOrder(write); code != 0 {
+		t.Fatalf("once the creation was forced, the write was answered %v", code)
+	}
+}

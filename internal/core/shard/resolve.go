@@ -135,6 +135,9 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
 	case isCreation(item) && r.Request.IfCurrent != "":
 		return pb.Errorf(pb.Code_CODE_INVALID, "a creation has no records, and takes no if_current")
+	case isCreation(item) && v.conflict == conflictTenant && r.Request.InOrder:
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "tenant %q was created again, and may be somebody else's; "+
+			"if the two are one, force its creation alone, and otherwise discard it and its writes", w.Tenant)
 	case anothers:
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "tenant %q was created again, and may be somebody else's; "+
 			"this write cannot enter it until its stranded creation, which GET /v1/stranded?kind=creation lists, is replayed by force", w.Tenant)

@@ -22,7 +22,8 @@ const (
 	Replay Action = iota
 	// ForceReplay makes it again regardless.
 	ForceReplay
-	// ForceInOrder does so unless a later write of the ledger has been made again in one of its records.
+	// ForceInOrder does so unless a later write of the ledger has been made again in one of its records, or it is
+	// the creation of a tenant whose name another has.
 	ForceInOrder
 	// Discard closes it unmade.
 	Discard
