@@ -70,6 +70,7 @@ func strandedListCommand() *cobra.Command {
 	limit := command.Flags().Int("limit", 100, "stop after this many; 0 for all")
 	return remote(command, func(s *session, _ []string) error {
 		caveat := s.ledgerCaveat(filter)
+		s.warnOfCut()
 		table := s.table("TENANT", "SEQ", "WRITTEN", "STATE", "CONFLICT", "WRITE", "ID")
 		for w, err := range reconcile.Writes(s.ctx, s.client, *filter) {
 			if err != nil {
@@ -117,6 +118,13 @@ func (s *session) ledgerCaveat(filter *reconcile.Filter) string {
 	return "The ledger may not be complete; `homeport status` shows what is wrong."
 }
 
+// warnOfCut says so if the region that lists the ledger may not know what the other has written since.
+func (s *session) warnOfCut() {
+	if status, err := s.client.Status(s.ctx, &pb.StatusRequest{}); err == nil && !status.GetLink().GetUp() && status.Deposed != status.Region.Other() {
+		s.note("The link is down, so for %s's tenants the current records, the states and the conflicts may be old.", status.Region.Other().Name())
+	}
+}
+
 func strandedExportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "export",
@@ -129,6 +137,7 @@ func strandedExportCommand() *cobra.Command {
 	return remote(command, func(s *session, _ []string) error {
 		s.json = true
 		caveat := s.ledgerCaveat(filter)
+		s.warnOfCut()
 		exported, abridged, progress := 0, 0, s.progress()
 		for w, err := range reconcile.Writes(s.ctx, s.client, *filter) {
 			if err != nil {
@@ -157,11 +166,15 @@ func strandedShowCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	return remote(command, func(s *session, args []string) error {
-		w, err := reconcile.Find(s.ctx, s.client, args[0])
-		if err == nil {
-			s.result(w, "%s", describeStranded(w))
+		w, current, err := reconcile.Inspect(s.ctx, s.client, s.regions, args[0])
+		if err != nil {
+			return err
 		}
-		return err
+		s.result(w, "%s", describeStranded(w))
+		if !current {
+			s.note("The tenant's owner did not answer this, so the current records, the state and the conflict may be old.")
+		}
+		return nil
 	})
 }
 

@@ -6,10 +6,12 @@ package reconcile
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -18,6 +20,9 @@ import (
 
 // Open is the state of a write that awaits a decision.
 const Open = pb.StrandedState_STRANDED_STATE_OPEN
+
+// ownerWait is how long a region is given to say that it owns a tenant.
+const ownerWait = 3 * time.Second
 
 // Filter chooses writes. A zero field chooses any.
 type Filter struct {
@@ -72,6 +77,30 @@ func Find(ctx context.Context, c *client.Client, id string) (*pb.StrandedWrite, 
 		return items[0], nil
 	}
 	return nil, unknown(id)
+}
+
+// Inspect is Find at the tenant's owner, which alone knows what the write's records hold now. If that is not among the regions,
+// or cannot be asked, any region answers, and current is false.
+func Inspect(ctx context.Context, c *client.Client, regions []pb.Region, id string) (w *pb.StrandedWrite, current bool, err error) {
+	tenant, ok := shard.TenantOfStranded(id)
+	if !ok {
+		return nil, false, unknown(id)
+	}
+	absent := 0
+	for _, region := range regions {
+		soon, cancel := context.WithTimeout(ctx, ownerWait)
+		response, err := c.In(region).Do(soon, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: tenant, Latest: true}}})
+		cancel()
+		if errors.Is(err, client.ErrTenantNotFound) {
+			absent++
+		} else if response.GetTenant().GetOwner() == region && !response.Unconfirmed {
+			if w, err := Find(ctx, c.In(region), id); err == nil {
+				return w, true, nil
+			}
+		}
+	}
+	w, err = Find(ctx, c, id)
+	return w, absent == 2, err
 }
 
 func unknown(id string) error {
