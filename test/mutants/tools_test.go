@@ -3,6 +3,16 @@ package mutants
 // toolMutants each mislead a caller or an operator, though the regions hold what they should.
 var toolMutants = []mutant{
 	{
+		"tools: take the other region's answer for a region's own",
+		[]edit{{"../operate/snapshot/snapshot.go", "response.AnsweredBy != r.only.Other()", "true"}},
+		catcher{"internal/operate/verify", "TestASecondLookClearsOnlyATenantThatIsAlike"},
+	},
+	{
+		"tools: force a creation among several on its namesake",
+		[]edit{{"shard/resolve.go", "v.conflict == conflictTenant && r.Request.InOrder", "false"}},
+		catcher{"internal/core/shard", "TestACreationIsForcedOnItsNamesakeOnlyAlone"},
+	},
+	{
 		"credentials: take a word for the disks from before a restart",
 		[]edit{{"region/lease/vouched_disks.go", "GetDisksVouchedFor() == l.keeper.incarnation", "GetDisksVouchedFor() != 0"}},
 		catcher{"internal/core", "TestOnlyAWordSinceItsRestartLetsASurvivorJudgeSecrets"},

@@ -36,12 +36,21 @@ type Snapshot struct {
 // owner between them, or the log was trimmed. Starting again will do.
 var ErrBroken = errors.New("the tenant's owner changed, or its log was trimmed, while it was read")
 
-const attempts = 8
+// ErrPassedOn means that a region does not answer from its own records. See Reader.Only.
+var ErrPassedOn = errors.New("passes its reads on to the other region")
+
+const (
+	attempts      = 8
+	passedOnPause = 100 * time.Millisecond
+)
 
 // Reader takes snapshots.
 type Reader struct {
 	client *client.Client
 	shards int
+	// only is the region whose own records must answer, or zero.
+	only    pb.Region
+	timeout time.Duration
 }
 
 // NewReader returns a reader that goes wherever the client does.
@@ -50,11 +59,40 @@ func NewReader(ctx context.Context, c *client.Client) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{c, int(status.ShardCount)}, nil
+	return &Reader{client: c, shards: int(status.ShardCount)}, nil
 }
 
 // In returns a reader that asks only one region.
-func (r *Reader) In(region pb.Region) *Reader { return &Reader{r.client.In(region), r.shards} }
+func (r *Reader) In(region pb.Region) *Reader {
+	return &Reader{client: r.client.In(region), shards: r.shards}
+}
+
+// Only returns a reader of one region's own records. A region that is behind, or damaged, passes its reads on to the other.
+// This reader takes no such answer, and asks again for as long as given.
+func (r *Reader) Only(region pb.Region, timeout time.Duration) *Reader {
+	return &Reader{client: r.client.In(region), shards: r.shards, only: region, timeout: timeout}
+}
+
+func (r *Reader) list(ctx context.Context, request *pb.ListRequest) (*pb.ListResponse, error) {
+	if !r.only.Valid() {
+		return r.client.List(ctx, request)
+	}
+	for began := time.Now(); ; time.Sleep(passedOnPause) {
+		response, err := r.client.Do(ctx, &pb.Request{Body: &pb.Request_List{List: request.CloneVT()}})
+		if err != nil || response.AnsweredBy != r.only.Other() {
+			return response.GetList(), err
+		}
+		if time.Since(began) >= r.timeout {
+			return nil, fmt.Errorf("%s %w", r.only.Name(), ErrPassedOn)
+		}
+	}
+}
+
+// Shows returns nil if the write that has this token can be read.
+func (r *Reader) Shows(ctx context.Context, tenant, token string) error {
+	_, err := r.list(ctx, &pb.ListRequest{Tenant: tenant, After: token, Limit: 1})
+	return err
+}
 
 // Take returns a snapshot at or after a token, which may be empty.
 func (r *Reader) Take(ctx context.Context, tenant, after string) (s *Snapshot, err error) {
@@ -101,7 +139,7 @@ func (r *Reader) Including(ctx context.Context, t *pb.Tenant) (*Snapshot, error)
 func (r *Reader) pages(ctx context.Context, tenant, after string, stopIfWritten bool) (s *Snapshot, last Point, _ error) {
 	request := &pb.ListRequest{Tenant: tenant, After: after, Limit: limits.PageItems}
 	for {
-		page, err := r.client.List(ctx, request)
+		page, err := r.list(ctx, request)
 		if err != nil {
 			return nil, last, err
 		}
@@ -159,8 +197,7 @@ func (r *Reader) Advance(ctx context.Context, s *Snapshot, to Point) error {
 	}
 	s.Point = to
 	// Offsets mean what they did only if no takeover or loss has cut the log since. The token knows.
-	_, err := r.client.List(ctx, &pb.ListRequest{Tenant: s.Tenant, After: to.Token, Limit: 1})
-	return err
+	return r.Shows(ctx, s.Tenant, to.Token)
 }
 
 // apply reports false unless the write is the next in the tenant's order.

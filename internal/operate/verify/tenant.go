@@ -62,7 +62,7 @@ func (c *comparison) compareTenant(ctx context.Context, tenant string, p pair) (
 // describe says how the digests differ.
 func (p pair) describe() string {
 	east, west := p.east.GetTenant(), p.west.GetTenant()
-	return cmp.Or(compareOwners(east, west), compareSeqs(east, west), "its records or its stranded writes differ")
+	return cmp.Or(compareOwners(east, west), compareSeqs(east, west), compareQuotas(east, west), "its records or its stranded writes differ")
 }
 
 func (c *comparison) lookAgain(ctx context.Context, tenant string, p pair) (string, error) {
@@ -71,7 +71,7 @@ func (c *comparison) lookAgain(ctx context.Context, tenant string, p pair) (stri
 	if err := cmp.Or(eastErr, westErr); err != nil {
 		return "", err
 	}
-	if what := compareOwners(east, west); what != "" {
+	if what := cmp.Or(compareOwners(east, west), compareQuotas(east, west)); what != "" {
 		return what, nil
 	}
 	if east != nil {
@@ -107,6 +107,20 @@ func compareOwners(east, west *pb.Tenant) string {
 	return fmt.Sprintf("east has %s; west has %s", describe(east), describe(west))
 }
 
+// compareQuotas compares those in force, so it also shows nodes whose default-quota differs.
+func compareQuotas(east, west *pb.Tenant) string {
+	describe := func(t *pb.Tenant) string {
+		if t == nil || t.MaxBytes == nil {
+			return "no quota"
+		}
+		return fmt.Sprintf("a quota of %d bytes", *t.MaxBytes)
+	}
+	if describe(east) == describe(west) {
+		return ""
+	}
+	return fmt.Sprintf("east has %s; west has %s", describe(east), describe(west))
+}
+
 func compareSeqs(east, west *pb.Tenant) string {
 	if east.GetSeq() == west.GetSeq() {
 		return ""
@@ -118,21 +132,29 @@ func compareSeqs(east, west *pb.Tenant) string {
 func (c *comparison) compareRecords(ctx context.Context, tenant string) (string, error) {
 	east, err := c.east.snapshots.Take(ctx, tenant, "")
 	if err != nil {
-		return "", err
+		return unread(err)
 	}
 	soon, cancel := context.WithTimeout(ctx, arrival)
 	defer cancel()
-	if _, err := c.west.client.List(soon, &pb.ListRequest{Tenant: tenant, After: east.Token, Limit: 1}); err != nil {
+	if err := c.west.snapshots.Shows(soon, tenant, east.Token); err != nil {
 		return fmt.Sprintf("west does not show east's write %d: %v", east.Seq, err), ctx.Err()
 	}
 	west, err := c.west.snapshots.Take(ctx, tenant, east.Token)
 	if err != nil {
-		return "", err
+		return unread(err)
 	}
 	if err := c.east.snapshots.Advance(ctx, east, west.Point); err != nil {
 		return fmt.Sprintf("east does not show west's write %d: %v", west.Seq, err), ctx.Err()
 	}
 	return describeRecords(east, west), nil
+}
+
+// unread makes a difference of a region's failure to answer from its own records. Any other error ends the comparison.
+func unread(err error) (what string, _ error) {
+	if errors.Is(err, snapshot.ErrPassedOn) {
+		return err.Error(), nil
+	}
+	return "", err
 }
 
 func describeRecords(east, west *snapshot.Snapshot) string {

@@ -86,8 +86,12 @@ func (c *comparison) meet(ctx context.Context, cluster *client.Client, name pb.R
 		return r, err
 	}
 	c.shards = int(status.ShardCount)
-	r.snapshots, err = snapshot.NewReader(ctx, r.client)
-	return r, err
+	snapshots, err := snapshot.NewReader(ctx, r.client)
+	if err != nil {
+		return r, err
+	}
+	r.snapshots = snapshots.Only(name, lookEvery)
+	return r, nil
 }
 
 // checkContact asks a region for its status, and notes in the report if that says that the regions are apart.

@@ -1,0 +1,101 @@
+package verify
+
+import (
+	"context"
+	"iter"
+	"log/slog"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/node/api"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+const adminToken = "the admin's token"
+
+// scripted is a region of one node, with one tenant. It says that it has caught up, whatever it holds.
+type scripted struct {
+	address string
+	// Its digest and its description show these. Its lists show write 2, as answeredBy has it.
+	seq        uint64
+	maxBytes   *uint64
+	answeredBy pb.Region
+}
+
+func (*scripted) Soon(f func())                              { go f() }
+func (*scripted) Ready() bool                                { return true }
+func (*scripted) Avoided() bool                              { return false }
+func (*scripted) Behind() []uint32                           { return nil }
+func (*scripted) Credential([32]byte) (*pb.Credential, bool) { return nil, true }
+
+func (s *scripted) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
+	s.Submit(actor, slices.Collect(reads), reply)
+}
+
+func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Response)) {
+	for _, request := range requests {
+		response := &pb.Response{Id: request.Id}
+		tenant := &pb.Tenant{Name: "acme", Home: pb.East, Owner: pb.East, Epoch: 1, Seq: s.seq, MaxBytes: s.maxBytes}
+		switch request.Body.(type) {
+		case *pb.Request_Routes:
+			response.Body = &pb.Response_Routes{Routes: &pb.RoutesResponse{Nodes: []*pb.RouteNode{{Grpc: s.address}}, Shards: []*pb.Route{{Copies: []uint32{0}}}}}
+		case *pb.Request_Status:
+			response.Body = &pb.Response_Status{Status: &pb.StatusResponse{ShardCount: 1, Link: &pb.Link{Up: true}}}
+		case *pb.Request_Digest:
+			response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{ByTenant: []*pb.TenantDigest{{Tenant: tenant}}}}
+		case *pb.Request_GetTenant:
+			response.Body = &pb.Response_Tenant{Tenant: tenant}
+		case *pb.Request_List:
+			response.Body, response.AnsweredBy = &pb.Response_List{List: &pb.ListResponse{Epoch: 1, Seq: 2}}, s.answeredBy
+		}
+		reply(response)
+	}
+}
+
+func (s *scripted) start(t *testing.T) []string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.address = listener.Addr().String()
+	server := api.New(api.Config{Backend: s, AdminToken: adminToken, MemoryBytes: 1 << 30, Registry: prometheus.NewRegistry(), Log: slog.Default()})
+	go server.ServeGRPCOn(listener)
+	t.Cleanup(func() {
+		now, cancel := context.WithCancel(context.Background())
+		cancel()
+		server.Shutdown(now)
+	})
+	return []string{s.address}
+}
+
+func TestASecondLookClearsOnlyATenantThatIsAlike(t *testing.T) {
+	for name, c := range map[string]struct {
+		west *scripted
+		want string
+	}{
+		"a write was in flight":     {&scripted{seq: 1}, ""},
+		"east answers west's reads": {&scripted{seq: 1, answeredBy: pb.East}, "west passes its reads on"},
+		"the quotas differ":         {&scripted{seq: 2, maxBytes: new(uint64(0))}, "east has no quota; west has a quota of 0 bytes"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster, err := client.New(client.Config{East: (&scripted{seq: 2}).start(t), West: c.west.start(t), Token: adminToken})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer cluster.Close()
+			report, err := Regions(t.Context(), cluster, func(int, int) {})
+			if err != nil {
+				t.Fatal(err)
+			}
+			if found := report.Differences; (len(found) == 0) != (c.want == "") || len(found) > 0 && !strings.Contains(found[0].What, c.want) {
+				t.Errorf("the differences are %q, want %q", found, c.want)
+			}
+		})
+	}
+}
