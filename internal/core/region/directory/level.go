@@ -121,15 +121,17 @@ func (st *controller) finishUpgrade() (*clusterMap, error) {
 	for _, m := range members {
 		target = max(target, level(m.NewestLevel))
 	}
-	if target == l.required {
-		return nil, nil
+	if target == l.required && l.inUse < l.required {
+		return nil, nil // a repeat, while the second step is awaited
 	}
+	// Even a release with no new level must be on every node before programs use it, and this answer is taken to say that it is.
+	mixed := target == l.required && slices.ContainsFunc(members, func(m *member) bool { return !m.Down && !m.Away && m.Version != st.config.Version })
 	var obstacles []string
 	for _, m := range members {
 		switch {
 		case m.Down || m.Away:
 			obstacles = append(obstacles, m.Name+" is down")
-		case level(m.NewestLevel) < target:
+		case level(m.NewestLevel) < target || mixed:
 			obstacles = append(obstacles, fmt.Sprintf("%s runs %s", m.Name, release.Describe(m.Version)))
 		}
 	}
@@ -138,8 +140,11 @@ func (st *controller) finishUpgrade() (*clusterMap, error) {
 		if more := len(obstacles) - mostNamed; more > 0 {
 			obstacles = append(obstacles[:mostNamed], fmt.Sprintf("and %d more are not ready", more))
 		}
-		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "feature level %d needs every node of both regions up and on the new release, but %s: upgrade or remove those first",
-			target, strings.Join(obstacles, ", "))
+		return nil, pb.Errorf(pb.Code_CODE_CONFLICT, "the upgrade needs every node of both regions up and on the new release, but %s: upgrade or remove those that are not",
+			strings.Join(obstacles, ", "))
+	}
+	if target == l.required {
+		return nil, nil
 	}
 	l.required = target
 	return &clusterMap{Levels: l.stored()}, nil

@@ -91,6 +91,24 @@ func TestALevelIsNotUsedUntilEveryMemberHasRecordedIt(t *testing.T) {
 	west.expectLevel(next)
 }
 
+func TestAnUpgradeWithNoNewLevelNeedsEveryMemberToo(t *testing.T) {
+	east, west := twoRegions(t, "....")
+	last := west.nodes[3]
+	east.config.Version, west.config.Version = "9.9.9", "9.9.9"
+	east.run(release.Newest, east.nodes...)
+	west.run(release.Newest, west.nodes[:3]...)
+	expectRefusal(t, east.do(finishUpgrade).GetError(), "west-3 runs")
+
+	west.kill(last)
+	west.awaitState(last, "down")
+	east.expectLevel(release.Newest)
+	expectRefusal(t, east.do(finishUpgrade).GetError(), "west-3 is down")
+
+	west.start(last)
+	east.expectLevel(release.Newest)
+	east.must(finishUpgrade)
+}
+
 func TestAnUpgradeIsNotFinishedWithoutTheOtherRegion(t *testing.T) {
 	east, west := twoRegions(t, "...")
 	east.run(next, east.nodes...)
