@@ -61,8 +61,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 	})
 }
 
-// silentNodes names the members that neither reported nor send heartbeats. A survey passes over those that the
-// directory has as down, and a directory with no leader cannot note that one is back.
+// silentNodes names the members that neither reported nor send heartbeats.
 func (r *statusReporter) silentNodes(s *survey) (names []string) {
 	topology := r.directory.Near()
 	if topology == nil || r.traffic == nil {

@@ -58,13 +58,16 @@ func (v *surveys) askAll(q *routerpb.Question, evenDown bool, done func([]*route
 	peers := []machine.Peer{v.m.Self().Peer}
 	if topology := v.directory.Near(); topology != nil {
 		for _, m := range topology.Members {
-			if m.Name != v.m.Self().Name && (evenDown || !m.Down) {
+			if m.Name != v.m.Self().Name && (evenDown || v.mayAnswer(m)) {
 				peers = append(peers, m.Peer)
 			}
 		}
 	}
 	v.askEach(peers, q, done)
 }
+
+// mayAnswer reports whether a node is worth asking. A directory with no majority cannot note that one is back, but its heartbeats show it.
+func (v *surveys) mayAnswer(m directory.Member) bool { return !m.Down || v.host.Up(m.Name) }
 
 // askEach gives nil for a node that does not answer. There must be at least one.
 func (v *surveys) askEach(peers []machine.Peer, q *routerpb.Question, done func([]*routerpb.Answer)) {
@@ -91,7 +94,7 @@ func (v *surveys) rescuing(id uint32, done func(bool)) {
 	peers := []machine.Peer{v.m.Self().Peer}
 	if topology := v.directory.Near(); topology != nil && int(id) < len(topology.Shards) {
 		for _, i := range topology.Shards[id] {
-			if m := topology.Members[i]; m.Name != v.m.Self().Name && !m.Down {
+			if m := topology.Members[i]; m.Name != v.m.Self().Name && v.mayAnswer(m) {
 				peers = append(peers, m.Peer)
 			}
 		}
