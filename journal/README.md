@@ -309,6 +309,12 @@ what that cost and which test shows it.
 - [133. A vouch made itself too old](bugs/133-a-vouch-made-itself-too-old.md)
 - [145. The status did not say why a drain waited](bugs/145-a-waiting-drain-was-not-named.md)
 - [134. A change of quota was made twice](bugs/134-a-change-of-quota-was-made-twice.md)
+- [152. A failover on true words locked applications out](bugs/152-a-failover-locked-applications-out.md)
+- [155. A forced replay of the whole ledger merged two tenants](bugs/155-a-forced-run-merged-two-tenants.md)
+- [156. `stranded show` gave an old record as current](bugs/156-stranded-show-gave-an-old-record.md)
+- [157. `verify` cleared tenants that differed](bugs/157-verify-cleared-tenants-that-differed.md)
+- [158. An upgrade with no new level was finished with nodes down](bugs/158-an-upgrade-finished-with-nodes-down.md)
+- [159. The status passed over a node that was back](bugs/159-the-status-passed-over-a-node-that-was-back.md)
 
 ## Old words and new
 
