@@ -1312,7 +1312,7 @@ var mutants = []mutant{
 	},
 	{
 		"finish an upgrade while a member runs the previous release",
-		[]edit{{"region/directory/level.go", "case level(m.NewestLevel) < target:", "case false:"}},
+		[]edit{{"region/directory/level.go", "case level(m.NewestLevel) < target || mixed:", "case false:"}},
 		catcher{"internal/core/region/directory", "TestTheLevelRisesOnlyOnAnOrderAndWhenEveryMemberKnowsIt"},
 	},
 	{
