@@ -23,7 +23,9 @@ func TestATakeoverOnVouchedDisksLetsApplicationsIn(t *testing.T) {
 	order := c.must(east, confirmWitnessStoppedToo(west)).GetOperation()
 	c.Run(10 * time.Second)
 	ask := &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: order.Id}}}
-	namesTheWord := func() bool { return strings.Contains(c.must(east, ask).GetOperation().Detail, "`homeport vouch disks`") }
+	namesTheWord := func() bool {
+		return strings.Contains(c.must(east, ask).GetOperation().Detail, "`homeport vouch disks`")
+	}
 	if !namesTheWord() {
 		t.Error("the failover does not say what it waits for")
 	}
