@@ -77,3 +77,18 @@ func TestATokenWhoseKeyWasLostIsLostAndNotInvalid(t *testing.T) {
 	c.expect(pb.Code_CODE_LOST, east, get("acme", "a", token))
 	c.expect(pb.Code_CODE_LOST, west, get("acme", "a", token))
 }
+
+func TestATokenWhoseKeyWasLostIsReplacedByOneOfWhatTheTenantIsNow(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	now := c.must(east, put("acme", "a", "1", "")).GetCommit().Token
+	c.converge()
+	lost := forge("acme", now, func(p *ownership.Position) { p.Offset, p.Incarnation = 1<<30, 7 })
+	for _, region := range []pb.Region{east, west} {
+		equal(c, "the token to go on with", c.expect(pb.Code_CODE_LOST, region, get("acme", "a", lost)).GetError().Token, now)
+
+		ofAnotherTenant := get("acme", "a", lost)
+		ofAnotherTenant.Scope = &pb.TenantScope{FirstHome: east, Creation: 1}
+		equal(c, "what the secret of an earlier tenant is shown", c.do(region, ofAnotherTenant).GetError().Token, "")
+	}
+}

@@ -644,9 +644,11 @@ func (x *CreateTenantRequest) GetIdempotencyKey() string {
 }
 
 type CreateTenantResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tenant        *Tenant                `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
-	Created       bool                   `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Tenant  *Tenant                `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Created bool                   `protobuf:"varint,2,opt,name=created,proto3" json:"created,omitempty"`
+	// The creation's token, for reads in the other region. It is left out once the tenant has been written.
+	Made          *CommitResponse `protobuf:"bytes,3,opt,name=made,proto3" json:"made,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -693,6 +695,13 @@ func (x *CreateTenantResponse) GetCreated() bool {
 		return x.Created
 	}
 	return false
+}
+
+func (x *CreateTenantResponse) GetMade() *CommitResponse {
+	if x != nil {
+		return x.Made
+	}
+	return nil
 }
 
 type GetTenantRequest struct {
@@ -1923,10 +1932,11 @@ const file_proto_homeportv1_data_proto_rawDesc = "" +
 	"\x04home\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
 	"\vafter_epoch\x18\x03 \x01(\x04R\n" +
 	"afterEpoch\x12'\n" +
-	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"]\n" +
+	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\"\x8e\x01\n" +
 	"\x14CreateTenantResponse\x12+\n" +
 	"\x06tenant\x18\x01 \x01(\v2\x13.homeport.v1.TenantR\x06tenant\x12\x18\n" +
-	"\acreated\x18\x02 \x01(\bR\acreated\"q\n" +
+	"\acreated\x18\x02 \x01(\bR\acreated\x12/\n" +
+	"\x04made\x18\x03 \x01(\v2\x1b.homeport.v1.CommitResponseR\x04made\"q\n" +
 	"\x10GetTenantRequest\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x17\n" +
@@ -2097,20 +2107,21 @@ var file_proto_homeportv1_data_proto_depIdxs = []int32{
 	0,  // 6: homeport.v1.EpochChange.owner:type_name -> homeport.v1.Region
 	0,  // 7: homeport.v1.CreateTenantRequest.home:type_name -> homeport.v1.Region
 	3,  // 8: homeport.v1.CreateTenantResponse.tenant:type_name -> homeport.v1.Tenant
-	9,  // 9: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
-	15, // 10: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
-	0,  // 11: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
-	19, // 12: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
-	9,  // 13: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
-	3,  // 14: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
-	0,  // 15: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
-	22, // 16: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
-	23, // 17: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 9: homeport.v1.CreateTenantResponse.made:type_name -> homeport.v1.CommitResponse
+	9,  // 10: homeport.v1.CommitRequest.ops:type_name -> homeport.v1.Op
+	15, // 11: homeport.v1.ListResponse.items:type_name -> homeport.v1.Record
+	0,  // 12: homeport.v1.ReadLogRequest.origin:type_name -> homeport.v1.Region
+	19, // 13: homeport.v1.ReadLogResponse.items:type_name -> homeport.v1.LogEntry
+	9,  // 14: homeport.v1.LogEntry.ops:type_name -> homeport.v1.Op
+	3,  // 15: homeport.v1.LogEntry.tenants:type_name -> homeport.v1.Tenant
+	0,  // 16: homeport.v1.RoutesResponse.region:type_name -> homeport.v1.Region
+	22, // 17: homeport.v1.RoutesResponse.nodes:type_name -> homeport.v1.RouteNode
+	23, // 18: homeport.v1.RoutesResponse.shards:type_name -> homeport.v1.Route
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_data_proto_init() }

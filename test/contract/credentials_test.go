@@ -32,7 +32,7 @@ func testRoles(t trial) {
 		{"PUT ~/records/k", "1", anyone}, {"GET ~/records", "", anyone}, {"GET ~", "", anyone}, {"GET /v1/stranded?tenant=roles", "", anyone},
 		{"GET /v1/tenants/records/records", "", applications}, {"DELETE /v1/tenants/records/records/k", "", applications},
 		{"PUT ~", `{"home": "east"}`, applications}, {"GET /v1/tenants", "", applications}, {"GET /v1/logs/east.0?limit=1", "", applications},
-		{"GET /v1/stranded", "", applications}, {"GET /v1/status", "", applications},
+		{"GET /v1/logs", "", applications}, {"GET /v1/stranded", "", applications}, {"GET /v1/status", "", applications},
 		{"POST /v1/moves", `{"to": "west", "tenants": ["roles"]}`, admins}, {"POST /v1/failovers", `{"from": "west", "confirm_down": true}`, admins},
 		{"POST /v1/failbacks", `{"to": "west"}`, admins}, {"POST /v1/vouch", `{"for": "disks", "accept_risk": true}`, admins},
 		{"PUT /v1/credentials/mine", `{"role": "admin"}`, admins}, {"DELETE /v1/credentials/tenant", "", admins}, {"GET /v1/credentials", "", admins},

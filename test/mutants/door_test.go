@@ -122,6 +122,21 @@ var doorMutants = []mutant{
 		[]edit{{"raft/replica/group.go", " || g.lacksMemoryFor(m.Entries)", ""}},
 		catcher{"internal/core/raft/replica", "TestAFollowerDeclinesLargeEntriesWhileTooManyAwaitMemory"},
 	},
+	{
+		"door: confirm a creation that this region lacks",
+		[]edit{{"frontdoor/router/write.go", "case epoch != 0:", "case epoch != 0 || cached:"}},
+		catcher{"internal/core", "TestACreationIsNotConfirmedByARegionThatLacksIt"},
+	},
+	{
+		"door: deny a tenant on a replica's own word",
+		[]edit{{"frontdoor/router/read.go", "deniesTenant(response) && j.confirmed == 0:", "deniesTenant(response) && j.hops < 0:"}},
+		catcher{"internal/core", "TestAReplicaThatLagsDoesNotDenyATenant"},
+	},
+	{
+		"door: forbid a secret without a lease",
+		[]edit{{"frontdoor/router/read.go", "response.Unconfirmed && deniesCaller(response)", "false"}},
+		catcher{"internal/core", "TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

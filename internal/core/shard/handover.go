@@ -53,9 +53,12 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 	if r.Home != t.home && r.Home != t.firstHome {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q exists, with its home in %s; move it to change that", r.Tenant, t.home.Name()))
 	}
-	answer := Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{
-		CreateTenant: &pb.CreateTenantResponse{Tenant: c.shard.describeTenant(r.Tenant, t), Created: created},
-	}}}
+	response := &pb.CreateTenantResponse{Tenant: c.shard.describeTenant(r.Tenant, t), Created: created}
+	if t.seq == 0 { // After that, the row names somebody's write.
+		response.Made = c.describeCommit(r.Tenant, &idempotencyRecord{origin: t.lastOrigin, offset: t.lastOffset, epoch: t.firstEpoch})
+		response.Made.Etag = ""
+	}
+	answer := Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: response}}}
 	if t.owner != c.here && t.lastOrigin == c.here {
 		answer.Offset = t.lastOffset // its owner cannot write it before it has heard of it
 	}

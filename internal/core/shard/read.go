@@ -68,9 +68,8 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 	}
 	t, reached := r.shard.tenants.Load().fetch(&r.source, name)
 	if refusal != nil {
-		// The caller's token also stood for its earlier writes. Without another, its next read could miss those that survived.
-		if cutOff := refusal.Code == pb.Code_CODE_STRANDED || refusal.Code == pb.Code_CODE_LOST; cutOff && reached.exists() {
-			refusal.Token, refusal.Epoch, refusal.Seq = r.token(name, reached), reached.epoch, reached.seq
+		if refusal.Code == pb.Code_CODE_STRANDED || refusal.Code == pb.Code_CODE_LOST {
+			r.replaceToken(refusal, name, reached)
 		}
 		return nil, nil, refusal
 	}
@@ -79,10 +78,17 @@ func (r *reading) admit(name, token string) (*tenant, *row, *pb.Error) {
 	}
 	r.remote = reached.owner != r.view.Region
 	if !reached.exists() {
-		r.preferLeader()
 		return nil, nil, noSuchTenant(name)
 	}
 	return t, reached, nil
+}
+
+// replaceToken adds what the tenant is now to the refusal of a token that was cut off. That token also stood for the caller's
+// earlier writes. Without another, its next read could miss those that survived.
+func (r *reading) replaceToken(refusal *pb.Error, name string, reached *row) {
+	if reached.exists() {
+		refusal.Token, refusal.Epoch, refusal.Seq = r.token(name, reached), reached.epoch, reached.seq
+	}
 }
 
 func (r *reading) regaining(from pb.Region) *pb.Error {
@@ -113,7 +119,7 @@ func (r *reading) await(tenant, token string) *pb.Error {
 	case ownership.Stranded:
 		return r.stranded("a takeover cut off the token's write; repeat it with its idempotency key, or find it in /v1/stranded")
 	case ownership.Lost:
-		return LostToken()
+		return lostToken()
 	default:
 		return nil
 	}
@@ -151,8 +157,21 @@ func (r *reading) stranded(format string, args ...any) *pb.Error {
 	return e
 }
 
-// LostToken is the answer to a token whose write is gone.
-func LostToken() *pb.Error {
+// LostToken refuses a read whose token's write is known to be gone. It blocks, and is safe from any goroutine.
+func (s *Shard) LostToken(request *pb.Request) *pb.Error {
+	name, refusal := request.Tenant(), lostToken()
+	read := s.look(func(r *reading) {
+		if _, reached := s.tenants.Load().fetch(&r.source, name); outOfScope(request.Scope, name, reached) == nil {
+			r.replaceToken(refusal, name, reached)
+		}
+	})
+	if !read {
+		return s.NotCaughtUp()
+	}
+	return refusal
+}
+
+func lostToken() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_LOST, "the token's write was lost with the disks that held it; write it again, and see /v1/losses and /v1/stranded")
 }
 

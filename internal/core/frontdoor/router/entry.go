@@ -51,7 +51,7 @@ func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.
 			if terms := s.Terms(); terms != judged {
 				judged, unconfirmed = terms, r.fence.unconfirmed() || !r.fence.covers(terms, r.fence.lease.Standing())
 			}
-			if response, answer := reader.Read(s, request); answer == shard.Final {
+			if response, answer := reader.Read(s, request); answer == shard.Final && !deniesTenant(response) && !deniesCaller(response) {
 				response.Id, response.Unconfirmed = request.Id, unconfirmed
 				reply(response)
 				continue

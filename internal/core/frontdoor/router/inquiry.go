@@ -36,7 +36,7 @@ func (r *reader) inquire(j *job, s *shard.Shard, notLost func()) {
 			case request.GetReadLog() != nil:
 				r.jobs.refuse(j, shard.LostMark())
 			default:
-				r.jobs.refuse(j, shard.LostToken())
+				r.refuseLost(j, s)
 			}
 		})
 	case known && !j.Latest:
@@ -78,10 +78,23 @@ func (r *reader) inquireKeyless(j *job, s *shard.Shard, notYet *pb.Response) {
 			r.jobs.respond(j, response)
 		})
 	case strange && r.mirror.Linked(s.ID):
-		r.jobs.refuse(j, shard.LostToken())
+		r.refuseLost(j, s)
 	default:
 		r.jobs.respond(j, notYet)
 	}
+}
+
+// refuseLost answers a read whose token is lost. That takes a worker, since the answer says what the tenant is now.
+func (r *reader) refuseLost(j *job, s *shard.Shard) {
+	if j.answered() {
+		return
+	}
+	request := j.GetRequest()
+	var refusal *pb.Error
+	r.reads.enqueue(reading{job: j, done: func() { r.jobs.refuse(j, refusal) }, read: func() int {
+		refusal = s.LostToken(request)
+		return 0
+	}})
 }
 
 // probeOf returns a read that asks only what became of another read's token or mark.
@@ -89,5 +102,5 @@ func probeOf(request *pb.Request) *pb.Request {
 	if q := request.GetReadLog(); q != nil {
 		return &pb.Request{Body: &pb.Request_ReadLog{ReadLog: &pb.ReadLogRequest{Origin: q.Origin, Shard: q.Shard, Mark: q.Mark, Limit: 1}}}
 	}
-	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: request.Tenant(), After: request.Token()}}}
+	return &pb.Request{Scope: request.Scope, Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: request.Tenant(), After: request.Token()}}}
 }

@@ -38,19 +38,37 @@ func (r *reader) read(j *job) {
 		j.Latest = j.Latest || j.Floor == 0
 		r.relay.pass(j, nil, errNotHere(j))
 	case j.GetRequest().Latest() || j.source != client && (j.Latest || s.AppliedIndex() < j.Floor):
-		s.Barrier(func(err error) {
-			switch {
-			case j.answered():
-			case err != nil:
-				r.relay.pass(j, s, errNotHere(j))
-			default:
-				j.confirmed = s.AppliedIndex()
-				r.readHere(j, s)
-			}
-		})
+		r.readLatest(j, s)
 	default:
 		r.readHere(j, s)
 	}
+}
+
+// readLatest makes a quorum read.
+func (r *reader) readLatest(j *job, s *shard.Shard) {
+	s.Barrier(func(err error) {
+		switch {
+		case j.answered():
+		case err != nil:
+			r.relay.pass(j, s, errNotHere(j))
+		default:
+			j.confirmed = s.AppliedIndex()
+			r.readHere(j, s)
+		}
+	})
+}
+
+// A replica may be a moment old, but two of its refusals would end the caller's attempts for good. So it gives
+// neither on its own authority.
+
+// deniesTenant needs a quorum read: the region may have confirmed the tenant's creation a moment ago.
+func deniesTenant(response *pb.Response) bool {
+	return response.GetError().GetCode() == pb.Code_CODE_TENANT_NOT_FOUND
+}
+
+// deniesCaller needs the lease: a takeover may have undone the tenant that is shown here, and the caller's may have the name by now.
+func deniesCaller(response *pb.Response) bool {
+	return response.GetError().GetCode() == pb.Code_CODE_FORBIDDEN
 }
 
 func errNotHere(j *job) *pb.Response {
@@ -98,6 +116,8 @@ func (r *reader) consider(j *job, s *shard.Shard, response *pb.Response, answer 
 	doubtful := answer == shard.Doubtful || answer == shard.Provisional && !s.Status().Leading
 	switch {
 	case r.inquireFirst(j, s, response):
+	case deniesTenant(response) && j.confirmed == 0:
+		r.readLatest(j, s)
 	case answer == shard.Early && j.source == remoteRegion && j.confirmed == 0:
 		r.jobs.decline(j, response) // A busy follower is a moment behind, and the asker has done its waiting. It turns to the leader.
 	case answer == shard.Early:
@@ -173,6 +193,10 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 	)
 	done := func() {
 		response.Unconfirmed = !r.fence.covers(terms, r.fence.lease.Standing())
+		if response.Unconfirmed && deniesCaller(response) {
+			response, answer = pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s may have been taken over, so cannot say whose the tenant is; try again, or read in %s",
+				r.region.Name(), r.region.Other().Name()).Response(), shard.Unfit
+		}
 		r.consider(j, s, response, answer)
 	}
 	read := reading{job: j, done: done, read: func() int {

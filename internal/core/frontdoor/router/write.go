@@ -127,6 +127,9 @@ func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 	j.out = true
 	w.mirror.Forward(s.ID, write, func(o mirror.RemoteOutcome) {
 		switch j.out = false; {
+		case request.GetCreateTenant() != nil && (o.Response.GetCreateTenant() != nil || o.Response.GetError().GetCode() == pb.Code_CODE_CONFLICT):
+			j.out = true
+			w.awaitTenant(j, s, o.Response.CloneVT())
 		case o.Response != nil:
 			w.jobs.respond(j, o.Response)
 		case o.Queued:
@@ -141,6 +144,27 @@ func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 			w.jobs.later(j, w.errOwnerUnreachable(request))
 		}
 	})
+}
+
+// awaitTenant holds back the other region's word that a tenant exists, until this region has it too. The creation crosses in the
+// log, which is slower than the answer, and the caller's next read here would be told for good that there is no such tenant.
+func (w *writer) awaitTenant(j *job, s *shard.Shard, response *pb.Response) {
+	if j.answered() {
+		return
+	}
+	tenant := j.GetRequest().Tenant()
+	again := func() { w.m.After(retryPause, func() { w.awaitTenant(j, s, response) }) }
+	switch _, epoch, cached := s.Owner(tenant); {
+	case epoch != 0:
+		w.jobs.respond(j, response)
+	case w.mirror.Silence(s.ID, j.entered()) >= limits.RemoteRetryWait:
+		w.jobs.refuse(j, pb.Unknownf(pb.Code_CODE_OWNER_UNREACHABLE, "%s has the tenant, but fell silent before it had sent it here; repeat the request",
+			w.region.Other().Name()))
+	case !cached:
+		w.reads.lookUp(j, func() bool { return s.FetchTenant(tenant) }, func(bool) { again() })
+	default:
+		again()
+	}
 }
 
 // lookForRepeat has a worker look for a write's idempotency key. A repeat gets its first answer from this region's replica.

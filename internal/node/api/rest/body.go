@@ -119,6 +119,9 @@ func (in *input) decode(most int, into any) {
 // that is given twice. That would drop a condition, or a whole put. An unknown field is refused too, since a misspelt "dry_run"
 // must not start a failover.
 func decodeValue(decoder *json.Decoder, into reflect.Value) error {
+	if items, is := into.Addr().Interface().(array); is {
+		return items.decode(decoder)
+	}
 	if into.Kind() != reflect.Struct {
 		decoder.DisallowUnknownFields()
 		return decoder.Decode(into.Addr().Interface())
@@ -160,9 +163,11 @@ func fieldNamed(object reflect.Type, name string) int {
 	return -1
 }
 
+// array reads its items one by one. If package json read it whole, the array's own levels would count towards a document's depth.
+type array interface{ decode(*json.Decoder) error }
+
 // decodeArray decodes a JSON array, giving up at the first item too many.
-func decodeArray[T any](array []byte, most int, tooMany func() *pb.Error) (items []T, err error) {
-	decoder := json.NewDecoder(bytes.NewReader(array))
+func decodeArray[T any](decoder *json.Decoder, most int, tooMany func() *pb.Error) (items []T, err error) {
 	if start, _ := decoder.Token(); start != json.Delim('[') {
 		return nil, errors.New("expected an array")
 	}
@@ -175,5 +180,6 @@ func decodeArray[T any](array []byte, most int, tooMany func() *pb.Error) (items
 			return nil, err
 		}
 	}
-	return items, nil
+	_, err = decoder.Token()
+	return items, err
 }

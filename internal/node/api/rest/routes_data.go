@@ -42,10 +42,11 @@ var (
 func dataRoutes() []*route {
 	const tenant, record = "/v1/tenants/{tenant}", "/v1/tenants/{tenant}/records/{key}"
 	saved := ok(withHeaders(message(&pb.CommitResponse{}), "ETag", tokenHeader))
+	made := withHeaders(message(&pb.Tenant{}), tokenHeader)
 	return []*route{{
 		method: "PUT", path: tenant, id: "createTenant", summary: "Create a tenant. Safe to repeat.",
 		parameters: []*parameter{tenantParameter, creationKeyParameter}, takes: newTenant{},
-		gives:   map[int]shape{http.StatusOK: message(&pb.Tenant{}), http.StatusCreated: message(&pb.Tenant{})},
+		gives:   map[int]shape{http.StatusOK: made, http.StatusCreated: made},
 		request: createTenant, answer: answerCreation,
 	}, orRemote(&route{
 		method: "GET", path: tenant, id: "getTenant", summary: "Read a tenant, as this region knows it.",
@@ -92,6 +93,9 @@ func answerCreation(w http.ResponseWriter, _ *input, response *pb.Response) {
 	status := http.StatusOK
 	if response.GetCreateTenant().GetCreated() {
 		status = http.StatusCreated
+	}
+	if made := response.GetCreateTenant().GetMade(); made != nil {
+		w.Header()[tokenHeader] = []string{made.Token}
 	}
 	respondJSON(w, status, appendMessage(nil, response.GetCreateTenant().GetTenant().ProtoReflect()))
 }
@@ -175,8 +179,8 @@ func (op) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 	}}
 }
 
-func (o *ops) UnmarshalJSON(array []byte) (err error) {
-	*o, err = decodeArray[op](array, limits.CommitOps, validate.TooManyOps)
+func (o *ops) decode(decoder *json.Decoder) (err error) {
+	*o, err = decodeArray[op](decoder, limits.CommitOps, validate.TooManyOps)
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/node/api/validate"
+	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -41,6 +42,9 @@ func logRoutes() []*route {
 
 func listLogs(in *input) *pb.Request {
 	in.window()
+	if in.refusal == nil { // The names are made from the routes, which more roles may read.
+		in.refuse(auth.Authorize(in.caller, &pb.Request{Body: &pb.Request_ReadLog{}}))
+	}
 	return getRoutes(in)
 }
 

@@ -72,8 +72,8 @@ func (tenantNames) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema
 	return s
 }
 
-func (t *tenantNames) UnmarshalJSON(array []byte) (err error) {
-	*t, err = decodeArray[string](array, limits.MoveTenants, validate.TooManyTenants)
+func (t *tenantNames) decode(decoder *json.Decoder) (err error) {
+	*t, err = decodeArray[string](decoder, limits.MoveTenants, validate.TooManyTenants)
 	return err
 }
 
@@ -194,8 +194,8 @@ func (lossIDs) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 	return s
 }
 
-func (l *lossIDs) UnmarshalJSON(array []byte) (err error) {
-	*l, err = decodeArray[string](array, limits.PageItems, validate.TooManyLosses)
+func (l *lossIDs) decode(decoder *json.Decoder) (err error) {
+	*l, err = decodeArray[string](decoder, limits.PageItems, validate.TooManyLosses)
 	return err
 }
 
