@@ -71,41 +71,59 @@ func (c *Client) List(ctx context.Context, request *pb.ListRequest) (*pb.ListRes
 // before it, and after the client's own writes; together they are not one snapshot.
 func (c *Client) Records(ctx context.Context, tenant, prefix string) iter.Seq2[*pb.Record, error] {
 	return func(yield func(*pb.Record, error) bool) {
-		var after string
+		var page *pb.ListResponse
 		var shown []write // the client's writes as the page before was asked for
-		pages(func(cursor string) ([]*pb.Record, string, error) {
+		pages(func(cursor string) (_ []*pb.Record, _ string, err error) {
 			written := c.tokens.of(tenant)
-			request := &pb.ListRequest{Tenant: tenant, Prefix: prefix, Cursor: cursor, Limit: limits.PageItems, After: after}
-			page, err := c.List(ctx, request)
-			if err == nil && after != "" && !slices.Equal(written, shown) {
-				page, err = c.withOwnWrites(ctx, request, page)
+			request := &pb.ListRequest{Tenant: tenant, Prefix: prefix, Cursor: cursor, Limit: limits.PageItems}
+			if page == nil || slices.Equal(written, shown) {
+				request.After = page.GetToken()
+				page, err = c.List(ctx, request)
+			} else {
+				page, err = c.listAfterOwnWrites(ctx, request, page)
 			}
-			after, shown = page.GetToken(), written
+			shown = written
 			return page.GetItems(), page.GetNext(), err
 		})(yield)
 	}
 }
 
-// withOwnWrites reads a page again, after the client's writes in place of the request's token. A read takes only one token,
-// but both pages show a prefix of the tenant's order, so the longer has all that the other has.
-func (c *Client) withOwnWrites(ctx context.Context, request *pb.ListRequest, page *pb.ListResponse) (*pb.ListResponse, error) {
-	request.After = ""
-	again, err := c.List(ctx, request)
-	if err == nil && cmp.Or(cmp.Compare(again.Epoch, page.Epoch), cmp.Compare(again.Seq, page.Seq)) < 0 {
-		return page, nil
+// listAfterOwnWrites reads a page after both the page before and the client's writes. A read takes only one token, so it is given
+// the later of the two. That stands for the other unless a takeover has come between them, which the same region is then asked.
+func (c *Client) listAfterOwnWrites(ctx context.Context, request *pb.ListRequest, before *pb.ListResponse) (*pb.ListResponse, error) {
+	probe := &pb.ListRequest{Tenant: request.Tenant, Cursor: request.Cursor, Limit: 1}
+	own, err := c.List(ctx, probe)
+	if err != nil {
+		return nil, err
 	}
-	return again, err
+	request.After, probe.After = own.Token, before.Token
+	if cmp.Or(cmp.Compare(own.Epoch, before.Epoch), cmp.Compare(own.Seq, before.Seq)) < 0 {
+		request.After, probe.After = probe.After, request.After
+	}
+	result, err := c.do(ctx, Call{Request: &pb.Request{Body: &pb.Request_List{List: request}}})
+	if err == nil {
+		err = c.askAgain(ctx, result, &pb.Request{Body: &pb.Request_List{List: probe}})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return result.Response.GetList(), nil
 }
 
 // CreateTenant returns once the tenant's owner can write it. It is safe to repeat.
 func (c *Client) CreateTenant(ctx context.Context, name string, home pb.Region) (*pb.CreateTenantResponse, error) {
 	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{Tenant: name, Home: home}}})
+	if made := response.GetCreateTenant().GetMade(); made != nil {
+		c.tokens.remember(name, made)
+	}
 	return response.GetCreateTenant(), err
 }
 
-// Tenant returns a tenant as the region that answers knows it.
+// Tenant returns a tenant as the region that answers knows it. Like any read, it waits for the client's own writes.
 func (c *Client) Tenant(ctx context.Context, name string) (*pb.Tenant, error) {
-	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name}}})
+	response, err := c.read(ctx, name, "", func(after string) *pb.Request {
+		return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name, After: after}}}
+	})
 	return response.GetTenant(), err
 }
 

@@ -100,7 +100,7 @@ func (c Cluster) admit(ctx context.Context, b *batch) error {
 	if b.create != nil && b.create.creatable() == nil {
 		return nil
 	}
-	_, err := c.Client.Tenant(ctx, b.tenant)
+	_, err := c.glance(ctx, b.tenant)
 	if errors.Is(err, client.ErrTenantNotFound) {
 		_, err = c.atOwner(ctx, b.tenant, "") // the other region may have just created it
 	}
@@ -171,7 +171,7 @@ func (c Cluster) put(ctx context.Context, tenant string, ops []*pb.Op, done *cou
 
 // ensure creates a tenant above the epoch that its line gives. One that exists keeps its home and epoch.
 func (c Cluster) ensure(ctx context.Context, l *line) error {
-	_, err := c.Client.Tenant(ctx, l.Tenant)
+	_, err := c.glance(ctx, l.Tenant)
 	if !errors.Is(err, client.ErrTenantNotFound) {
 		return err
 	}

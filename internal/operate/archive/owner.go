@@ -29,11 +29,17 @@ func latestTenant(name, after string) *pb.Request {
 	return &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name, After: after, Latest: true}}}
 }
 
+// glance returns a tenant as some region has it. It waits for none of the client's writes, which atOwner is there to judge.
+func (c Cluster) glance(ctx context.Context, name string) (*pb.Tenant, error) {
+	response, err := c.Client.Do(ctx, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: name}}})
+	return response.GetTenant(), err
+}
+
 // atOwner returns a tenant as its owner has it now. It waits out a takeover or a move, as a write would. If after is a token,
 // it fails unless that write is in force.
 func (c Cluster) atOwner(ctx context.Context, name, after string) (*pb.Tenant, error) {
 	// The likely owner is asked first, since the other region may be dead.
-	known, _ := c.Client.Tenant(ctx, name)
+	known, _ := c.glance(ctx, name)
 	region := c.Regions[0]
 	if known != nil {
 		region = known.Owner

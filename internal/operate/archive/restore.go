@@ -68,7 +68,7 @@ func (c Cluster) Foresee(ctx context.Context, b *Backup, as map[string]string) e
 	var failures []error
 	for _, tenant := range slices.Sorted(maps.Keys(b.uncreatable)) {
 		if name, wanted := as[tenant]; wanted {
-			_, err := c.Client.Tenant(ctx, name)
+			_, err := c.glance(ctx, name)
 			if errors.Is(err, client.ErrTenantNotFound) {
 				err = b.uncreatable[tenant]
 			}
