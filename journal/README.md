@@ -302,6 +302,12 @@ what that cost and which test shows it.
 - [142. A long poll began its wait again](bugs/142-a-long-poll-began-its-wait-again.md)
 - [143. The Python example looped for ever](bugs/143-the-example-looped-for-ever.md)
 - [144. The list of losses needed East](bugs/144-the-list-of-losses-needed-east.md)
+- [146. A tenant that had just been created was not found](bugs/146-a-new-tenant-was-not-found.md)
+- [147. `Client.Tenant` missed the client's own write](bugs/147-the-clients-tenant-missed-its-own-write.md)
+- [148. `Client.Records` joined pages of two histories](bugs/148-records-joined-two-histories.md)
+- [149. Some `lost` answers had no token to go on with](bugs/149-a-lost-token-was-not-replaced.md)
+- [150. A deposed region forbade a valid secret](bugs/150-a-deposed-region-forbade-a-valid-secret.md)
+- [151. A commit refused a deep document, and any role listed the logs](bugs/151-two-slips-of-the-http-routes.md)
 - [129. A rescued write was given to another tenant of its name](bugs/129-a-rescued-write-was-given-to-a-namesake.md)
 - [130. A rescued write was forced into another tenant of its name](bugs/130-a-rescued-write-was-forced-into-a-namesake.md)
 - [131. An entry with no restart ID was judged by its term](bugs/131-an-entry-with-no-restart-id-was-judged-by-its-term.md)

@@ -1,0 +1,13 @@
+# 150. A deposed region forbade a valid secret
+
+**How it showed.** A takeover undid a tenant, and its name was created again in West. East learned of the new tenant's secret before its shard had rejoined, and answered reads with it `forbidden`, which is final.
+
+**Cause.** The shard compared the secret with the tenant that it still showed. Only refusals of writes were withheld without a lease.
+
+**Fix.** A read that is `Unconfirmed` is never `forbidden` for that reason. It is passed on, or waits, or is `not_caught_up` (`deniesCaller` in `router/read.go`).
+
+**Test.** `TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant` in `internal/core`.
+
+**Cost.** In a region without a lease, the secret of an undone tenant gets 503 in place of 403. It is shown nothing either way.
+
+**Found by** an independent tester of the clients.
