@@ -215,3 +215,42 @@ func TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether(t *t
 		}
 	}
 }
+
+// East's quota never reached West, which took over and set another. West then lost both with its disks.
+func TestALostQuotaReplacesOneThatItsTakeoverHadCutOff(t *testing.T) {
+	for name, story := range map[string]struct{ eastRestarts, setSince bool }{
+		"East restarts": {true, false}, "East restarts, and it is set since": {true, true},
+		"East stays up": {false, false}, "East stays up, and it is set since": {false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := stocked(t)
+			old := c.disks(west)
+			c.cut()
+			c.must(east, setQuota("acme", new(uint64(1<<30))))
+			if c.isolate(east); story.eastRestarts {
+				c.kill(east)
+			}
+			c.awaitOwner("acme", west)
+			want := uint64(2 << 30)
+			c.must(west, setQuota("acme", new(want)))
+			later := c.disks(west)
+			c.restartWith(west, old)
+			if c.heal(); story.eastRestarts {
+				c.start(east)
+			}
+			c.converge()
+			c.wantQuota("acme", 1<<30)
+			if story.setSince {
+				want = 3 << 30
+				c.must(east, setQuota("acme", new(want)))
+			}
+			n := c.nodes[west][0]
+			n.kill()
+			clear(n.watermark[:])
+			c.startNode(west, n, later[0])
+			c.Run(30 * time.Second)
+			c.converge()
+			c.wantQuota("acme", want)
+		})
+	}
+}

@@ -137,6 +137,11 @@ var doorMutants = []mutant{
 		[]edit{{"frontdoor/router/read.go", "response.Unconfirmed && deniesCaller(response)", "false"}},
 		catcher{"internal/core", "TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant"},
 	},
+	{
+		"door: take a quota that was set since a loss for one that the lost takeover had cut off",
+		[]edit{{"shard/lost_decisions.go", " && *d.BumpedOffset <= seen.End", ""}},
+		catcher{"internal/core", "TestALostQuotaReplacesOneThatItsTakeoverHadCutOff"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

@@ -21,7 +21,7 @@ import (
 //  3. The second disk returns. The tenant looks just as it did before step 1, and must stay so.
 //
 // So each setting names the decision that is in force. A replica's decision replaces only one that came before it: one that its
-// own logs had, or that was lost in an earlier term. The replica keeps its file until its leader sees that nothing is left to do, since the owner may change meanwhile.
+// own logs had, that its takeover cut off, or that was lost in an earlier term. The replica keeps its file until its leader sees that nothing is left to do, since the owner may change meanwhile.
 //
 // A move is made again only as a change of home. The tenant stays with its owner until a failback.
 //
@@ -80,7 +80,7 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 	}
 	for _, tenant := range tenants {
 		a, s := c.shardState, &shardpb.Setting{Tenant: tenant, Kind: e.Kind, Decision: original[tenant].CloneVT()}
-		this := &shardpb.Decision{Origin: c.here, Incarnation: a.Incarnation, Offset: a.Outbox.End + 1, Term: a.Term}
+		this := &shardpb.Decision{Origin: c.here, Incarnation: a.Incarnation, Offset: a.Outbox.End + 1, Term: a.Term, BumpedOffset: new(a.Outbox.BumpedOffset)}
 		if s.Was = c.decisionOn(s); s.Decision != nil {
 			s.Decision.Again = this
 		} else {
@@ -165,7 +165,7 @@ func (a *audit) setAsideDiscard(item *shardpb.Item) {
 func isForTenant(decision *shardpb.Item, t *row) bool { return t.identity() == writtenTo(decision) }
 
 // isStillToMake reports whether a replica's decision is not in force, and nothing has replaced it.
-func (s *source) isStillToMake(decision *shardpb.Item, t *row) bool {
+func (s *source) isStillToMake(decision *shardpb.Item, t *row, group *ownership.ShardState) bool {
 	if w := decision.Write; w.Kind == shardpb.Kind_KIND_RESOLUTION {
 		item := &shardpb.Item{}
 		return s.load(s.item(w.Resolutions[0].Item), item) && item.State == open
@@ -177,9 +177,16 @@ func (s *source) isStillToMake(decision *shardpb.Item, t *row) bool {
 	}
 	had := func(d *shardpb.Decision) bool { return d != nil && known.Log(d.Origin).Has(d.Incarnation, d.Offset) }
 	if now.Term != lost.Term { // Serials say nothing across a takeover or a re-seed, and of two lost decisions the later stands.
-		return now.Term < lost.Term && (had(now) || now.Again != nil)
+		return now.Term < lost.Term && (had(now) || now.Again != nil || wasCutOff(now, known, group))
 	}
 	return now.Serial < lost.Serial && (had(now) || had(now.Again))
+}
+
+// wasCutOff reports whether a decision in force was still unsent when a replica of a later term took over. It was not made
+// after the loss of that replica's disks, or an epoch bump would lie between it and the last entry that the replica had of its log.
+func wasCutOff(d *shardpb.Decision, replica, group *ownership.ShardState) bool {
+	seen := replica.Log(d.Origin)
+	return group.Log(d.Origin).Extends(seen) && d.Term == seen.Head().Term && d.BumpedOffset != nil && *d.BumpedOffset <= seen.End
 }
 
 // lostDecisions returns those among some items that are still to be made, and those that are still to be kept for a tenant's creation.
@@ -196,7 +203,7 @@ func (r *reading) lostDecisions(items []*shardpb.Item) (due, deferred []*shardpb
 			if r.outranksDeferred(item) {
 				deferred = append(deferred, item)
 			}
-		case r.isStillToMake(item, t):
+		case r.isStillToMake(item, t, r.view.ShardState):
 			due = append(due, item)
 		}
 	}
@@ -255,7 +262,7 @@ func (rs *resolver) decideAgain(c *change, decision *shardpb.Item) {
 func (w *handoverWriter) setAgain(c *change, setting *shardpb.Item) {
 	lost := setting.Write
 	t := c.current(lost.Tenant)
-	if t.owner != c.here || !c.isStillToMake(setting, t) {
+	if t.owner != c.here || !c.isStillToMake(setting, t, c.shardState) {
 		return
 	}
 	e := &shardpb.Entry{Kind: lost.Kind, Restored: true, Settings: lost.Settings}

@@ -2960,7 +2960,9 @@ type Decision struct {
 	MaxBytes  *uint64           `protobuf:"varint,9,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	Home      homeportv1.Region `protobuf:"varint,10,opt,name=home,proto3,enum=homeport.v1.Region" json:"home,omitempty"`
 	// The epoch bumps that either log had counted. A loss of disks brings one, so they order the decisions of a term's rival histories.
-	EpochBumps    uint64 `protobuf:"varint,11,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
+	EpochBumps uint64 `protobuf:"varint,11,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
+	// The last entry of its own log that had raised the epochs for one of those, or zero.
+	BumpedOffset  *uint64 `protobuf:"varint,12,opt,name=bumped_offset,json=bumpedOffset,proto3,oneof" json:"bumped_offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3068,6 +3070,13 @@ func (x *Decision) GetHome() homeportv1.Region {
 func (x *Decision) GetEpochBumps() uint64 {
 	if x != nil {
 		return x.EpochBumps
+	}
+	return 0
+}
+
+func (x *Decision) GetBumpedOffset() uint64 {
+	if x != nil && x.BumpedOffset != nil {
+		return *x.BumpedOffset
 	}
 	return 0
 }
@@ -5740,7 +5749,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
 	"\bdecision\x18\x03 \x01(\v2\x18.homeport.shard.DecisionR\bdecision\x12*\n" +
-	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\x97\x03\n" +
+	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xd3\x03\n" +
 	"\bDecision\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -5755,9 +5764,11 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x04home\x18\n" +
 	" \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
 	"\vepoch_bumps\x18\v \x01(\x04R\n" +
-	"epochBumpsB\f\n" +
+	"epochBumps\x12(\n" +
+	"\rbumped_offset\x18\f \x01(\x04H\x01R\fbumpedOffset\x88\x01\x01B\f\n" +
 	"\n" +
-	"_max_bytes\"\xce\x02\n" +
+	"_max_bytesB\x10\n" +
+	"\x0e_bumped_offset\"\xce\x02\n" +
 	"\aKeyList\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +

@@ -1129,6 +1129,10 @@ func (m *Decision) CloneVT() *Decision {
 		tmpVal := *rhs
 		r.MaxBytes = &tmpVal
 	}
+	if rhs := m.BumpedOffset; rhs != nil {
+		tmpVal := *rhs
+		r.BumpedOffset = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4902,6 +4906,11 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BumpedOffset != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BumpedOffset))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.EpochBumps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochBumps))
 		i--
@@ -8526,6 +8535,9 @@ func (m *Decision) SizeVT() (n int) {
 	}
 	if m.EpochBumps != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EpochBumps))
+	}
+	if m.BumpedOffset != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.BumpedOffset))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15966,6 +15978,26 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BumpedOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28089,6 +28121,26 @@ func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BumpedOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BumpedOffset = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

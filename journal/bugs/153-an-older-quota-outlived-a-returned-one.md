@@ -1,0 +1,14 @@
+# 153. An older quota outlived a later one that had returned
+
+**How it showed.** East set a quota in a cut, and died. West took over, set another, and came back on old disks, so both regions went on with East's. When one of West's newer disks returned, its quota was dropped.
+
+**Cause.** A returning disk's decision replaced only one that the disk had known. West had never been sent East's, so that was taken for a change made since the loss.
+
+**Fix.** A decision records the last epoch bump in its log. A loss of disks brings a bump, so a decision with none after the takeover's fork offset is from before the loss, and gives way (`wasCutOff` in `shard/lost_decisions.go`). The same goes for a home.
+Counts of bumps would not do, since the lost history and the one in force count their own.
+
+**Test.** `TestALostQuotaReplacesOneThatItsTakeoverHadCutOff` in `internal/core`.
+
+**Cost.** One more field in each decision. If the deposed region had a bump of its own in the cut, before it decided, its decision still stands.
+
+**Found by** an independent tester of the promises, on real processes.
