@@ -309,6 +309,7 @@ what that cost and which test shows it.
 - [150. A deposed region forbade a valid secret](bugs/150-a-deposed-region-forbade-a-valid-secret.md)
 - [151. A commit refused a deep document, and any role listed the logs](bugs/151-two-slips-of-the-http-routes.md)
 - [153. An older quota outlived a later one that had returned](bugs/153-an-older-quota-outlived-a-returned-one.md)
+- [154. A write that was rescued and then stranded was made twice](bugs/154-a-rescued-write-was-stranded-too-and-made-twice.md)
 - [129. A rescued write was given to another tenant of its name](bugs/129-a-rescued-write-was-given-to-a-namesake.md)
 - [130. A rescued write was forced into another tenant of its name](bugs/130-a-rescued-write-was-forced-into-a-namesake.md)
 - [131. An entry with no restart ID was judged by its term](bugs/131-an-entry-with-no-restart-id-was-judged-by-its-term.md)

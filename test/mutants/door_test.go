@@ -142,6 +142,11 @@ var doorMutants = []mutant{
 		[]edit{{"shard/lost_decisions.go", " && *d.BumpedOffset <= seen.End", ""}},
 		catcher{"internal/core", "TestALostQuotaReplacesOneThatItsTakeoverHadCutOff"},
 	},
+	{
+		"door: make a stranded write again though its rescued item was made",
+		[]edit{{"shard/namesakes.go", "rescued.GetRemadeBy() != 0", "rescued.GetRemadeBy() == anyWrite"}},
+		catcher{"internal/core", "TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

@@ -28,9 +28,28 @@ func replayKey(item *shardpb.Item) string {
 		return key
 	}
 	if isRescued(item) {
-		return fmt.Sprintf("rescued:%d:%x", item.Write.UnixMs, item.Write.Fingerprint)
+		return rescuedKey(item.Write)
 	}
 	return "stranded:" + itemPosition(item).ETag()
+}
+
+func rescuedKey(w *shardpb.Entry) string {
+	return fmt.Sprintf("rescued:%d:%x", w.UnixMs, w.Fingerprint)
+}
+
+// rescuedEarlier returns the item under which a disk had brought back a write before a takeover filed it, or nil. It is for a write
+// with no idempotency key, whose two items are no namesakes. In the other order, the rescued one is not filed.
+func (s *source) rescuedEarlier(item *shardpb.Item) *shardpb.Item {
+	w := item.Write
+	if isRescued(item) || w.IdempotencyKey != "" || w.Incomplete {
+		return nil
+	}
+	for _, other := range s.namesakesOf(w.Tenant, rescuedKey(w)) {
+		if isRescued(other) && other.Origin == item.Origin && other.LogOffset == item.Offset && !other.Write.Incomplete {
+			return other
+		}
+	}
+	return nil
 }
 
 func (l *ledger) findNamesakes(c *change, h keyHash) (names [][]byte) {
@@ -84,6 +103,9 @@ func (l *ledger) supersedeRepeats(c *change, e *shardpb.Entry) {
 	if isReplay(e) {
 		of = &shardpb.Item{}
 		c.load(c.item(e.Resolutions[0].Item), of)
+		if rescued := c.rescuedEarlier(c.original(of)); rescued.GetState() == open {
+			e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: nameOf(rescued), State: superseded, RemadeBy: e.Seq, Replaced: e.Replaced})
+		}
 	}
 	for _, name := range l.openRepeats(c, e, e.IdempotencyKey, of) {
 		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq, Replaced: e.Replaced})
@@ -166,8 +188,12 @@ func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
 	if isCreation(item) {
 		return judgeCreation(item, now.storedRow(w.Tenant))
 	}
-	if original := s.original(item); original.RemadeBy != 0 {
+	original := s.original(item)
+	if original.RemadeBy != 0 {
 		return verdict{made: true, madeBy: original.RemadeBy, replaced: original.Replaced}
+	}
+	if rescued := s.rescuedEarlier(original); rescued.GetRemadeBy() != 0 {
+		return verdict{made: true, madeBy: rescued.RemadeBy, replaced: rescued.Replaced}
 	}
 	if whole := s.wholeOf(item); whole.GetRemadeBy() != 0 {
 		return verdict{made: true, madeBy: whole.RemadeBy, replaced: whole.Replaced}

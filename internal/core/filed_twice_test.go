@@ -1,0 +1,61 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Both regions lose a write that has no idempotency key. One disk of West's brings it back, and then East's disks return together and give way.
+func TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce(t *testing.T) {
+	for _, first := range []string{"the rescued item, at once", "the rescued item", "the stranded item"} {
+		t.Run(first, func(t *testing.T) {
+			c := newCluster(t, withOneLog)
+			c.create("acme", east)
+			c.must(east, put("acme", "order", `"draft"`, ""))
+			c.converge()
+			oldEast, oldWest := c.disks(east), c.disks(west)
+			c.must(east, put("acme", "order", `"placed"`, ""))
+			c.converge()
+			laterEast, laterWest := c.disks(east), c.disks(west)
+			c.kill(east)
+			c.restartWith(west, oldWest)
+			c.restartWith(east, oldEast)
+			c.converge()
+			c.must(east, put("acme", "other", "1", ""))
+			c.converge()
+			n := c.nodes[west][0]
+			n.kill()
+			clear(n.watermark[:])
+			c.startNode(west, n, laterWest[0])
+			c.Run(30 * time.Second)
+			c.converge()
+
+			ship := func(item *pb.StrandedWrite) {
+				c.must(east, force(item.Id))
+				c.must(east, put("acme", "order", `"shipped"`, ""))
+				c.converge()
+			}
+			if first == "the rescued item, at once" {
+				ship(c.ledger(east)[0])
+			}
+			c.restartWith(east, laterEast)
+			c.Run(30 * time.Second)
+			c.converge()
+			items := c.ledger(east)
+			equal(c, "the items", len(items), 2)
+			for _, item := range items {
+				if first == "the rescued item" && item.OutcomeUnknown || first == "the stranded item" && !item.OutcomeUnknown {
+					ship(item)
+				}
+			}
+			for _, item := range items {
+				c.must(east, force(item.Id))
+			}
+			c.converge()
+			equal(c, "the record", string(c.must(east, get("acme", "order", "")).GetGet().Value), `"shipped"`)
+			equal(c, "the open items", c.status(east).StrandedOpen, 0)
+		})
+	}
+}

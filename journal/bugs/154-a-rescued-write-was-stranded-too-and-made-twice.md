@@ -1,0 +1,14 @@
+# 154. A write that was rescued and then stranded was made twice
+
+**How it showed.** Both regions lost a write that had no idempotency key. One disk brought it back, an operator forced it, and a client wrote the record. Then the other region's disks returned together and gave way. The write was filed again, as open, and to force it undid the client's write.
+
+**Cause.** Such a write is replayed under a key that is made up for it, and a rescued item and a takeover's make up different ones. Only in the other order was the second item left out.
+
+**Fix.** A takeover's item looks for a rescued one with the same time, content and offset (`rescuedEarlier` in `shard/namesakes.go`). Whichever is made first supersedes the other, or has its replay write nothing.
+The write is still listed twice, as one with a key is. To leave the second item out would make the ledger depend on the order in which each region files.
+
+**Test.** `TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce` in `internal/core`.
+
+**Cost.** One more read to judge a stranded write that has no key. A discard of one of the two items leaves the other open.
+
+**Found by** an independent tester of the promises, on real processes.
