@@ -509,7 +509,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: let a lost quota replace one of a later term",
-		[]edit{{"shard/lost_decisions.go", "now.Term < lost.Term && (had(now) || now.Again != nil)", "true"}},
+		[]edit{{"shard/lost_decisions.go", "now.Term < lost.Term && (had(now) || now.Again != nil || wasCutOff(now, known, group))", "true"}},
 		catcher{"internal/core", "TestALostQuotaDoesNotReplaceALaterOne"},
 	},
 	{
