@@ -100,3 +100,20 @@ func TestASurvivorTakesARegionBackWithoutTheWitness(t *testing.T) {
 	c.converge()
 	c.failBack("acme")
 }
+
+func TestAWordThatWasGivenBeforeTheOtherRegionStartedIsGivenAgain(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	c.witness.Kill()
+	disks := c.disks(west)
+	c.kill(west)
+	c.Run(5 * time.Second)
+	c.must(east, vouch("region"))
+	c.Run(10 * time.Second)
+	c.restartWith(west, disks)
+	c.Run(15 * time.Second)
+	equal(c, "that West says why it waits", c.hasAlarm(west, "wait for the witness"), true)
+	c.must(east, vouch("region"))
+	c.converge()
+	c.must(east, put("acme", "x", "1", ""))
+}

@@ -189,10 +189,26 @@ func TestAnUnseenMoveThatMeetsARestartedWestEndsOnAWordForEither(t *testing.T) {
 // The first East was cut off from everyone, and was replaced. West comes back on disks from before that, and reaches only the first East.
 // To those two, West has lost power while the witness was down. But the witness serves the second East.
 func TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced(t *testing.T) {
+	replaceEastAndForgetIt(t, func(*cluster, []*node) {})
+}
+
+// The word was true when it was given, and stays in the first East's lease record for as long as it does not hear West.
+func TestAnOldVouchDoesNotReviveAnEastThatWasReplaced(t *testing.T) {
+	replaceEastAndForgetIt(t, func(c *cluster, first []*node) {
+		c.cut()
+		c.restartWith(east, c.disks(east))
+		c.Run(10 * time.Second)
+		equal(c, "that the word is taken", c.doAt(first[0], vouch("region")).GetError() == nil, true)
+		c.Run(10 * time.Second)
+	})
+}
+
+func replaceEastAndForgetIt(t *testing.T, before func(c *cluster, first []*node)) {
 	c := newCluster(t, manualFailover)
 	c.create("acme", east)
 	founders, later := c.readdressFounders()
 	oldWest := c.disks(west)
+	before(c, later)
 	c.foundBeside(founders, later)
 	c.Blocked = func(from, to machine.Peer) bool { return isAt(later, from) != isAt(later, to) }
 	c.awaitOwner("acme", west)

@@ -31,7 +31,7 @@ Only the first launch of `homeport local` is spared, since it has just drawn the
 Both regions may start on old or empty disks, and then confirm each other. Only the witness can know of a move that both have forgotten (`lease/blackout.go`):
 
 - Two directories that wait deal with each other only once the witness has answered, and last saw each region where its directory now sits. That memory does not expire, since a survivor needs nobody. The leases of a witness that has restarted are waited out.
-- A directory that does not wait, but has no lease, is no better a source. It may have been replaced or deposed while it was cut off, and a region on old disks used to give it a lease again, beside its successor. So it confirms the other only after the same answer, or on a vouch for either.
+- A directory that does not wait, but has no lease, is no better a source. It may have been replaced or deposed while it was cut off, and a region on old disks used to give it a lease again, beside its successor. So it confirms the other only after the same answer, or on a vouch for either. At first any vouch would do that the other region had not yet heard of, so one from before the replacement gave two writers again. An independent tester of the release found that. The word must now be given once the two directories are in contact, or at most 2 s sooner (`hasWordFor`; `TestAnOldVouchDoesNotReviveAnEastThatWasReplaced`). An earlier one has to be repeated.
 - What it has told them stays true while they wait ([bug 118](118-the-witness-noted-a-move-too-late.md)). Afterwards it serves no East that sits elsewhere than the one which West deals with.
 
 Old disks have old seats, so West may take copies on East's former machines for a power loss. It used to keep to them, and stop the East that wrote, even if that answered before the copies were confirmed. A founding with a lease now replaces one that waits (`answererStillWrites`).

@@ -48,6 +48,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced"},
 	},
 	{
+		"identity: let a word of any age confirm the other region",
+		[]edit{{"region/lease/keeper.go", "a.GetFreshWord()", "a.GetFounding().GetOnWord()"}},
+		catcher{"internal/core", "TestAnOldVouchDoesNotReviveAnEastThatWasReplaced"},
+	},
+	{
 		"identity: keep to copies that wait, though the region that writes answers",
 		[]edit{{"region/lease/founding.go", "return k.waiting() && k.remoteWaits &&", "return false &&"}},
 		catcher{"internal/core", "TestOldDisksKeepToTheEastThatStillWrites"},

@@ -1,6 +1,8 @@
 package lease
 
 import (
+	"cmp"
+
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -20,7 +22,8 @@ import (
 //  2. West comes back on disks from before that, and reaches only the first East.
 //  3. To those two, West has lost power while the witness was down. West grants a lease, and the witness serves the second East.
 //
-// So only a region with a lease, or one that an operator has vouched for, confirms the other without the witness.
+// So only a region with a lease, or one that an operator has vouched for, confirms the other without the witness. The word must not be older
+// than the directory that it confirms: the first East may have been truly vouched for before step 1, and has heard nobody since.
 //
 // Between two sites nothing can tell them, nor can a witness that has restarted and does not hear the first East. The status
 // then says on both sides what may have happened: see Standing.AfterBlackout and Standing.HasMoved.
@@ -32,6 +35,16 @@ func (k *keeper) awaitsWitness(remoteSeats []string) bool {
 	}
 	w := k.witness
 	return w == nil || HasQuorumBeyond(w.GetWriterSeats(), k.seats) || HasQuorumBeyond(w.GetOtherWriterSeats(), remoteSeats)
+}
+
+// hasWordFor notes an ask, and reports whether an operator has spoken for this region since that incarnation first asked. A word that came a moment
+// sooner counts too, since it may be what gave this directory its leader, and no region is replaced and then forgotten in that time.
+func (k *keeper) hasWordFor(now machine.Instant, incarnation uint64) bool {
+	if k.firstAsked == nil {
+		k.firstAsked = map[uint64]machine.Instant{}
+	}
+	k.firstAsked[incarnation] = cmp.Or(k.firstAsked[incarnation], now)
+	return !k.waiting() && k.wordGiven != 0 && k.firstAsked[incarnation].Sub(k.wordGiven) < contactTimeout
 }
 
 // blackoutHolds reports whether it keeps this directory from being confirmed. A witness that has just started knows nothing of the

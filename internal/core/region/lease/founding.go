@@ -60,8 +60,10 @@ type foundings struct {
 	wordGiven machine.Instant
 	// remoteWaits says that the named founding waited to be confirmed at its latest answer, and remoteWaited that it has at any.
 	remoteWaits, remoteWaited bool
-	// remoteInForce says that it has answered this leader while it had a lease or an operator's word. See blackout.go.
+	// remoteInForce says that it has answered this leader while it had a lease or a fresh word of an operator's. See blackout.go.
 	remoteInForce bool
+	// firstAsked is when each incarnation of the other region's directory first asked this leader.
+	firstAsked map[uint64]machine.Instant
 	// grantedUntil is when the leases that the other region and the witness gave this region are over, as they have told a directory that waits.
 	grantedUntil machine.Instant
 	// witnessSince is when the witness's present boot first answered.

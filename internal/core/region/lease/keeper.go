@@ -151,7 +151,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	theirs := ask.GetLeaseRecord().GetFailoverTerm()
 	k.share.learn(theirs)
 	k.share.learnShardsTerm(ask.GetLeaseRecord().GetShardsTerm())
-	best := k.share.failoverTerm
+	best, freshWord := k.share.failoverTerm, k.hasWordFor(now, ask.GetFounding().GetIncarnation())
 	if !k.dealsWith(ask.GetFounding().GetIncarnation()) {
 		return &leasepb.RegionAnswer{
 			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(now), Waiting: k.waiting(),
@@ -174,7 +174,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		outstanding = k.outstanding.Sub(now)
 	}
 	return &leasepb.RegionAnswer{
-		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: k.concedes(), OwnOutstanding: int64(outstanding),
+		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: k.concedes(), OwnOutstanding: int64(outstanding), FreshWord: freshWord,
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
 		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
 		Settings: k.leaseRecord.GetSettings(), InEffectFor: int64(k.inEffectFor(now)),
@@ -197,7 +197,7 @@ func (k *keeper) hearRegion(now machine.Instant, a *leasepb.RegionAnswer) {
 	if asked >= k.remoteHeard {
 		k.remoteSettings, k.echoedSeats = a.GetSettings(), a.GetKnownSeats()
 		k.remoteWaits, k.remoteWaited = a.GetWaiting(), k.remoteWaited || a.GetWaiting()
-		k.remoteInForce = k.remoteInForce || a.GetFounding().GetLeased() || a.GetFounding().GetOnWord()
+		k.remoteInForce = k.remoteInForce || a.GetFounding().GetLeased() || a.GetFreshWord()
 	}
 	k.remoteHeard, k.remoteUnsure = max(k.remoteHeard, asked), k.remoteUnsure || a.GetUnsure()
 	k.remoteEstablished = k.remoteEstablished || a.GetEstablished()

@@ -1122,8 +1122,10 @@ type RegionAnswer struct {
 	// With disowns: the founding that the answerer deals with may be running beside the asker's, and will not give way to it.
 	Supplanted bool `protobuf:"varint,70,opt,name=supplanted,proto3" json:"supplanted,omitempty"`
 	// To a directory that waits: nanoseconds until every lease that the answerer gave its region is surely over.
-	OwnOutstanding int64     `protobuf:"varint,71,opt,name=own_outstanding,json=ownOutstanding,proto3" json:"own_outstanding,omitempty"`
-	Settings       *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
+	OwnOutstanding int64 `protobuf:"varint,71,opt,name=own_outstanding,json=ownOutstanding,proto3" json:"own_outstanding,omitempty"`
+	// An operator has spoken for the answerer since the asker's directory started. See blackout.go.
+	FreshWord bool      `protobuf:"varint,72,opt,name=fresh_word,json=freshWord,proto3" json:"fresh_word,omitempty"`
+	Settings  *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Nanoseconds for which the answerer's takeover has been in effect, or less. It decides nothing.
 	InEffectFor   int64 `protobuf:"varint,7,opt,name=in_effect_for,json=inEffectFor,proto3" json:"in_effect_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1256,6 +1258,13 @@ func (x *RegionAnswer) GetOwnOutstanding() int64 {
 		return x.OwnOutstanding
 	}
 	return 0
+}
+
+func (x *RegionAnswer) GetFreshWord() bool {
+	if x != nil {
+		return x.FreshWord
+	}
+	return false
 }
 
 func (x *RegionAnswer) GetSettings() *Settings {
@@ -2088,7 +2097,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"remoteEcho\x12\x14\n" +
 	"\x05seats\x184 \x03(\tR\x05seatsB\n" +
 	"\n" +
-	"\b_backlog\"\x88\x05\n" +
+	"\b_backlog\"\xa7\x05\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2106,7 +2115,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
 	"supplanted\x18F \x01(\bR\n" +
 	"supplanted\x12'\n" +
-	"\x0fown_outstanding\x18G \x01(\x03R\x0eownOutstanding\x124\n" +
+	"\x0fown_outstanding\x18G \x01(\x03R\x0eownOutstanding\x12\x1d\n" +
+	"\n" +
+	"fresh_word\x18H \x01(\bR\tfreshWord\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
 	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\"\xb8\x05\n" +
 	"\rWitnessAnswer\x12+\n" +

@@ -339,6 +339,7 @@ func (m *RegionAnswer) CloneVT() *RegionAnswer {
 	r.Stamp = m.Stamp.CloneVT()
 	r.Supplanted = m.Supplanted
 	r.OwnOutstanding = m.OwnOutstanding
+	r.FreshWord = m.FreshWord
 	r.Settings = m.Settings.CloneVT()
 	r.InEffectFor = m.InEffectFor
 	if rhs := m.KnownSeats; rhs != nil {
@@ -1604,6 +1605,18 @@ func (m *RegionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.FreshWord {
+		i--
+		if m.FreshWord {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xc0
 	}
@@ -2982,6 +2995,9 @@ func (m *RegionAnswer) SizeVT() (n int) {
 	}
 	if m.OwnOutstanding != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnOutstanding))
+	}
+	if m.FreshWord {
+		n += 3
 	}
 	if m.Established {
 		n += 3
@@ -5989,6 +6005,26 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreshWord", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FreshWord = bool(v != 0)
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Established", wireType)
