@@ -218,17 +218,27 @@ func TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether(t *t
 
 // East's quota never reached West, which took over and set another. West then lost both with its disks.
 func TestALostQuotaReplacesOneThatItsTakeoverHadCutOff(t *testing.T) {
-	for name, story := range map[string]struct{ eastRestarts, setSince bool }{
-		"East restarts": {true, false}, "East restarts, and it is set since": {true, true},
-		"East stays up": {false, false}, "East stays up, and it is set since": {false, true},
+	for name, story := range map[string]struct{ eastRestarts, setSince, twoSites bool }{
+		"East restarts": {true, false, false}, "East restarts, and it is set since": {true, true, false},
+		"East stays up": {false, false, false}, "East stays up, and it is set since": {false, true, false},
+		"the takeover is forgotten": {true, false, true}, "the takeover is forgotten, and it is set since": {true, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := stocked(t)
+			c := newCluster(t, withOneLog, func(config *core.Config) {
+				if story.twoSites {
+					twoSites(config)
+				}
+			})
+			c.create("acme", east)
 			old := c.disks(west)
 			c.cut()
 			c.must(east, setQuota("acme", new(uint64(1<<30))))
 			if c.isolate(east); story.eastRestarts {
 				c.kill(east)
+			}
+			if story.twoSites {
+				c.Run(5 * time.Second)
+				c.must(west, confirmDown(east))
 			}
 			c.awaitOwner("acme", west)
 			want := uint64(2 << 30)
