@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/knownissue"
 )
 
@@ -124,13 +125,20 @@ func forgetAReplacement(t *testing.T, meanwhile func(c *cluster, tenant string))
 	}
 	c.Blocked = func(from, to machine.Peer) bool { return apart(from, to) || apart(to, from) }
 	putBack()
-	c.Run(20 * time.Second)
-	inWest := c.doAt(c.nodes[west][0], put(tenant, "x", "1", "")).GetCommit()
-	inEast := c.doAt(later[0], put(tenant, "x", "2", "")).GetCommit()
-	if inWest != nil && inEast != nil {
-		c.Fatalf("both regions write: West under epoch %d, and then East under %d", inWest.Epoch, inEast.Epoch)
+	waitsFor := func(alarm string) (inEast *pb.CommitResponse) {
+		c.Run(20 * time.Second)
+		inWest := c.doAt(c.nodes[west][0], put(tenant, "x", "1", "")).GetCommit()
+		inEast = c.doAt(later[0], put(tenant, "x", "2", "")).GetCommit()
+		if inWest != nil && inEast != nil {
+			c.Fatalf("both regions write: West under epoch %d, and then East under %d", inWest.Epoch, inEast.Epoch)
+		}
+		equal(c, "that West says why it waits", c.hasAlarm(west, alarm), true)
+		return inEast
 	}
-	equal(c, "that West says why it waits", c.hasAlarm(west, "until they have met their peer shards"), true)
+	waitsFor("wait for the witness")
+	// The first East's word is older than West's directory. A new one has that confirmed, which leaves it all to the shard.
+	equal(c, "that the word is taken", c.doAt(later[0], vouch("region")).GetError() == nil, true)
+	inEast := waitsFor("until they have met their peer shards")
 	c.Blocked = nil
 	c.nodes[east] = later
 	c.converge()
