@@ -134,7 +134,7 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	link.CallRoll = host.CallRoll
+	link.CallRoll, link.Rescuing = host.CallRoll, host.Rescuing
 	driver := failover.New(m, d, l, r)
 	r.Start(host, driver)
 	core := &Core{region: m.Self().Site.Region(), host: host, directory: d, lease: l, router: r, driver: driver}

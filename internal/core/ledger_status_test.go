@@ -42,3 +42,35 @@ func TestOnlyALeaderCanCallTheLedgerComplete(t *testing.T) {
 		})
 	}
 }
+
+// East's shard serves again, and West has all that it has filed, before its replicas have handed over what only their Raft logs have.
+func TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile(t *testing.T) {
+	t.Parallel()
+	page := func(tenant string) func(*cluster) (bool, uint64) {
+		return func(c *cluster) (bool, uint64) {
+			request := &pb.Request{Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: tenant}}}
+			page := c.doAt(c.next(west), request).GetListStranded()
+			return page.GetComplete(), uint64(len(page.GetItems()))
+		}
+	}
+	for name, ask := range map[string]func(*cluster) (complete bool, items uint64){
+		"a page": page(""), "a tenant's page": page("acme"),
+		"the status": func(c *cluster) (bool, uint64) { s := c.status(west); return s.GetStrandedComplete(), s.ItemsOpen() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := givenUpByAnOperator(t)
+			c.heal()
+			c.eventually("East's shard has a leader", func() bool { return c.status(east).ShardsSilent == 0 }) // West cannot know of disks that have yet to speak
+			complete, first := ask(c)
+			for tries := 0; !complete; tries++ {
+				if c.Run(time.Millisecond); tries == 100_000 {
+					c.Fatal("the ledger is never complete")
+				}
+				complete, first = ask(c)
+			}
+			c.healsItself()
+			_, last := ask(c)
+			equal(c, "the items when the ledger was called complete", first, last)
+		})
+	}
+}

@@ -3,6 +3,11 @@ package mutants
 // toolMutants each mislead a caller or an operator, though the regions hold what they should.
 var toolMutants = []mutant{
 	{
+		"tools: keep it from the other region that writes are yet to be filed",
+		[]edit{{"shard/mirror/mirror.go", "mr.tellRescuing()", ""}},
+		catcher{"internal/core", "TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile"},
+	},
+	{
 		"tools: take the other region's answer for a region's own",
 		[]edit{{"../operate/snapshot/snapshot.go", "response.AnsweredBy != r.only.Other()", "true"}},
 		catcher{"internal/operate/verify", "TestASecondLookClearsOnlyATenantThatIsAlike"},

@@ -106,7 +106,7 @@ func (v *surveys) rescuing(id uint32, done func(bool)) {
 }
 
 func (v *surveys) reportRescuing() *routerpb.Answer {
-	a := &routerpb.Answer{}
+	a := &routerpb.Answer{Rescuing: v.mirror.RemoteRescuing()}
 	for _, id := range v.host.Rescuing() {
 		a.Rescuing = append(a.Rescuing, uint32(id))
 	}

@@ -37,6 +37,8 @@ type lagProbes struct {
 	seederHeard machine.Instant
 	// peerStuckHeard is when a replica of the peer shard last said that none of them can go on, or zero.
 	peerStuckHeard machine.Instant
+	// peerRescuingUntil is how long a replica of the peer shard is taken to have writes to file. See rescuing.go.
+	peerRescuingUntil machine.Instant
 	// greeter is the remote node that last greeted this one for the shard.
 	greeter string
 }

@@ -18,6 +18,7 @@ import (
 	"tidewell.dev/homeport/internal/core/call"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/core/raft/admission"
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -63,6 +64,8 @@ type Mirror struct {
 	Reconciled func(shard uint32)
 	// CallRoll has the shards that this node leads find out whether they still do.
 	CallRoll func()
+	// Rescuing returns the groups of which this node has writes that are yet to be filed in the ledger.
+	Rescuing func() []replica.GroupID
 
 	lagProbesAsked machine.Instant
 	replicas       map[uint32]*lagProbes // of the shards on this node
@@ -156,6 +159,7 @@ func (mr *Mirror) heartbeat() {
 		s.heartbeat(standing)
 	}
 	mr.tellStuck()
+	mr.tellRescuing()
 	mr.grantLarge()
 	mr.followCatchUp(mr.m.Now())
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.heartbeat() })

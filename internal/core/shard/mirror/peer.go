@@ -154,6 +154,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 	}
 	p.hearHellos(e.Hellos, sent)
 	mr.hearStuck(e.Stuck)
+	mr.hearRescuing(e.Rescuing)
 	for _, r := range e.Referrals {
 		if s := mr.stream(r.Shard); s != nil {
 			s.peerLeader, s.referredAt = r.Leader, now

@@ -376,7 +376,7 @@ type Answer struct {
 	Traffic        []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	Alarms         []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	ReplicasBehind uint32                    `protobuf:"varint,60,opt,name=replicas_behind,json=replicasBehind,proto3" json:"replicas_behind,omitempty"`
-	// The shards of which some replica has writes that are yet to be filed in the ledger.
+	// The shards of which some replica, in either region, has writes that are yet to be filed in the ledger.
 	Rescuing []uint32 `protobuf:"varint,61,rep,packed,name=rescuing,proto3" json:"rescuing,omitempty"`
 	// The highest failover term under which a node that was surveyed holds the lease, or zero if none does.
 	LeaseTerm uint64 `protobuf:"varint,62,opt,name=lease_term,json=leaseTerm,proto3" json:"lease_term,omitempty"`

@@ -43,7 +43,9 @@ type Envelope struct {
 	CatchingUp bool        `protobuf:"varint,8,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"`
 	Referrals  []*Referral `protobuf:"bytes,10,rep,name=referrals,proto3" json:"referrals,omitempty"`
 	// Shards of which the sender has found every replica too damaged to go on. They may have no leader to say so.
-	Stuck         []uint32 `protobuf:"varint,460,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
+	Stuck []uint32 `protobuf:"varint,460,rep,packed,name=stuck,proto3" json:"stuck,omitempty"`
+	// Shards of which the sender has writes that are yet to be filed in the ledger. It need not lead them.
+	Rescuing      []uint32 `protobuf:"varint,461,rep,packed,name=rescuing,proto3" json:"rescuing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *Envelope) GetReferrals() []*Referral {
 func (x *Envelope) GetStuck() []uint32 {
 	if x != nil {
 		return x.Stuck
+	}
+	return nil
+}
+
+func (x *Envelope) GetRescuing() []uint32 {
+	if x != nil {
+		return x.Rescuing
 	}
 	return nil
 }
@@ -1239,7 +1248,7 @@ var File_internal_core_shard_mirror_mirrorpb_mirror_proto protoreflect.FileDescr
 
 const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\n" +
-	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xf1\x02\n" +
+	"0internal/core/shard/mirror/mirrorpb/mirror.proto\x12\x0fhomeport.mirror\x1a-internal/core/shard/ownership/ownership.proto\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8e\x03\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x12\x1d\n" +
 	"\n" +
@@ -1255,7 +1264,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"catchingUp\x127\n" +
 	"\treferrals\x18\n" +
 	" \x03(\v2\x19.homeport.mirror.ReferralR\treferrals\x12\x15\n" +
-	"\x05stuck\x18\xcc\x03 \x03(\rR\x05stuck\"8\n" +
+	"\x05stuck\x18\xcc\x03 \x03(\rR\x05stuck\x12\x1b\n" +
+	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xb3\x03\n" +
