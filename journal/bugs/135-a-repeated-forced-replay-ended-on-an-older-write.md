@@ -12,6 +12,9 @@ The command asks for that unless it is given one id alone. The record ends on th
 The shard now compares the epoch and offset at which each was written (`comesNoLater`), and leaves open what it cannot order. The list's own order is unchanged, since items are looked up by it.
 And without a takeover no tombstones were kept, so the replay of a later delete went unseen. A write that closes an item now always leaves them.
 
+**That repair refused later writes,** as a third tester found. A lost delete and a command of a Raft log have no epoch of their own, and it used that of their filing, so a run could stop at a delete or an old record and call the later write overtaken.
+Such items now go by their offsets in one log, and commands follow what has a place. A lost delete cannot be ordered against a write in the other region's log, nor against a stranded write of another incarnation. The second of the two is left open, and the refusal says to compare them.
+
 **Test.** `in_order_test.go` in `internal/core/shard`, and `test/commands/testdata/replay-overtaken.txtar`.
 
 **Cost.** A request has one more field. An item that was overtaken must be discarded, or forced alone. If a client has written the record since the later replay, force overwrites that, as it always does.

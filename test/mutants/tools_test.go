@@ -3,6 +3,11 @@ package mutants
 // toolMutants each mislead a caller or an operator, though the regions hold what they should.
 var toolMutants = []mutant{
 	{
+		"tools: give an item with no epoch that of its filing",
+		[]edit{{"shard/resolve.go", "return item.WrittenEpoch", "return cmp.Or(item.WrittenEpoch, item.Write.Epoch)"}},
+		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
+	},
+	{
 		"tools: keep it from the other region that writes are yet to be filed",
 		[]edit{{"shard/mirror/mirror.go", "mr.tellRescuing()", ""}},
 		catcher{"internal/core", "TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile"},
@@ -34,7 +39,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: order a rescued item by the epoch of its filing",
-		[]edit{{"shard/resolve.go", "cmp.Or(a.WrittenEpoch, a.Write.Epoch), cmp.Or(b.WrittenEpoch, b.Write.Epoch)", "a.Write.Epoch, b.Write.Epoch"}},
+		[]edit{{"shard/resolve.go", "return item.WrittenEpoch", "return item.Write.Epoch"}},
 		catcher{"internal/core/shard", "TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten"},
 	},
 	{

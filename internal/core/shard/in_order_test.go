@@ -102,6 +102,41 @@ func TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten(t *testing.T) {
 	}
 }
 
+// A lost delete and a command of a Raft log do not say which epoch they were written under. That of their filing may be any later one, or none.
+func TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling(t *testing.T) {
+	filed := func(epoch uint64, item *shardpb.Item) *shardpb.Item {
+		item.Write.Tenant, item.Write.Epoch = "acme", epoch
+		return item
+	}
+	placed := func(origin pb.Region, incarnation, offset, epoch uint64) *shardpb.Item {
+		return filed(100, placedItem(ownership.Position{Origin: origin, Incarnation: incarnation, Offset: offset}, &shardpb.Entry{Epoch: epoch}))
+	}
+	command := func(epoch, order uint64) *shardpb.Item {
+		return filed(epoch, &shardpb.Item{Origin: pb.East, Write: &shardpb.Entry{Incarnation: order}})
+	}
+	stranded := func(incarnation, offset, epoch uint64) *shardpb.Item {
+		return &shardpb.Item{Origin: pb.East, Offset: offset, StrandedBy: 2, Write: &shardpb.Entry{Tenant: "acme", Epoch: epoch, Seq: 1, Incarnation: incarnation}}
+	}
+	lostDelete := placed(pb.East, 7, 50, 0)
+	for name, c := range map[string]struct {
+		first, second *shardpb.Item
+		known         bool
+	}{
+		"a put, and its lost delete":                   {placed(pb.East, 6, 40, 1), lostDelete, true},
+		"a lost delete, and a put after it":            {lostDelete, placed(pb.East, 8, 60, 1), true},
+		"a lost delete, and a put since its filing":    {lostDelete, placed(pb.East, 9, 3, 100), true},
+		"a stranded put, and its lost delete":          {stranded(7, 40, 1), lostDelete, true},
+		"a record, and a command filed with no tenant": {placed(pb.East, 6, 40, 1), command(0, 1000), true},
+		"two commands": {command(100, 1000), command(100, 1001), true},
+		"a lost delete, and a put in the other log":        {lostDelete, placed(pb.West, 8, 60, 2), false},
+		"a lost delete, and a put stranded after the loss": {lostDelete, stranded(9, 3, 99), false},
+	} {
+		if comesNoLater(c.first, c.second) != c.known || comesNoLater(c.second, c.first) {
+			t.Errorf("%s: the first may be overwritten: %v, and the second: %v", name, comesNoLater(c.first, c.second), comesNoLater(c.second, c.first))
+		}
+	}
+}
+
 func TestACreationIsForcedOnItsNamesakeOnlyAlone(t *testing.T) {
 	east, west := peerShards(t)
 	write := strandNewco(east, west)

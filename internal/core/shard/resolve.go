@@ -171,7 +171,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	}
 	if r.Request.InOrder {
 		if key, overtaken := c.overtaken(item, before); overtaken {
-			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write, or one that may be, which was made again first; discard this one, or force it alone", key)
+			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write, or one that may be, which was made again first; compare the two, and then discard this one or force it alone", key)
 		}
 	}
 	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
@@ -203,20 +203,44 @@ func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, ov
 }
 
 // comesNoLater reports whether a is known to have been written no later than b. The ledger's own order does not say so
-// of a rescued item, which is listed under the epoch of its filing. One that never had a place in a log can be compared only with its like.
+// of a rescued item, which is listed under the epoch of its filing. A lost delete has only a place in a log, and a command not even that.
 func comesNoLater(a, b *shardpb.Item) bool {
-	if isRescued(b) && !isPlaced(b) && !isRescued(a) {
+	epochA, epochB, atA, atB := writtenEpoch(a), writtenEpoch(b), logPlace(a), logPlace(b)
+	listed := bytes.Compare(nameOf(a), nameOf(b))
+	logged := listed
+	if atA.offset != 0 && atB.offset != 0 {
+		logged = cmp.Or(cmp.Compare(atA.offset, atB.offset), listed)
+	}
+	sameLog := a.Origin == b.Origin && atA.offset != 0 && atB.offset != 0
+	switch {
+	case !isRescued(a) && !isRescued(b):
+		return listed <= 0
+	case !isRescued(a) && !isPlaced(b):
 		return false
+	case epochA != 0 && epochB != 0: // The writes of one epoch are in one region's log.
+		return cmp.Or(cmp.Compare(epochA, epochB), logged) <= 0
+	case sameLog && atA.incarnation == atB.incarnation:
+		return logged <= 0
+	case filedBefore(a, b):
+		return true
+	case filedBefore(b, a) || !isRescued(a) || !isRescued(b): // A log that went on from old disks has used its offsets again.
+		return false
+	case isPlaced(a) && isPlaced(b):
+		return sameLog && logged <= 0
+	default: // A Raft log's commands follow what its replica had applied.
+		return isPlaced(a) || !isPlaced(b) && listed <= 0
 	}
-	offset := func(item *shardpb.Item) uint64 {
-		if isRescued(item) {
-			return item.LogOffset
-		}
-		return item.Offset
+}
+
+// writtenEpoch returns the epoch that an item was written under, or zero if that is not known.
+func writtenEpoch(item *shardpb.Item) uint64 {
+	if isRescued(item) {
+		return item.WrittenEpoch
 	}
-	order := cmp.Compare(cmp.Or(a.WrittenEpoch, a.Write.Epoch), cmp.Or(b.WrittenEpoch, b.Write.Epoch))
-	if (isRescued(a) || isRescued(b)) && offset(a) != 0 && offset(b) != 0 { // The writes of one epoch are in one region's log.
-		order = cmp.Or(order, cmp.Compare(offset(a), offset(b)))
-	}
-	return cmp.Or(order, bytes.Compare(nameOf(a), nameOf(b))) <= 0
+	return item.Write.Epoch
+}
+
+// filedBefore reports whether a, of unknown epoch, was filed under one that b was written in or after.
+func filedBefore(a, b *shardpb.Item) bool {
+	return writtenEpoch(a) == 0 && a.Write.Epoch != 0 && a.Write.Epoch <= writtenEpoch(b)
 }
