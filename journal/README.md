@@ -324,6 +324,7 @@ what that cost and which test shows it.
 - [158. An upgrade with no new level was finished with nodes down](bugs/158-an-upgrade-finished-with-nodes-down.md)
 - [159. The status passed over a node that was back](bugs/159-the-status-passed-over-a-node-that-was-back.md)
 - [160. The other region's ledger was complete too soon](bugs/160-the-other-regions-ledger-was-complete-too-soon.md)
+- [163. Deletes just before a log's trim point were lost](bugs/163-deletes-just-before-the-trim-point-were-lost.md)
 
 ## Old words and new
 

@@ -3,6 +3,11 @@ package mutants
 // toolMutants each mislead a caller or an operator, though the regions hold what they should.
 var toolMutants = []mutant{
 	{
+		"rescue: see the trimmed entries that a run still holds",
+		[]edit{{"shard/rescue.go", "if in.first+uint64(i) < first {", "if false {"}},
+		catcher{"internal/core/shard", "TestTheWritesOfALogBeginWhereAskedInTheMiddleOfARun"},
+	},
+	{
 		"tools: give an item with no epoch that of its filing",
 		[]edit{{"shard/resolve.go", "return item.WrittenEpoch", "return cmp.Or(item.WrittenEpoch, item.Write.Epoch)"}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},

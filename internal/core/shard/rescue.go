@@ -297,6 +297,9 @@ func requestOf(e *shardpb.Entry) uint64 {
 func (s *source) writesIn(origin pb.Region, first uint64, visit func(offset uint64, e *shardpb.Entry)) {
 	s.runs(s.log(origin), first, func(in run) bool {
 		for i, raw := range in.items {
+			if in.first+uint64(i) < first { // It may have been trimmed, and must then not show: see runs.go.
+				continue
+			}
 			var e shardpb.Entry
 			if s.check(e.UnmarshalVTUnsafe(raw)); e.Kind == shardpb.Kind_KIND_WRITE {
 				visit(in.first+uint64(i), &e)
