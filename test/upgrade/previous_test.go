@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "1db9647dc904fbc5e37264a326eb22f05dff1eb7"
+const previousRelease = "5c5f7021cc54ecaf424f7fcac9241bbba499ed1f"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
