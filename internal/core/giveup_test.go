@@ -9,7 +9,6 @@ import (
 
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories a shard is damaged on all of East's replicas, and West lacks some of its writes.
@@ -419,8 +418,16 @@ func TestAShardThatIsDamagedAgainAfterGivingWayGivesTheLedgerADeleteBesideAHole(
 	equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[a]")
 }
 
-// The shard can still be loaded, so it restarts and trims that before it gives way. Its summary then names no incarnation that West has.
+// The shard can still be loaded, so it restarts and trims that before it gives way. West has none of its later incarnations.
+//
+// The page with its state is also the one where "a" is missing, so no byte of that delete is left, and the operator is only told.
 func TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart(t *testing.T) {
-	knownissue.Expect(t, 13, "has record a of acme neither in force nor in its ledger")
-	damagedAgain(t, func(*cluster) {}).wantKept("acme", map[string]string{"a": ""})
+	c := damagedAgain(t, func(c *cluster) {
+		c.must(east, put("acme", "k250", "", ""))
+		c.pushOutOfTheRaftLog()
+		c.checkpoint()
+	})
+	c.wantKept("acme", map[string]string{"k250": ""})
+	equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[k250]")
+	equal(c, "that the files are kept", c.hasAlarm(east, "has kept the files of a replica"), true)
 }

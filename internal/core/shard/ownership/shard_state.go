@@ -97,14 +97,13 @@ func (a *ShardState) LetDownBy(peer *ShardState) bool {
 	return a.Damaged && (!kept || a.TrimmedPast(peer))
 }
 
-// Summary returns as little of the shard state as names each log's entries, from the last that it has trimmed to its end.
+// Summary returns as little of the shard state as names each log's entries. It names the trimmed ones too: both regions may
+// lose all the later ones, and nothing else would then say which of their records this replica once had, and has deleted.
 func (a *ShardState) Summary() *ShardState {
 	summary := func(l *Log) *Log {
 		s := &Log{Trimmed: l.Trimmed, End: l.End}
 		for _, span := range l.Spans {
-			if span.First >= l.SpanAt(l.Trimmed).First {
-				s.Spans = append(s.Spans, &Span{First: span.First, Incarnation: span.Incarnation})
-			}
+			s.Spans = append(s.Spans, &Span{First: span.First, Incarnation: span.Incarnation})
 		}
 		return s
 	}
