@@ -15,7 +15,7 @@ import (
 // anyone how long its log is. Were it to cut its log off at the gap instead, three replicas that were each hit
 // in a different entry would together lose all that came after the last of those.
 //
-// Any replica may be asked, whatever state it is in. Two logs that have an entry of the same index and term are the
+// Any replica may be asked, whatever state it is in. Two logs of one history that have an entry of the same index and term are the
 // same up to there, so the first entry after the gap is all that is needed to tell whose entries are the right ones.
 //
 // The others may have the gap's entries only in their checkpoints, and then it cannot be filled. But this replica may have
@@ -226,7 +226,7 @@ func (lm *logMender) fillGap() {
 		s.turn++
 		node := up[s.turn%len(up)]
 		request := &replicapb.GapRequest{
-			Group: uint32(lm.id), Index: f.first, Term: f.slots[0].term, Commit: lm.log.head.Commit, RestartId: lastRestartID(lm.applied.Lineage),
+			Group: uint32(lm.id), Index: f.first, Term: f.slots[0].term, Commit: lm.log.head.Commit, RestartIds: lm.restartIDs(),
 		}
 		request.TailIndex, request.Tail = f.tail()
 		request.TermBefore, request.TailTermBefore = f.termBefore, f.termFollowedBy(request.TailIndex)
@@ -238,6 +238,38 @@ func (lm *logMender) fillGap() {
 	case len(others) == 0 && (len(s.lacking) > 0 || lm.placement != nil) || h.Vouched() || lm.verifier.unplaced() || lm.mayDropTorn(f):
 		lm.dropFragment(f)
 	}
+}
+
+// restartIDs returns that of the log's last Restart before its fragments, or zero, and then those of the Restarts in them.
+// Only a log whose last Restart is one of these may fill a gap in this one, or take its last entries. To share an earlier one is not enough:
+//
+//  1. The group goes back to older disks, makes a Restart, and uses term 6 again.
+//  2. A newer disk returns with a gap, and beyond it acknowledged writes of the former term 6.
+//  3. The group fills the gap, Restart and all. Those writes now pass for its own: they are never filed, and may even be applied.
+func (lm *logMender) restartIDs() []uint32 {
+	l, inFragments := lm.log, lineageIn(nil, lm.log.fragments)
+	committed, pending := lm.historian.lineage()
+	var ids []uint32
+	for _, id := range slices.Concat([]uint32{0}, l.state.GetLineage(), committed, pending, inFragments, []uint32{l.head.RestartId}) {
+		if !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	first := len(ids) - 1
+	for first > 0 && slices.Contains(inFragments, ids[first]) {
+		first--
+	}
+	return ids[first:]
+}
+
+// lineageIn extends a lineage by the Restarts in some fragments that it lacks.
+func lineageIn(lineage []uint32, fragments []*fragment) []uint32 {
+	for _, e := range entriesOf(fragments) {
+		if r := restartIn(e); r != nil && !slices.Contains(lineage, r.restartID()) {
+			lineage = extendLineage(lineage, r)
+		}
+	}
+	return lineage
 }
 
 // dropFragment gives up entries that cannot be applied, since no replica has those before them in its log.
@@ -325,15 +357,13 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 		g.logMender.answerRescue(request.GivenUp, answer)
 		return
 	}
-	// An asker with no restart ID may be of any history. If this one's entries joined its own by their terms, it would never give its own up.
-	if state, can := g.state.(Rescuer); can && request.RestartId == 0 && (g.verifier.sound || g.verifier.renamed) && !state.NeverLost() {
-		answer(&replicapb.GapReply{Leading: g.status.Leading})
-		return
-	}
+	ofAskersHistory := func(lineage []uint32) bool { return slices.Contains(request.RestartIds, lastRestartID(lineage)) }
 	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
 	var found []*fragment
-	l, scraps, kept := g.log, g.log.scraps, g.log.keptEntries(fillGaps...)
-	if g.historian.holdsRestartID(request.RestartId) { // a rival history may have used the same terms
+	var scraps []scrap
+	l, kept := g.log, g.log.keptEntries(fillGaps...)
+	if ofAskersHistory(g.logMender.restartIDs()) {
+		scraps = l.scraps
 		g.logMender.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
 		found = leadingUpTo(append([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments...), request)
 	}
@@ -346,7 +376,7 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 		for k, found := range kept {
 			if len(reply.Entries) > 0 {
 				break
-			} else if ofHistory(request.RestartId, k, found) {
+			} else if ofAskersHistory(lineageIn(k.Lineage, found)) {
 				supply(reply, leadingUpTo(found, request))
 			}
 		}

@@ -202,13 +202,6 @@ func (l *raftLog) keptEntries(reasons ...replicapb.Kept_Reason) iter.Seq2[*repli
 	}
 }
 
-// ofHistory reports whether kept entries are of a history that has the Restart with this restart ID. A rival may have used the same terms.
-func ofHistory(restartID uint32, k *replicapb.Kept, found []*fragment) bool {
-	isIt := func(e *raftpb.Entry) bool { r := restartIn(e); return r != nil && r.restartID() == restartID }
-	return restartID == 0 || slices.Contains(k.Lineage, restartID) ||
-		slices.ContainsFunc(found, func(f *fragment) bool { return slices.ContainsFunc(f.entries, isIt) })
-}
-
 // tendKept runs once a tick. A replica that is ready has a leader with all that the group has, so no gap is left to fill.
 func (lm *logMender) tendKept() {
 	l := lm.log

@@ -69,7 +69,18 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 	for _, e := range entries {
 		l.slots = append(l.slots, slot{term: e.GetTerm(), at: l.store.writeEntry(l.id, e, l.last().term)})
 	}
-	l.remember(entries)
+	unapplied := len(l.restarts)
+	if l.remember(entries); len(l.restarts) > unapplied {
+		l.noteLastRestart()
+	}
+}
+
+// noteLastRestart has every later head name the log's last Restart, applied or not. If damage took that entry, the entries
+// after it would otherwise pass for those of the history before, which may have used the same terms (inHistory in rescue.go).
+func (l *raftLog) noteLastRestart() {
+	if l.head.RestartId = lastRestartID(l.state.GetLineage()); len(l.restarts) > 0 {
+		l.head.RestartId = l.restarts[len(l.restarts)-1].restartID
+	}
 }
 
 func (l *raftLog) remember(entries []*raftpb.Entry) {
@@ -94,7 +105,10 @@ func (l *raftLog) cut(index uint64) {
 	l.setRecent(l.recent[:max(0, len(l.recent)-len(l.slots[keep:]))])
 	l.slots = l.slots[:keep]
 	l.memberships = slices.DeleteFunc(l.memberships, func(r *replicapb.Membership) bool { return r.Index >= index })
-	l.restarts = slices.DeleteFunc(l.restarts, func(r loggedRestart) bool { return r.index >= index })
+	unapplied := len(l.restarts)
+	if l.restarts = slices.DeleteFunc(l.restarts, func(r loggedRestart) bool { return r.index >= index }); len(l.restarts) < unapplied {
+		l.noteLastRestart()
+	}
 	l.voids = slices.DeleteFunc(l.voids, func(v void) bool { return v.index >= index })
 }
 
@@ -216,7 +230,9 @@ func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
 		summary = l.state.GetSummary()
 	}
 	l.state = &replicapb.Applied{Membership: applied.Membership, Lineage: applied.Lineage, Summary: summary}
-	l.head.State, l.head.RestartId = l.state, lastRestartID(applied.Lineage)
+	if l.head.State = l.state; !l.hasGap() { // The last Restart may lie in the gap.
+		l.noteLastRestart()
+	}
 	l.saveHead()
 	l.store.writePadding()
 	l.saveHead()

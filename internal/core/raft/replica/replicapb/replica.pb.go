@@ -483,7 +483,7 @@ type Head struct {
 	// The replica gave up a rival history, and the group has yet to report that loss. See rival.go.
 	Forked bool    `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	Kept   []*Kept `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
-	// The last restart ID of that lineage. Every head has it.
+	// That of the last Restart in the log, or else the last of that lineage. Every head has it.
 	RestartId     uint32 `protobuf:"fixed32,70,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2546,8 +2546,8 @@ type GapRequest struct {
 	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The sender has all up to here.
 	Commit uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
-	// The restart ID of the last Restart that the sender has applied.
-	RestartId uint32 `protobuf:"fixed32,5,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	// That of the sender's last Restart before its fragments, or zero, and then those in its fragments. See restartIDs in gap.go.
+	RestartIds []uint32 `protobuf:"fixed32,11,rep,packed,name=restart_ids,json=restartIds,proto3" json:"restart_ids,omitempty"`
 	// The last entries that the sender has beyond the gap, oldest first, and the index of the first of those.
 	Tail      [][]byte `protobuf:"bytes,6,rep,name=tail,proto3" json:"tail,omitempty"`
 	TailIndex uint64   `protobuf:"varint,7,opt,name=tail_index,json=tailIndex,proto3" json:"tail_index,omitempty"`
@@ -2618,11 +2618,11 @@ func (x *GapRequest) GetCommit() uint64 {
 	return 0
 }
 
-func (x *GapRequest) GetRestartId() uint32 {
+func (x *GapRequest) GetRestartIds() []uint32 {
 	if x != nil {
-		return x.RestartId
+		return x.RestartIds
 	}
-	return 0
+	return nil
 }
 
 func (x *GapRequest) GetTail() [][]byte {
@@ -3120,15 +3120,15 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\asummary\x18\r \x01(\fR\asummary\x12\x1e\n" +
 	"\n" +
 	"unreadable\x18\x0e \x01(\bR\n" +
-	"unreadable\"\xb7\x02\n" +
+	"unreadable\"\xbf\x02\n" +
 	"\n" +
 	"GapRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1d\n" +
-	"\n" +
-	"restart_id\x18\x05 \x01(\aR\trestartId\x12\x12\n" +
+	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1f\n" +
+	"\vrestart_ids\x18\v \x03(\aR\n" +
+	"restartIds\x12\x12\n" +
 	"\x04tail\x18\x06 \x03(\fR\x04tail\x12\x1d\n" +
 	"\n" +
 	"tail_index\x18\a \x01(\x04R\ttailIndex\x12\x1f\n" +
@@ -3136,7 +3136,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"termBefore\x12(\n" +
 	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\x124\n" +
 	"\bgiven_up\x18\n" +
-	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUp\"\xa4\x01\n" +
+	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUpJ\x04\b\x05\x10\x06\"\xa4\x01\n" +
 	"\aGivenUp\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.homeport.replica.PositionR\x05entry\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x121\n" +

@@ -839,10 +839,14 @@ func (m *GapRequest) CloneVT() *GapRequest {
 	r.Index = m.Index
 	r.Term = m.Term
 	r.Commit = m.Commit
-	r.RestartId = m.RestartId
 	r.TailIndex = m.TailIndex
 	r.TermBefore = m.TermBefore
 	r.TailTermBefore = m.TailTermBefore
+	if rhs := m.RestartIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RestartIds = tmpContainer
+	}
 	if rhs := m.Tail; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3322,6 +3326,15 @@ func (m *GapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RestartIds) > 0 {
+		for iNdEx := len(m.RestartIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 4
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestartIds)*4))
+		i--
+		dAtA[i] = 0x5a
+	}
 	if len(m.GivenUp) > 0 {
 		for iNdEx := len(m.GivenUp) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.GivenUp[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3357,12 +3370,6 @@ func (m *GapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x32
 		}
-	}
-	if m.RestartId != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
-		i--
-		dAtA[i] = 0x2d
 	}
 	if m.Commit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Commit))
@@ -4506,9 +4513,6 @@ func (m *GapRequest) SizeVT() (n int) {
 	if m.Commit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Commit))
 	}
-	if m.RestartId != 0 {
-		n += 5
-	}
 	if len(m.Tail) > 0 {
 		for _, b := range m.Tail {
 			l = len(b)
@@ -4529,6 +4533,9 @@ func (m *GapRequest) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.RestartIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RestartIds)*4)) + len(m.RestartIds)*4
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10303,16 +10310,6 @@ func (m *GapRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
-			}
-			m.RestartId = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 6:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tail", wireType)
@@ -10436,6 +10433,58 @@ func (m *GapRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType == 5 {
+				var v uint32
+				if (iNdEx + 4) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+				iNdEx += 4
+				m.RestartIds = append(m.RestartIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 4
+				if elementCount != 0 && len(m.RestartIds) == 0 {
+					m.RestartIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					if (iNdEx + 4) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+					iNdEx += 4
+					m.RestartIds = append(m.RestartIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
