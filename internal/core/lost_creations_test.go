@@ -206,3 +206,55 @@ func TestATenantsOwnTokenSeesItsCommandsThatWereRescued(t *testing.T) {
 	c.wantLedger("a:open b:open")
 	equal(c, "the items that she sees", len(c.must(west, alice(ledgerOfShop())).GetListStranded().Items), 2)
 }
+
+// forceShop forces the shop's open items in the order of their listing.
+func (c *cluster) forceShop() {
+	c.Helper()
+	for _, item := range c.itemsOfShop() {
+		if item.State == pb.StrandedState_STRANDED_STATE_OPEN {
+			c.must(west, force(item.Id))
+		}
+	}
+	c.Run(time.Minute)
+}
+
+// The writes are in West's log, at lower offsets than the creation has in East's.
+func TestAForcedCreationLetsInTheWritesOfALaterDisk(t *testing.T) {
+	c := stocked(t)
+	oldEast, oldWest := c.disks(east), c.disks(west)
+	c.must(east, creationUnder("alice", "shop", east))
+	c.ended(east, c.begin(east, move(west, "shop")), "done")
+	var disks []*memfs.FS
+	for i, key := range []string{"one", "two"} {
+		c.must(west, put("shop", key, "1", ""))
+		c.converge()
+		disks = append(disks, c.disks(east)[i])
+	}
+	c.kill(east)
+	c.restartWith(west, oldWest)
+	c.restartWith(east, oldEast)
+	c.converge()
+	c.must(east, creationUnder("bob", "shop", east))
+	for i, disk := range disks {
+		c.handOver(i, disk)
+		c.forceShop()
+	}
+	c.readsTenant("shop", "two", "1")
+}
+
+func TestATenantSeesTheItemsOfEachLostCreationThatWasForcedIntoIt(t *testing.T) {
+	c := stocked(t)
+	var disks []*memfs.FS
+	for i, holder := range []string{"alice", "carol"} {
+		disks = append(disks, c.loseInBothRegions(func() {
+			c.must(east, creationUnder(holder, "shop", east))
+			c.must(east, put("shop", holder, "1", ""))
+		})[i])
+	}
+	c.must(east, creationUnder("bob", "shop", east))
+	for i, disk := range disks {
+		c.handOver(i, disk)
+	}
+	c.forceShop()
+	equal(c, "the items", len(c.must(west, c.tokenOf(west, "bob", "shop")(ledgerOfShop())).GetListStranded().Items), 4)
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -55,7 +56,7 @@ func (s *source) isStray(write *shardpb.Item, watch *shardpb.Watch, tenant *row)
 		return creation.State == replayed || identityOf(creation.Write) == tenant.identity()
 	}
 	visit := func(creation *shardpb.Item) {
-		joined = joined || isCreation(creation) && isJoined(creation) && (unknown && mayHaveHad(creation, write.WrittenEpoch) || to == identityOf(creation.Write))
+		joined = joined || isJoined(creation) && (unknown && mayHaveHad(creation, write.WrittenEpoch) || to == identityOf(creation.Write))
 	}
 	for _, name := range watch.Creations {
 		if creation := (&shardpb.Item{}); s.load(s.item(name), creation) && s.err == nil {
@@ -63,12 +64,7 @@ func (s *source) isStray(write *shardpb.Item, watch *shardpb.Watch, tenant *row)
 			rival = rival || unknown && !isJoined(creation)
 		}
 	}
-	s.firstOfEachEpoch(name, func(_, stored []byte) { // The watch forgets creations once all its items are closed.
-		first := &shardpb.Item{}
-		if s.check(first.UnmarshalVT(stored)); s.err == nil {
-			visit(first)
-		}
-	})
+	s.creationsOf(name, visit) // The watch forgets them once all its items are closed.
 	return rival || !joined && !(unknown && s.hasHadEpoch(name, tenant, write.WrittenEpoch))
 }
 
@@ -109,7 +105,29 @@ func (s *source) errTenantUndone(write *shardpb.Item) *pb.Error {
 	return pb.Errorf(pb.Code_CODE_TENANT_NOT_FOUND, "the creation of tenant %q was undone; %s, and then replay this write again", tenant, remedy)
 }
 
-// firstOfEachEpoch visits the first of a tenant's items in each epoch, in order. A creation is always one of them.
+// creationsOf visits those that the ledger has of a name. Each comes before the writes of its epoch, but several may have been rescued in one.
+func (s *source) creationsOf(tenant string, visit func(*shardpb.Item)) {
+	creationIn := func(stored []byte) *shardpb.Item {
+		item := &shardpb.Item{}
+		if s.check(item.UnmarshalVT(stored)); s.err != nil || !isCreation(item) {
+			return nil
+		}
+		visit(item)
+		return item
+	}
+	var rescued [][]byte
+	s.firstOfEachEpoch(tenant, func(name, stored []byte) {
+		if item := creationIn(stored); item != nil && isRescued(item) {
+			rescued = append(rescued, slices.Clone(name))
+		}
+	})
+	for _, first := range rescued {
+		end := s.item(binary.BigEndian.AppendUint64(itemPrefix(tenant, epochOf(first), 0), 1))
+		s.scan(append(s.item(first), 0), end, func(_, stored []byte) bool { return creationIn(stored) != nil })
+	}
+}
+
+// firstOfEachEpoch visits the first of a tenant's items in each epoch, in order.
 func (s *source) firstOfEachEpoch(tenant string, visit func(name, stored []byte)) {
 	for next, found := uint64(0), true; found; {
 		found = false

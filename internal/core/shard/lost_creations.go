@@ -55,7 +55,7 @@ func (r *reading) hasCreation(item *shardpb.Item) (has bool) {
 	return has
 }
 
-// lostCreations returns items for the tenants among what a replica has set aside. Each sorts before its tenant's writes.
+// lostCreations returns items for the tenants among what a replica has set aside.
 func (v *view) lostCreations(setAside []*shardpb.Item) (creations []*shardpb.Item) {
 	for _, tenant := range setAside {
 		if isCreation(tenant) {

@@ -358,6 +358,9 @@ func (rs *resolver) rescue(c *change, r *shardpb.Rescue) Result {
 		if item.Origin != c.here && !isPlaced(item) {
 			item.Write.Incarnation = item.Offset // so that it sorts before those that its own region has kept
 		}
+		if isCreation(item) { // It must sort before its tenant's writes, which may have lower offsets in the other log.
+			item.Offset, item.Write.Incarnation = item.Offset+item.Write.Incarnation, 0
+		}
 	}
 	rs.outbox.append(c, e)
 	var filed filing

@@ -73,10 +73,9 @@ func (s *source) foreignItems(scope *pb.TenantScope, name string, tenant *row) f
 	}
 	var foreign []*shardpb.Item
 	own := []identity{madeFor(scope, tenant)}
-	s.firstOfEachEpoch(name, func(_, stored []byte) {
-		item := &shardpb.Item{}
-		switch s.check(item.UnmarshalVT(stored)); {
-		case s.err != nil || !isCreation(item) || identityOf(item.Write) == own[0]:
+	s.creationsOf(name, func(item *shardpb.Item) {
+		switch {
+		case identityOf(item.Write) == own[0]:
 		case item.State == replayed && tenant.identity() == own[0]:
 			own = append(own, identityOf(item.Write))
 		default:
