@@ -431,3 +431,47 @@ func TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart(
 	equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[k250]")
 	equal(c, "that the files are kept", c.hasAlarm(east, "has kept the files of a replica"), true)
 }
+
+// losesItsPosition destroys both copies of the place that a checkpoint has in the Raft log. They name the group's members.
+func (c *cluster) losesItsPosition(nodes ...*node) {
+	for _, n := range nodes {
+		c.spoilText(n, "\x12\x06east-1")
+	}
+}
+
+func TestADiskThatHasLostItsStateAndItsPositionGivesTheLedgerADeleteBesideAHole(t *testing.T) {
+	c := stockedWithBadIndexes(t)
+	oldEast, oldWest, n := c.disks(east), c.disks(west), c.nodes[east][0]
+	c.must(east, put("acme", "k250", "", ""))
+	c.pushOutOfTheRaftLog()
+	c.checkpoint()
+	c.spoilState([]*node{n})
+	c.spoilText(n, "small 150.")
+	c.losesItsPosition(n)
+	current := n.synced()
+	c.kill(east)
+	c.restartWith(west, oldWest)
+	c.restartWith(east, oldEast)
+	c.converge()
+	c.putBack(n, current)
+	c.Run(time.Minute)
+	c.converge()
+	equal(c, "the deletes in the ledger", fmt.Sprint(c.filedDeletes()), "[k250]")
+}
+
+// Nothing is left that tells a hole of the reassembly from a delete.
+func TestReassembledKeysThatHaveLostTheirPositionFileNoFalseDelete(t *testing.T) {
+	c := stockedWithBadIndexes(t)
+	c.forgetsAfterTheSurrender(func(c *cluster) {
+		c.pushOutOfTheRaftLog()
+		c.checkpoint()
+		c.losesAPageOfRecords(east, "small 150.")
+	}, c.awaitSurrender)
+	c.checkpoint()
+	c.spoilState(c.nodes[east])
+	c.losesItsPosition(c.nodes[east]...)
+	c.start(east)
+	c.givesUpOnAWord("acme")
+	equal(c, "the number of false deletes", len(slices.DeleteFunc(c.filedDeletes(), func(key string) bool { return key == "a" })), 0)
+	equal(c, "that the files are kept", c.hasAlarm(east, "has kept the files of a replica"), true)
+}

@@ -72,11 +72,11 @@ func (a *audit) auditKeys() {
 	}
 	if a.unnamed {
 		a.own = a.summary
-		nameEntriesBefore(a.own.Outbox, a.group.Outbox)
-		nameEntriesBefore(a.own.Inbox, a.group.Inbox)
 	}
 	a.strandByLedger()
-	a.listExtents()
+	if a.listExtents(); a.old.Undated {
+		a.listUndated()
+	}
 	var tenants []namedRow
 	a.scanPastDamage(tableTenants, func(key, value []byte) { tenants = append(tenants, namedRow{string(a.rest(key)), parseRow(value)}) })
 	for _, t := range tenants {
@@ -105,6 +105,16 @@ func (a *audit) listExtents() {
 		all.Through = byLog(func(origin pb.Region) uint64 { return then.Log(origin).Common(a.own.Log(origin)) })
 		a.listKeys(all)
 	}
+}
+
+// listUndated is for keys of one checkpoint, which may be older than their summary. They had all up to the last write that any record shows.
+func (a *audit) listUndated() {
+	last := map[pb.Region]uint64{}
+	a.scanPastDamage(tableRecords, func(_, value []byte) {
+		r := parseRecord(value)
+		last[r.origin] = max(last[r.origin], r.offset)
+	})
+	a.listKeys(&shardpb.KeyList{Through: byLog(func(origin pb.Region) uint64 { return last[origin] })})
 }
 
 func byLog(offset func(origin pb.Region) uint64) *shardpb.LogEnds {

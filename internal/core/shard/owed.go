@@ -217,7 +217,6 @@ func (a *audit) openCheckpoint(s *Shard, summary []byte) {
 		}, func([]byte) { a.endUnknown = true })
 		if !hasState {
 			a.nameEntriesAfter(known, origin)
-			nameEntriesBefore(log, a.group.Log(origin))
 		}
 	}
 }
@@ -236,14 +235,6 @@ func (a *audit) nameEntriesAfter(known uint64, origin pb.Region) {
 		if missing := !a.checked() || raw == nil; e.Incarnation != 0 || missing && log.Head().Incarnation != 0 {
 			log.Spans = append(log.Spans, &ownership.Span{First: offset, Incarnation: e.Incarnation, Term: e.Term})
 		}
-	}
-}
-
-// nameEntriesBefore gives a summary the incarnations of its trimmed entries, if another version of the log shares a later entry.
-func nameEntriesBefore(summary, other *ownership.Log) {
-	if common := summary.Common(other); common > 0 && summary.SpanAt(common).Incarnation != 0 {
-		later := func(s *ownership.Span) bool { return s.First >= summary.Spans[0].First }
-		summary.Spans = append(slices.DeleteFunc(slices.Clone(other.Spans), later), summary.Spans...)
 	}
 }
 

@@ -225,11 +225,11 @@ func (l *raftLog) saveHead() { l.store.writeHead(l) }
 // that could not read it there would be taken for a stranger, and its log erased. Few heads have it,
 // so it is written twice, a sector apart.
 func (l *raftLog) saveHeadWith(applied *replicapb.Applied) {
-	summary := applied.Summary
-	if len(summary) == 0 { // The keys cannot be read or are abandoned, and are still there.
-		summary = l.state.GetSummary()
+	keys := applied
+	if len(keys.Summary) == 0 { // They cannot be read or are abandoned, and are still there.
+		keys = l.state
 	}
-	l.state = &replicapb.Applied{Membership: applied.Membership, Lineage: applied.Lineage, Summary: summary}
+	l.state = &replicapb.Applied{Membership: applied.Membership, Lineage: applied.Lineage, Summary: keys.GetSummary(), Reassembled: keys.GetReassembled()}
 	if l.head.State = l.state; !l.hasGap() { // The last Restart may lie in the gap.
 		l.noteLastRestart()
 	}

@@ -75,6 +75,8 @@ type OldKeys struct {
 	KeepFiles   func()
 	// Extents has one for all the keys, unless they were reassembled or their checkpoint cannot be told.
 	Extents []*replicapb.Extent
+	// Undated says that their checkpoint cannot be told, but that the log knows them to be of only one.
+	Undated bool
 }
 
 func (er *eraser) holdings() []byte {
@@ -115,7 +117,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			last = position{kept.Last.Term, kept.Last.Index}
 		}
 		reader, file, whole := h.logs.reader(), h.newUnfiled(er.id), false
-		var unindexed string
+		unindexed, reassembled := "", l.state.GetReassembled()
 		old := OldKeys{Summary: l.state.GetSummary(), Unindexed: er.indexDamaged, SearchLabels: er.searchLabels}
 		er.keys.Rewind()
 		er.occupy(h.m.Go, func() (err error) {
@@ -132,6 +134,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			keep, saved := false, savedIn(er.id, er.repairer.savedKeys())
 			old.Reassembled, old.KeepFiles = saved.GetMarker() != nil, func() { keep = true }
 			old.Extents = extentsOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})
+			old.Undated = saved == nil && len(old.Summary) > 0 && !reassembled
 			for _, e := range entriesOf(fragments) {
 				order := e.GetIndex() << placeBits
 				yieldProposals(e, func(data []byte) bool {
