@@ -325,6 +325,8 @@ what that cost and which test shows it.
 - [159. The status passed over a node that was back](bugs/159-the-status-passed-over-a-node-that-was-back.md)
 - [160. The other region's ledger was complete too soon](bugs/160-the-other-regions-ledger-was-complete-too-soon.md)
 - [163. Deletes just before a log's trim point were lost](bugs/163-deletes-just-before-the-trim-point-were-lost.md)
+- [161. A gap was filled from another history](bugs/161-a-gap-was-filled-from-another-history.md)
+- [164. A forced creation was forgotten](bugs/164-a-forced-creation-was-forgotten.md)
 
 ## Old words and new
 

@@ -12,4 +12,7 @@ and the term came under that one or an earlier (`inHistory` in `replica/rescue.g
 It changed `Applied.term_ends` on the disk and `GivenUp` on the wire. The term ends of an older folder are ignored, so a write of those terms that is given up is filed unless the shard recognises it.
 
 An entry whose restart ID damage had taken was still judged by its term alone, which is [bug 131](131-an-entry-with-no-restart-id-was-judged-by-its-term.md).
-We suspect one narrower case, and have not reproduced it: if a replica never applied its history's last Restart, and damage parts that from the later entries, they get the restart ID before it.
+
+**A Restart that was never applied.** The heads of a log named only the last Restart that its replica had applied. If damage took a later one, the entries after it got the restart ID before, and were dropped in the same way.
+Heads now name a Restart from when it is appended (`noteLastRestart` in `replica/log.go`). The test is `TestARivalsEntriesAreRescuedThoughItNeverAppliedItsRestartAndHasLostIt`.
+If that Restart is never committed, damage to the log may file writes that are in force. They have `may_be_in_force` if the outbox has trimmed them.

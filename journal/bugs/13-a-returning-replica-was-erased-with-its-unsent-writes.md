@@ -1,7 +1,5 @@
 # 13. A returning replica was erased with its unsent writes
 
-Still open in part.
-
 **How it showed.** East took writes in a cut, started once with its volumes not mounted, and was re-seeded. Its real disks were then put back, and each was erased.
 One run lost 17,847 acknowledged writes that were on an undamaged disk. Founders that returned first on empty disks did the same, and so did a mistaken `vouch disks`.
 
@@ -83,9 +81,10 @@ They keep only the records whose last put was lost, at eight bytes each, since n
 A disk that had lost its state missed such a delete in either order, since its list spoke of a `seq` and a rescued put has none. Its lists now name offsets too, and its ledger's keys say which of those were undone
 (`TestADiskThatHasLostItsStateFilesTheDeleteOfARecordThatOnlyAnotherDiskHas`).
 
-**What is still open.** A list of records shows no delete if the disk has lost its state, and both regions have lost every incarnation that its log's summary names. Nothing then tells a record that it deleted from one that it never had.
-A summary names only the incarnations since the last trimmed entry, because it must fit in a head of the Raft log. To name more would narrow this, and was not built.
-`TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart` is expected to fail. A loss window covers it.
+**A summary that was too short.** A disk that has lost its state goes by the summary in its Raft log, which named only the incarnations since the last trimmed entry. If both regions had lost all of those, nothing told a record that the disk
+had deleted from one that it never had. A summary now names them all, at some 15 bytes each in two heads of the log and two keys for each checkpoint.
+The test is `TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart`. It used to demand the delete of a record whose page it had destroyed along with the state. It now deletes one on another page too,
+and demands that delete, no other, a listed loss and the kept files.
 
 **What no design can bring back.** A write is gone if no byte of it is left: a put that was overwritten and whose entry has left the files, or a delete whose entry has, on a disk that has lost the page where its record is missing.
 A loss window covers both, and a disk with a damaged index keeps its files, with an alarm.

@@ -11,6 +11,6 @@
 **The cost.** In a shard that has ever listed a loss, damage to the start of a Raft log can file writes that are in force, if the outbox has trimmed them. They have `may_be_in_force`.
 
 **A hole in that fix.** Such a replica could still have its gaps filled by the present history, if that had used the same terms. Its entries then seemed part of that history, and were never given up. The test showed it only with other random draws.
-A running replica of a shard that has listed a loss now fills no gap for one that has no restart ID (`answerGap` in `replica/gap.go`). One that has itself just started still may.
+That was a part of [bug 161](161-a-gap-was-filled-from-another-history.md).
 
 **Found by** a developer, from reading the code of bug 128.

@@ -53,7 +53,7 @@ One whose records could still be read is listed twice: `incomplete` under its to
 At first the search ignored the dictionaries that entries carry. If one had not crossed the link, every unsent write that was compressed with it was found and then dropped, with only a line in the log.
 The search now gathers those first, and also sets aside the commands of the Raft log that need them (`TestUnsentWritesAreFoundWithTheDictionaryThatTheyCarry`). If the carrying entry is itself destroyed, those writes stay in the kept files.
 At first a change of quota that was found in this way was not made again, since it might be of an abandoned branch. But it names its own entry and its term, and a branch is left only for a later term, so it is now judged like any other
-that a disk brings (`TestAnUnsentQuotaThatNoIndexLocatesIsSetAgain`). The replica's summary names only its latest incarnations, and takes the earlier ones from its leader's log, or the quota could not replace an old one.
+that a disk brings (`TestAnUnsentQuotaThatNoIndexLocatesIsSetAgain`).
 
 A label takes 27 bytes for each run. Each replica with a damaged index reads all its files and needs room to copy them, even if the others turn out to have had all that it hid.
 Runs from before labels are found only through the index, so their files are kept and their writes are not filed.
@@ -93,8 +93,15 @@ If the node that has reassembled a shard dies just after its marker, the shard w
 (`replica/reassemble.go`). A record that an extent lacks was deleted if that checkpoint had its put (`listExtents` in `shard/lost_deletes.go`). One age for all would not do, since a hole may be filled from an older checkpoint
 (`TestARecordThatAnOlderCheckpointLacksIsNotTakenForDeleted`). Such a shard also trims nothing more, so the deletes of its replay stay in its logs. The test is `TestAShardThatHasGivenWayGivesTheLedgerADeleteBesideAHole`.
 
-Nothing can tell of a trimmed delete whose key lay in a hole of every replica. The extents are kept with the checkpoint's position, which is stored twice, since a second fault could take the shard's state. If both copies are lost too, nothing says how old the keys are, and only whole tenants are listed.
-A loss is listed for both, and the files are kept.
+The extents are kept with the checkpoint's position, which is stored twice, since a second fault could take the shard's state. Keys that had lost the state and both copies gave only the deletes of whole tenants.
+The heads of the Raft log now say whether the keys were reassembled. If not, they are of one checkpoint, which had all up to the last write that any record shows, so they are listed as far as that (`listUndated`).
+The test is `TestADiskThatHasLostItsStateAndItsPositionGivesTheLedgerADeleteBesideAHole`. If the log has also lost every head since a reassembly, a record that lay in a hole is filed as deleted, which only a forced replay carries out.
+
+Some trimmed deletes have no copy left, like any write whose disks are all lost. A loss is listed for each, and the files are kept, with an alarm.
+
+- The key lay in a hole of every replica. The page where it was missing was all that told of it (`TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart`).
+- Reassembled keys have lost both copies of their extents, and the tenant is not whole. Those were all that told a delete from a hole (`TestReassembledKeysThatHaveLostTheirPositionFileNoFalseDelete`).
+- Keys have lost their state and their position, and the record's put is later than all that they still show. Nothing says that they ever had it.
 
 **Damage in both regions.** If each had lost pages of a shard's index on all its replicas, neither could re-seed the other, and the status named no word. To each it looked like a cut, since a shard that cannot be loaded greets nobody.
 Its replicas now tell the other region that they are stuck (`tellStuck` in `mirror/giveup.go`), and both statuses name `vouch damage`. After both words the shard begins empty, and the ledger has every record that either region could read

@@ -338,6 +338,31 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads"},
 	},
 	{
+		"repair: fill a gap from another history",
+		[]edit{{"raft/replica/gap.go", "if ofAskersHistory(g.logMender.restartIDs()) {", "if g.historian.holdsRestartID(request.RestartIds[0]) {"}},
+		catcher{"internal/core/raft/replica", "TestTheGroupFillsNoGapInARivalsLog"},
+	},
+	{
+		"repair: name a Restart in the heads only once it is applied",
+		[]edit{{"raft/replica/log.go", "l.state.GetLineage()); len(l.restarts) > 0 {", "l.state.GetLineage()); false {"}},
+		catcher{"internal/core/raft/replica", "TestARivalsEntriesAreRescuedThoughItNeverAppliedItsRestartAndHasLostIt"},
+	},
+	{
+		"repair: name only the last incarnation in a summary",
+		[]edit{{"shard/ownership/shard_state.go", "for _, span := range l.Spans {", "for _, span := range l.Spans[max(0, len(l.Spans)-1):] {"}},
+		catcher{"internal/core", "TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart"},
+	},
+	{
+		"repair: take the holes of keys that have lost their extents for deletes",
+		[]edit{{"raft/replica/unfiled.go", " && !reassembled", " && (true || reassembled)"}},
+		catcher{"internal/core", "TestReassembledKeysThatHaveLostTheirPositionFileNoFalseDelete"},
+	},
+	{
+		"repair: sort a rescued creation by its offset",
+		[]edit{{"shard/rescue.go", "if isCreation(item) { // It must sort", "if false { // It must sort"}},
+		catcher{"internal/core", "TestAForcedCreationLetsInTheWritesOfALaterDisk"},
+	},
+	{
 		"repair: look for no deletes in keys that were reassembled without their state",
 		[]edit{{"shard/lost_deletes.go", "if a.unnamed {", "if false {"}},
 		catcher{"internal/core", "TestAShardThatHasGivenWayGivesTheLedgerADeleteThatNoLogHas"},
