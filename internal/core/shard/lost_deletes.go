@@ -74,7 +74,8 @@ func (a *audit) auditKeys() {
 		a.own = a.summary
 	}
 	a.strandByLedger()
-	if a.listExtents(); a.old.Undated {
+	a.listExtents()
+	if a.old.Undated {
 		a.listUndated()
 	}
 	var tenants []namedRow
