@@ -7,9 +7,10 @@ The rival's writes then passed for the group's. They were never filed, and that 
 
 **The fix.** The asker names the last Restart before its fragments, and those in them. Only a log whose last Restart is one of those fills its gap, lends it scraps or takes its entries (`restartIDs` in `replica/gap.go`).
 A first fix, for [bug 131](131-an-entry-with-no-restart-id-was-judged-by-its-term.md), refused only an asker with no restart ID at all, and only while the shard was running. This one takes its place.
+That fix also had a refused replica give up its fragments one at a time, which kept it out for minutes. It now gives up all of them once the leader, or every other replica, is of another history.
 
-**The tests** are `TestTheGroupFillsNoGapInARivalsLog` and `TestAReplicaThatHasJustStartedTakesNoEntriesFromARival`.
+**The tests** are those of `replica/rival_gap_test.go`.
 
-**The cost.** A log that has lost its last Restart and every head after it has no gap filled. It gives up what lies beyond, and writes that no other replica has go to the ledger. `GapRequest` changed on the wire.
+**The cost.** A log that has lost its last Restart and every head after it has no gap filled. It gives up what lies beyond, and writes that no other replica has go to the ledger. `GapRequest` and `GapReply` changed on the wire.
 
-**Found by** a developer, as second reader of the fix of bug 131.
+**Found by** a developer, as second reader of the fix of bug 131. An independent tester of the rescue of writes found the long wait, on real processes.

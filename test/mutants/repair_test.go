@@ -339,7 +339,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: fill a gap from another history",
-		[]edit{{"raft/replica/gap.go", "if ofAskersHistory(g.logMender.restartIDs()) {", "if g.historian.holdsRestartID(request.RestartIds[0]) {"}},
+		[]edit{{"raft/replica/gap.go", "!ofAskersHistory(g.logMender.restartIDs())", "!g.historian.holdsRestartID(request.RestartIds[0])"}},
 		catcher{"internal/core/raft/replica", "TestTheGroupFillsNoGapInARivalsLog"},
 	},
 	{

@@ -191,6 +191,7 @@ type gapSearch struct {
 	busy    bool
 	lacking []string // nodes that have answered without it
 	scraps  [][]byte // what those sent instead
+	rivals  int      // how many of those are of another history
 	turn    int
 	// overheard is the newest membership that another replica has reported meanwhile.
 	overheard *replicapb.Membership
@@ -235,8 +236,10 @@ func (lm *logMender) fillGap() {
 				lm.receiveGap(node, f, reply)
 			}
 		})
+	case len(others) == 0 && len(s.lacking) > 0 && s.rivals == len(s.lacking):
+		lm.dropFragments(lm.log.fragments...)
 	case len(others) == 0 && (len(s.lacking) > 0 || lm.placement != nil) || h.Vouched() || lm.verifier.unplaced() || lm.mayDropTorn(f):
-		lm.dropFragment(f)
+		lm.dropFragments(f)
 	}
 }
 
@@ -272,11 +275,11 @@ func lineageIn(lineage []uint32, fragments []*fragment) []uint32 {
 	return lineage
 }
 
-// dropFragment gives up entries that cannot be applied, since no replica has those before them in its log.
-func (lm *logMender) dropFragment(f *fragment) {
-	lm.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", f.first, "last", f.last().index)
+// dropFragments gives up entries that cannot be applied, since no replica has those before them in its log.
+func (lm *logMender) dropFragments(all ...*fragment) {
+	lm.logger().Warn("no other replica's log can fill a gap in this one; going on as from an old disk", "first", all[0].first, "last", all[len(all)-1].last().index)
 	lm.gapSearch = gapSearch{turn: lm.gapSearch.turn}
-	lm.log.giveUp(f)
+	lm.log.giveUp(all...)
 }
 
 // tail encodes as many of the last entries as one message may carry.
@@ -322,9 +325,14 @@ func (lm *logMender) receiveGap(from string, f *fragment, reply *replicapb.GapRe
 	switch found := decodeFragment(f.first-uint64(len(reply.Entries)), reply.TermBefore, reply.Entries); {
 	case found != nil:
 		lm.extendFragment(from, f, found)
+	case reply.Leading && reply.OtherHistory:
+		lm.dropFragments(lm.log.fragments...)
 	case reply.Leading: // it has all that was ever committed, and will send that
-		lm.dropFragment(f)
+		lm.dropFragments(f)
 	default:
+		if reply.OtherHistory {
+			lm.gapSearch.rivals++
+		}
 		lm.gapSearch.lacking = append(lm.gapSearch.lacking, from)
 		if len(reply.Scraps) > 0 {
 			for _, body := range reply.Scraps {
@@ -362,7 +370,7 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 	var found []*fragment
 	var scraps []scrap
 	l, kept := g.log, g.log.keptEntries(fillGaps...)
-	if ofAskersHistory(g.logMender.restartIDs()) {
+	if reply.OtherHistory = !ofAskersHistory(g.logMender.restartIDs()); !reply.OtherHistory {
 		scraps = l.scraps
 		g.logMender.adoptTail(decodeFragment(request.TailIndex, request.TailTermBefore, request.Tail))
 		found = leadingUpTo(append([]*fragment{l.from(l.head.BaseIndex + 1)}, l.fragments...), request)

@@ -34,9 +34,9 @@ func (c *cluster) elect() {
 	c.settle()
 }
 
-// rivalWithAGap returns a's disk from a history that the group has lost, and the last value of that. The gap is given as
+// rivalWithAGap returns a's disk from a history that the group has lost, and the last value of that. The gap, and any more entries that are lost, are given as
 // counts of entries since the two parted. The group has gone on, in the same term, for so many writes.
-func rivalWithAGap(t *testing.T, gapFrom, gapTo uint64, writes int) (c *cluster, rival *memfs.FS, last string) {
+func rivalWithAGap(t *testing.T, gapFrom, gapTo uint64, writes int, more ...uint64) (c *cluster, rival *memfs.FS, last string) {
 	c = newCluster(t, 1, 3, 1)
 	c.memory = 64 << 20 // so that no checkpoint covers the gap
 	c.start(c.nodes...)
@@ -50,8 +50,11 @@ func rivalWithAGap(t *testing.T, gapFrom, gapTo uint64, writes int) (c *cluster,
 	c.settle()
 	last, log, path := c.history[0][len(c.history[0])-1], a.lists[0].group.log, a.host.logs.path
 	c.kill(c.nodes...)
-	for i := parted + gapFrom; i <= parted+gapTo; i++ {
-		at := log.slot(i).at
+	for i := gapFrom; i <= gapTo; i++ {
+		more = append(more, i)
+	}
+	for _, i := range more {
+		at := log.slot(parted + i).at
 		clear(a.file(t, path(at.segment))[at.offset:][:at.size])
 	}
 	rival = a.disk
@@ -145,5 +148,21 @@ func TestARivalsEntriesAreRescuedThoughItNeverAppliedItsRestartAndHasLostIt(t *t
 	c.kill(held)
 	held.disk = rival
 	c.start(held)
+	c.wantOnlyRivalsRescued(last)
+}
+
+// To ask for each gap in turn would keep the replica out for long, and the answer is the same for all.
+func TestARivalGivesUpAllItsFragmentsAtOnce(t *testing.T) {
+	c, rival, last := rivalWithAGap(t, 1, 12, 30, 14, 16, 18, 20)
+	a := c.node("a")
+	c.kill(a)
+	a.disk = rival
+	c.start(a)
+	fragments := func() int { return len(a.lists[0].group.log.fragments) }
+	c.await("the fragments", time.Second, func() bool { return a.lists[0] != nil && fragments() == 5 })
+	c.await("one to be given up", 5*time.Second, func() bool { return fragments() < 5 })
+	if fragments() > 0 {
+		t.Fatalf("%d fragments are left", fragments())
+	}
 	c.wantOnlyRivalsRescued(last)
 }

@@ -2743,8 +2743,10 @@ type GapReply struct {
 	// If there are no entries, the bodies of damaged records of the log, one of which may be the entry's.
 	Scraps [][]byte `protobuf:"bytes,4,rep,name=scraps,proto3" json:"scraps,omitempty"`
 	// Of the writes that were given up: the group has them all now, and it had never lost the first of them.
-	Rescued       bool `protobuf:"varint,5,opt,name=rescued,proto3" json:"rescued,omitempty"`
-	HadFirst      bool `protobuf:"varint,6,opt,name=had_first,json=hadFirst,proto3" json:"had_first,omitempty"`
+	Rescued  bool `protobuf:"varint,5,opt,name=rescued,proto3" json:"rescued,omitempty"`
+	HadFirst bool `protobuf:"varint,6,opt,name=had_first,json=hadFirst,proto3" json:"had_first,omitempty"`
+	// Its log is not known to be of the asker's history, and so fills none of its gaps.
+	OtherHistory  bool `protobuf:"varint,7,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2817,6 +2819,13 @@ func (x *GapReply) GetRescued() bool {
 func (x *GapReply) GetHadFirst() bool {
 	if x != nil {
 		return x.HadFirst
+	}
+	return false
+}
+
+func (x *GapReply) GetOtherHistory() bool {
+	if x != nil {
+		return x.OtherHistory
 	}
 	return false
 }
@@ -3142,7 +3151,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x121\n" +
 	"\x06source\x18\xd2\x01 \x01(\v2\x18.homeport.replica.SourceR\x06source\x12\x1e\n" +
 	"\n" +
-	"restart_id\x18\xd3\x01 \x01(\aR\trestartId\"\xae\x01\n" +
+	"restart_id\x18\xd3\x01 \x01(\aR\trestartId\"\xd3\x01\n" +
 	"\bGapReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +
@@ -3150,7 +3159,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"termBefore\x12\x16\n" +
 	"\x06scraps\x18\x04 \x03(\fR\x06scraps\x12\x18\n" +
 	"\arescued\x18\x05 \x01(\bR\arescued\x12\x1b\n" +
-	"\thad_first\x18\x06 \x01(\bR\bhadFirst\"J\n" +
+	"\thad_first\x18\x06 \x01(\bR\bhadFirst\x12#\n" +
+	"\rother_history\x18\a \x01(\bR\fotherHistory\"J\n" +
 	"\x06Extent\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +

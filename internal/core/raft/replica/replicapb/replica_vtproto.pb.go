@@ -907,6 +907,7 @@ func (m *GapReply) CloneVT() *GapReply {
 	r.TermBefore = m.TermBefore
 	r.Rescued = m.Rescued
 	r.HadFirst = m.HadFirst
+	r.OtherHistory = m.OtherHistory
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -3494,6 +3495,16 @@ func (m *GapReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OtherHistory {
+		i--
+		if m.OtherHistory {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.HadFirst {
 		i--
 		if m.HadFirst {
@@ -4594,6 +4605,9 @@ func (m *GapReply) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HadFirst {
+		n += 2
+	}
+	if m.OtherHistory {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -10846,6 +10860,26 @@ func (m *GapReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HadFirst = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherHistory", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OtherHistory = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
