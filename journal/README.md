@@ -327,6 +327,7 @@ what that cost and which test shows it.
 - [163. Deletes just before a log's trim point were lost](bugs/163-deletes-just-before-the-trim-point-were-lost.md)
 - [161. A gap was filled from another history](bugs/161-a-gap-was-filled-from-another-history.md)
 - [164. A forced creation was forgotten](bugs/164-a-forced-creation-was-forgotten.md)
+- [162. A re-seed took over below an epoch bump](bugs/162-a-re-seed-fell-below-an-epoch-bump.md)
 
 ## Old words and new
 

@@ -193,6 +193,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestADirectoryThatForgotAReplacementMakesNoSecondWriter"},
 	},
 	{
+		"identity: re-seed below an epoch bump that the lost disks had used",
+		[]edit{{"shard/takeover.go", " && !m.LacksEpochBump", ""}},
+		catcher{"internal/core", "TestAReseedPassesAnEpochBumpThatOnlyTheLostDisksHadUsed"},
+	},
+	{
 		"identity: re-seed while the last founding's lease may run",
 		[]edit{{"shard/takeover.go", " || !m.OldLeaseMayRun", " || true"}},
 		catcher{"internal/core", "TestAReseedWaitsOutTheLeaseOfTheFoundingBefore"},

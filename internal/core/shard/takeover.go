@@ -93,7 +93,7 @@ func Judge(a *ownership.ShardState, m *shardpb.Reconcile) ownership.Verdict {
 	if m.UndoLost {
 		judge = a.ReconcileWithoutUndo
 	}
-	if verdict := judge(m.PeerShard, m.Echo == a.Incarnation); verdict != ownership.TakeOver || !m.OldLeaseMayRun {
+	if verdict := judge(m.PeerShard, m.Echo == a.Incarnation); verdict != ownership.TakeOver || !m.OldLeaseMayRun && !m.LacksEpochBump {
 		return verdict
 	}
 	return ownership.CarryOn

@@ -86,8 +86,16 @@ func (s *Service) EpochBumpSince(at machine.Instant, used uint64) (count uint64,
 	if !proposed {
 		count = max(count, used, share.failoverTerm.GetEpochBumps()) + 1
 	}
-	share.wantedEpochBumps = max(share.wantedEpochBumps, count)
+	s.WantEpochBumps(count)
 	return count, proposed
+}
+
+// AgreedEpochBumps returns the highest count that the other region may have written under. Call it on the loop.
+func (s *Service) AgreedEpochBumps() uint64 { return s.view.share.bulletin.GetAgreedEpochBumps() }
+
+// WantEpochBumps asks the directory to bring the standing up to that count at least. Call it on the loop.
+func (s *Service) WantEpochBumps(count uint64) {
+	s.view.share.wantedEpochBumps = max(s.view.share.wantedEpochBumps, count)
 }
 
 // ShardRaisedFor reports the count of epoch bumps that a shard allows for. Both directories may have forgotten it, and a bump that they counted

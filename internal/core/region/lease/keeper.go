@@ -257,17 +257,18 @@ func (k *keeper) witnessUp(now machine.Instant) bool {
 
 func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 	return k.foundingNews(now, &leasepb.Bulletin{
-		OldLeaseExpired: !k.waiting() && !k.share.failoverTerm.Follows(k.leaseRecord.GetFailoverTerm()) && k.isSurvivor() && now >= k.outstanding,
-		Waiting:         k.waiting(),
-		Vouched:         !k.waiting() && k.leaseRecord.GetVouched(),
-		WitnessUp:       k.witnessUp(now),
-		RemoteUp:        k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout,
-		Absent:          !k.share.present(now),
-		LinkCut:         k.linkCut(now),
-		EpochBumpOwed:   k.leaseRecord.GetEpochBumpOwed(),
-		DisksVouchedIn:  k.leaseRecord.GetDisksVouchedIn(),
-		Settings:        k.leaseRecord.GetSettings(),
-		Overlapped:      now < k.share.overlapUntil,
-		WordHeldUp:      k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,
+		OldLeaseExpired:  !k.waiting() && !k.share.failoverTerm.Follows(k.leaseRecord.GetFailoverTerm()) && k.isSurvivor() && now >= k.outstanding,
+		Waiting:          k.waiting(),
+		Vouched:          !k.waiting() && k.leaseRecord.GetVouched(),
+		WitnessUp:        k.witnessUp(now),
+		RemoteUp:         k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout,
+		Absent:           !k.share.present(now),
+		LinkCut:          k.linkCut(now),
+		EpochBumpOwed:    k.leaseRecord.GetEpochBumpOwed(),
+		AgreedEpochBumps: k.leaseRecord.GetReservation().GetAgreed(),
+		DisksVouchedIn:   k.leaseRecord.GetDisksVouchedIn(),
+		Settings:         k.leaseRecord.GetSettings(),
+		Overlapped:       now < k.share.overlapUntil,
+		WordHeldUp:       k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,
 	})
 }

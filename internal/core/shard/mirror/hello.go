@@ -77,6 +77,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding)
 	reconcile.LongBehind = s.beforeRestart.at != 0 && s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
+	s.holdReseedForEpochBump(reconcile)
 	if shard.Judge(a, reconcile) != ownership.CarryOn && !s.reconciling {
 		s.reconciling = true
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: reconcile}}, func(shard.Result) { s.reconciling = false })

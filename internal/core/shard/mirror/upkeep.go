@@ -20,6 +20,8 @@ const (
 	longestTick = 2 * tickPeriod
 	// aloneAfter is how long a restarted shard listens for its peer shard before it may go on without it.
 	aloneAfter = time.Second
+	// bumpGivenUpAfter is how long a re-seed waits for an agreed epoch bump to be counted, before it asks for another.
+	bumpGivenUpAfter = 10 * time.Second
 )
 
 // upkeep is what a shard's leader proposes without being asked. One such proposal is out at a time.
@@ -39,6 +41,8 @@ type upkeep struct {
 	peerLedAt machine.Instant
 	// metFounding is the founding of the other region whose peer shard was last found to be no rival, or zero.
 	metFounding uint64
+	// reseedHeldSince is since when a takeover for a re-seed has waited for an epoch bump, or zero.
+	reseedHeldSince machine.Instant
 }
 
 // VouchDisks is an operator's word that this region's disks are all that is left. Where the region
@@ -172,6 +176,30 @@ func (s *stream) awaitsFounding(standing lease.Standing) bool {
 	}
 	excused := standing.Deposed.Valid() || standing.Vouched // a takeover fences every founding, and a vouch says that nothing was forgotten
 	return !excused && (s.metFounding == 0 || s.metFounding != standing.RemoteFounding)
+}
+
+// holdReseedForEpochBump keeps the shard from taking over for a re-seed below an epoch bump that the peer shard may have used:
+//
+//  1. West agrees a bump. East counts it and writes under it, but the link fails before West hears so.
+//  2. East loses its disks, and its shard asks for a re-seed before the directories have agreed the next bump.
+//  3. This shard takes East's tenants over, and writes them below the epochs of step 1.
+//
+// The shard cannot simply count the bump, since East may not have it as agreed. And whoever proposed it may have given it up, so in time it asks for one.
+func (s *stream) holdReseedForEpochBump(m *shardpb.Reconcile) {
+	a, standing, agreed := s.shard.ShardState(), s.mirror.lease.Standing(), s.mirror.lease.AgreedEpochBumps()
+	counted := standing.EpochBumps
+	if a.Writable() && standing.Deposed != a.Region {
+		counted = a.Outbox.EpochBumps // it raises first, since its next leader may have an older standing
+	}
+	switch now := s.m.Now(); {
+	case counted >= agreed || shard.Judge(a, m) != ownership.TakeOver:
+		s.reseedHeldSince = 0
+	case s.reseedHeldSince == 0:
+		s.reseedHeldSince = now
+	case now.Sub(s.reseedHeldSince) >= bumpGivenUpAfter:
+		s.mirror.lease.WantEpochBumps(agreed)
+	}
+	m.LacksEpochBump = counted < agreed
 }
 
 // bumpedOrExcused reports whether a shard that may have forgotten writes has raised its epochs past theirs, and asks for that if not.

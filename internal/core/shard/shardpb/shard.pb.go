@@ -1576,6 +1576,8 @@ type Reconcile struct {
 	UndoLost bool `protobuf:"varint,3,opt,name=undo_lost,json=undoLost,proto3" json:"undo_lost,omitempty"`
 	// Another founding of the peer shard's region may hold a lease, and its replicas of the shard have not surrendered.
 	OldLeaseMayRun bool `protobuf:"varint,70,opt,name=old_lease_may_run,json=oldLeaseMayRun,proto3" json:"old_lease_may_run,omitempty"`
+	// The peer shard may have written under an epoch bump that this shard does not allow for yet.
+	LacksEpochBump bool `protobuf:"varint,162,opt,name=lacks_epoch_bump,json=lacksEpochBump,proto3" json:"lacks_epoch_bump,omitempty"`
 	// The peer shard has not had the whole outbox for about as long as a key is kept. See key_doubts.go.
 	LongBehind bool `protobuf:"varint,440,opt,name=long_behind,json=longBehind,proto3" json:"long_behind,omitempty"`
 	// This shard may have written under a takeover of its region's that the peer shard never heard of.
@@ -1638,6 +1640,13 @@ func (x *Reconcile) GetUndoLost() bool {
 func (x *Reconcile) GetOldLeaseMayRun() bool {
 	if x != nil {
 		return x.OldLeaseMayRun
+	}
+	return false
+}
+
+func (x *Reconcile) GetLacksEpochBump() bool {
+	if x != nil {
+		return x.LacksEpochBump
 	}
 	return false
 }
@@ -5613,13 +5622,14 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"\xf8\x01\n" +
+	"outboxLost\"\xa3\x02\n" +
 	"\tReconcile\x12=\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\tpeerShard\x12\x12\n" +
 	"\x04echo\x18\x02 \x01(\x06R\x04echo\x12\x1b\n" +
 	"\tundo_lost\x18\x03 \x01(\bR\bundoLost\x12)\n" +
-	"\x11old_lease_may_run\x18F \x01(\bR\x0eoldLeaseMayRun\x12 \n" +
+	"\x11old_lease_may_run\x18F \x01(\bR\x0eoldLeaseMayRun\x12)\n" +
+	"\x10lacks_epoch_bump\x18\xa2\x01 \x01(\bR\x0elacksEpochBump\x12 \n" +
 	"\vlong_behind\x18\xb8\x03 \x01(\bR\n" +
 	"longBehind\x12.\n" +
 	"\x13may_have_taken_over\x18\xb6\x02 \x01(\bR\x10mayHaveTakenOver\")\n" +

@@ -604,6 +604,7 @@ func (m *Reconcile) CloneVT() *Reconcile {
 	r.Echo = m.Echo
 	r.UndoLost = m.UndoLost
 	r.OldLeaseMayRun = m.OldLeaseMayRun
+	r.LacksEpochBump = m.LacksEpochBump
 	r.LongBehind = m.LongBehind
 	r.MayHaveTakenOver = m.MayHaveTakenOver
 	if rhs := m.PeerShard; rhs != nil {
@@ -3580,6 +3581,18 @@ func (m *Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x13
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.LacksEpochBump {
+		i--
+		if m.LacksEpochBump {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.OldLeaseMayRun {
 		i--
@@ -7981,6 +7994,9 @@ func (m *Reconcile) SizeVT() (n int) {
 		n += 2
 	}
 	if m.OldLeaseMayRun {
+		n += 3
+	}
+	if m.LacksEpochBump {
 		n += 3
 	}
 	if m.MayHaveTakenOver {
@@ -12636,6 +12652,26 @@ func (m *Reconcile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OldLeaseMayRun = bool(v != 0)
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksEpochBump", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksEpochBump = bool(v != 0)
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveTakenOver", wireType)
@@ -24774,6 +24810,26 @@ func (m *Reconcile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OldLeaseMayRun = bool(v != 0)
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksEpochBump", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksEpochBump = bool(v != 0)
 		case 310:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveTakenOver", wireType)

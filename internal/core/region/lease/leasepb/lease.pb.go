@@ -1742,10 +1742,11 @@ type Bulletin struct {
 	AfterBlackout bool `protobuf:"varint,71,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
 	HasMoved      bool `protobuf:"varint,72,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	// From the lease record.
-	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
-	NamesakeMayRun bool   `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	DisksVouchedIn   uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
+	NamesakeMayRun   bool   `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
+	AgreedEpochBumps uint64 `protobuf:"varint,162,opt,name=agreed_epoch_bumps,json=agreedEpochBumps,proto3" json:"agreed_epoch_bumps,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
@@ -1937,6 +1938,13 @@ func (x *Bulletin) GetNamesakeMayRun() bool {
 		return x.NamesakeMayRun
 	}
 	return false
+}
+
+func (x *Bulletin) GetAgreedEpochBumps() uint64 {
+	if x != nil {
+		return x.AgreedEpochBumps
+	}
+	return 0
 }
 
 // Parcel goes from a node to one of the other region, by way of the witness. See mirror/parcel.go.
@@ -2165,7 +2173,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fdecided_term\x18\xb6\x02 \x01(\x04R\vdecidedTerm\x12\"\n" +
 	"\fdecision_age\x18\xb7\x02 \x01(\x03R\vdecisionAgeB\f\n" +
 	"\n" +
-	"_vouch_age\"\xdf\x06\n" +
+	"_vouch_age\"\x8e\a\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -2194,7 +2202,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eafter_blackout\x18G \x01(\bR\rafterBlackout\x12\x1b\n" +
 	"\thas_moved\x18H \x01(\bR\bhasMoved\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12(\n" +
-	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\":\n" +
+	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12-\n" +
+	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +

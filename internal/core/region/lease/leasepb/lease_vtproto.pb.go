@@ -495,6 +495,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.HasMoved = m.HasMoved
 	r.DisksVouchedIn = m.DisksVouchedIn
 	r.NamesakeMayRun = m.NamesakeMayRun
+	r.AgreedEpochBumps = m.AgreedEpochBumps
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2214,6 +2215,13 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.AgreedEpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedEpochBumps))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.EpochBumpOwed {
 		i--
 		if m.EpochBumpOwed {
@@ -3242,6 +3250,9 @@ func (m *Bulletin) SizeVT() (n int) {
 	}
 	if m.EpochBumpOwed {
 		n += 3
+	}
+	if m.AgreedEpochBumps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedEpochBumps))
 	}
 	if m.DisksVouchedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
@@ -7684,6 +7695,25 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EpochBumpOwed = bool(v != 0)
+		case 162:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgreedEpochBumps", wireType)
+			}
+			m.AgreedEpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgreedEpochBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
