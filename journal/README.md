@@ -328,6 +328,7 @@ what that cost and which test shows it.
 - [161. A gap was filled from another history](bugs/161-a-gap-was-filled-from-another-history.md)
 - [164. A forced creation was forgotten](bugs/164-a-forced-creation-was-forgotten.md)
 - [162. A re-seed took over below an epoch bump](bugs/162-a-re-seed-fell-below-an-epoch-bump.md)
+- [165. A torn write put refused requests in the ledger](bugs/165-a-torn-write-filed-refused-requests.md)
 
 ## Old words and new
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -330,21 +331,41 @@ func TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain(t *testin
 
 // It has lost its Restarts too, so nothing says of which history its entries are.
 func TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads(t *testing.T) {
+	rivalReturns(t, spoilHeadsAndRestarts)
+}
+
+// spoilHeadsAndRestarts damages all that names the history of shard 0 in a disk's Raft log.
+func spoilHeadsAndRestarts(disk *memfs.FS) {
 	const header, entry, head, longestRestart = 12, 2, 3, 32
-	rivalReturns(t, func(disk *memfs.FS) {
-		names, _ := disk.List(logFolder)
-		for _, name := range names {
-			_ = disk.Spoil(logFolder+name, func(data []byte) {
-				for len(data) > header+1 {
-					size, kind, group := int(binary.LittleEndian.Uint32(data[8:])), data[header], data[header+1]
-					if group == 0 && (kind == head || kind == entry && size <= longestRestart) {
-						data[0] ^= 1
-					}
-					data = data[min(len(data), header+size):]
+	names, _ := disk.List(logFolder)
+	for _, name := range names {
+		_ = disk.Spoil(logFolder+name, func(data []byte) {
+			for len(data) > header+1 {
+				size, kind, group := int(binary.LittleEndian.Uint32(data[8:])), data[header], data[header+1]
+				if group == 0 && (kind == head || kind == entry && size <= longestRestart) {
+					data[0] ^= 1
 				}
-			})
-		}
-	})
+				data = data[min(len(data), header+size):]
+			}
+		})
+	}
+}
+
+// A write that is torn as an empty replica catches up leaves the same: entries of the group's own history, and nothing that says so.
+func TestEntriesWithNoRestartIDAreNotFiledIfTheLeaderSendsThemAgain(t *testing.T) {
+	c := newCluster(t, func(c *core.Config) { c.Shards, c.MemoryBytes = 1, 64<<20 })
+	c.create("acme", east)
+	c.restartWith(east, c.disks(east)) // which lists a possible loss
+	c.converge()
+	c.insist(east, put("acme", "a", "1", ""), "")
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, conditionally(put("acme", "refused", scrambled("refused"), ""), "*"))
+	c.converge()
+	n := c.nodes[east][2]
+	n.kill()
+	spoilHeadsAndRestarts(n.disk)
+	c.startNode(east, n, n.disk)
+	c.Run(20 * time.Second)
+	c.wantLedger("")
 }
 
 func rivalReturns(t *testing.T, spoil func(*memfs.FS)) {

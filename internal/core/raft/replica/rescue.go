@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
@@ -128,6 +131,8 @@ func (lm *logMender) finishRescue() {
 
 func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 	reader, read := lm.host.logs.reader(), rescue{of: stretches, whole: true}
+	applied, restartID := lm.appliedEntries(), lastRestartID(lm.applied.Lineage)
+	logReader := lm.host.logs.reader()
 	lm.rescue.busy = true
 	lm.host.offLoop(func() (err error) {
 		var found []*fragment
@@ -147,6 +152,12 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 			more, whole := reader.salvage(lm.id, k, intact)
 			add(k, more, whole)
 		}
+		defer func() { _ = logReader.close() }()
+		for _, f := range found {
+			for _, i := range logReader.alsoIn(applied, f) {
+				restartIDs[f][i] = restartID
+			}
+		}
 		read.unsent, err = extractWrites(state, found, restartIDs)
 		return err
 	}, func(err error) {
@@ -154,6 +165,46 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 			lm.rescue = rescue{at: lm.host.now + second}
 		}
 	})
+}
+
+// appliedEntries returns a copy of the log as far as it has been applied.
+func (lm *logMender) appliedEntries() *fragment {
+	all := lm.log.from(lm.log.head.BaseIndex + 1)
+	applied, _ := all.split(max(all.first, min(lm.applied.Index, lm.log.last().index)+1))
+	return applied
+}
+
+// alsoIn returns the places of those of a fragment's entries that a log has too, with the same proposals. It blocks.
+//
+// Such an entry is of the log's history, whatever restart ID it was kept under. A write that is torn as an empty replica catches up leaves
+// entries with none. If the leader could not tell them for its own, it would file the requests among them that it had refused.
+func (s *logStore) alsoIn(log, f *fragment) (places []int) {
+	for i, e := range f.entries {
+		if log.termAt(e.GetIndex()) != e.GetTerm() {
+			continue
+		}
+		own := log.entries[e.GetIndex()-log.first]
+		if own == nil {
+			own = s.openAndRead(log.slots[e.GetIndex()-log.first].at)
+		}
+		if own != nil && hasProposalsOf(own, e) {
+			places = append(places, i)
+		}
+	}
+	return places
+}
+
+// hasProposalsOf reports whether an entry has each proposal that is left of another, in the same place.
+func hasProposalsOf(whole, part *raftpb.Entry) bool {
+	var all [][]byte
+	yieldProposals(whole, func(data []byte) bool { all = append(all, data); return true })
+	place, has := 0, true
+	yieldProposals(part, func(data []byte) bool {
+		has = len(data) == 0 || place < len(all) && bytes.Equal(data, all[place])
+		place++
+		return has
+	})
+	return has
 }
 
 // extractWrites returns the writes of each run of consecutive entries that has any. It blocks.
