@@ -158,6 +158,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
 - [What stays undefended, and why](findings/loose-ends-door.md)
 - [Loose ends about moves and rival takeovers](findings/loose-ends-moves.md): which of the undone answers no design avoids
+- [A stuck replica's backlog is carried forward again and again](findings/a-backlog-is-carried-forward-again-and-again.md), which is not mended
 
 ## Bugs
 
