@@ -444,3 +444,45 @@ func TestDisksThatHadRejoinedALostTakeoverGiveWayToAnotherOfTheSameTerm(t *testi
 	c.wantTheLaterWriteInForce()
 	equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 10)
 }
+
+// Former machines that have not rebooted prove that they ran nothing since, which says nothing of the machines that followed them.
+func TestFormerMachinesThatNeverRebootedUndoNoLaterWrite(t *testing.T) {
+	for name, meanwhile := range map[string]func(c *cluster, returning pb.Region){
+		"both start together": func(*cluster, pb.Region) {},
+		"they go on alone":    func(c *cluster, _ pb.Region) { c.Run(30 * time.Second) },
+		"they take over": func(c *cluster, returning pb.Region) {
+			c.Run(30 * time.Second)
+			c.must(returning, confirmDown(returning.Other()))
+			c.awaitOwner("acme", returning)
+			c.awaitOwner("zenith", returning)
+		},
+	} {
+		for _, returning := range []pb.Region{east, west} {
+			t.Run(name+"/"+returning.Name(), func(t *testing.T) {
+				c := newCluster(t, twoSites)
+				var putBack []func()
+				c.goOnFromOldDisks(returning, func(c *cluster) {
+					for _, n := range c.nodes[returning] {
+						n.crash()
+						disk, memory := n.synced(), n.watermark
+						putBack = append(putBack, func() { n.disk, n.watermark = disk, memory })
+					}
+				})
+				c.kill(east)
+				c.kill(west)
+				for _, put := range putBack {
+					put()
+				}
+				c.start(returning)
+				meanwhile(c, returning)
+				c.start(returning.Other())
+				c.Run(30 * time.Second)
+				// The directories wait for an operator, since the later machines may still be running.
+				c.must(returning.Other(), vouch("disks"))
+				c.must(returning.Other(), confirmDown(returning))
+				c.wantTheLaterWriteInForce()
+				equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 10)
+			})
+		}
+	}
+}

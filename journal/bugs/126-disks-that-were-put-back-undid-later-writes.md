@@ -33,6 +33,11 @@ The tests of all three are in `internal/core/put_back_disks_test.go`.
 A put that was overwritten, and whose entry was trimmed, is not filed. The writes of a replica whose own file fails rest on the other two until they are filed. A log's description has two new fields.
 And where both histories have a bump and both regions have restarted, a calendar that has gone back past the lost bump now misleads, though the witness remembered the counts.
 
+**Former machines that never rebooted.** Their restart is proved, which shows only that they ran nothing since. They were known to be current, so they beat a later history whose region had lost power: 12 of 12 `both` writes went to the ledger.
+A shard now notes where its inbox stood at a proved restart. Until it has had more from the other region, it gives way to a history that has other entries of its log and a later epoch bump (`onFormerMachines`), even if it has gone on alone or taken over.
+Between two sites the directories still wait for an operator. The test is `TestFormerMachinesThatNeverRebootedUndoNoLaterWrite`. It costs a field in a shard's state, and a later history that has only just made a proved restart now rests on the bumps too.
+An independent tester of re-seeds found this form, on real processes.
+
 **What is still open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
 `TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack` is expected to fail. No design closes this where both regions have restarted: the two histories begin from the same disks and neither has seen the other,
 so only calendars differ from the run in which they came in the other order. A region that has stayed up is no proof against a later term either, since it may be on machines that were replaced and left running.

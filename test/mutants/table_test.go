@@ -864,6 +864,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},
 	},
 	{
+		"put back: take a proved restart of former machines for the later history",
+		[]edit{{"shard/ownership/reconcile.go", " && !a.onFormerMachines(b)", ""}, {"shard/ownership/reconcile.go", " && !b.onFormerMachines(a)", ""}},
+		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWrite"},
+	},
+	{
+		"put back: let the takeover of former machines stand",
+		[]edit{{"shard/ownership/reconcile.go", " || a.onFormerMachines(b)", ""}},
+		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWrite"},
+	},
+	{
 		"put back: give way to former disks that have trimmed",
 		[]edit{{"shard/ownership/reconcile.go", " && !peerPutBack", " && (true || !peerPutBack)"}},
 		catcher{"internal/core", "TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},

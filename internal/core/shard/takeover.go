@@ -34,6 +34,9 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 	if a := c.shardState; r.Whole {
 		a.Proved = !r.Lossy && (a.Proved || !a.Waiting)
 		a.Waiting = true
+		if a.Proved {
+			a.ProvedBefore = a.Inbox.End + 1
+		}
 	}
 	c.restated = true
 	if r.Lossy {
@@ -109,7 +112,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		rc.banks.dropStaged(c)
 	}
 	if verdict != ownership.CarryOn && verdict != ownership.Surrender {
-		a.PresumedCurrent = false // the peer shard has now been taken into account
+		a.PresumedCurrent, a.ProvedBefore = false, 0 // the peer shard has now been taken into account
 	}
 	switch verdict {
 	case ownership.CarryOn:

@@ -437,6 +437,8 @@ type ShardState struct {
 	MayHaveShown uint64 `protobuf:"varint,14,opt,name=may_have_shown,json=mayHaveShown,proto3" json:"may_have_shown,omitempty"`
 	// It is waiting, but every restart since it was last confirmed was on disks that were proved current.
 	Proved bool `protobuf:"varint,20,opt,name=proved,proto3" json:"proved,omitempty"`
+	// The inbox's next offset at its last proved restart, unless the peer shard has answered that. See onFormerMachines.
+	ProvedBefore uint64 `protobuf:"varint,21,opt,name=proved_before,json=provedBefore,proto3" json:"proved_before,omitempty"`
 	// The outbox's latest entry that replaced a lost record, and so can never be undone.
 	IrreversibleAt uint64 `protobuf:"varint,40,opt,name=irreversible_at,json=irreversibleAt,proto3" json:"irreversible_at,omitempty"`
 	// Its keys were put together from damaged replicas, and are of use only to hand over what the peer shard lacks.
@@ -600,6 +602,13 @@ func (x *ShardState) GetProved() bool {
 		return x.Proved
 	}
 	return false
+}
+
+func (x *ShardState) GetProvedBefore() uint64 {
+	if x != nil {
+		return x.ProvedBefore
+	}
+	return 0
 }
 
 func (x *ShardState) GetIrreversibleAt() uint64 {
@@ -809,7 +818,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\x9d\b\n" +
+	"incomplete\"\xc2\b\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -830,7 +839,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\vsalvaged_at\x18\r \x01(\x04R\n" +
 	"salvagedAt\x12$\n" +
 	"\x0emay_have_shown\x18\x0e \x01(\x04R\fmayHaveShown\x12\x16\n" +
-	"\x06proved\x18\x14 \x01(\bR\x06proved\x12'\n" +
+	"\x06proved\x18\x14 \x01(\bR\x06proved\x12#\n" +
+	"\rproved_before\x18\x15 \x01(\x04R\fprovedBefore\x12'\n" +
 	"\x0firreversible_at\x18( \x01(\x04R\x0eirreversibleAt\x12\x18\n" +
 	"\adamaged\x18) \x01(\bR\adamaged\x12\x1f\n" +
 	"\vtakeover_id\x18* \x01(\x06R\n" +

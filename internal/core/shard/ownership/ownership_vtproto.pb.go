@@ -135,6 +135,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.SalvagedAt = m.SalvagedAt
 	r.MayHaveShown = m.MayHaveShown
 	r.Proved = m.Proved
+	r.ProvedBefore = m.ProvedBefore
 	r.IrreversibleAt = m.IrreversibleAt
 	r.Damaged = m.Damaged
 	r.TakeoverId = m.TakeoverId
@@ -601,6 +602,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ProvedBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvedBefore))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.Proved {
 		i--
 		if m.Proved {
@@ -946,6 +954,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.Proved {
 		n += 3
+	}
+	if m.ProvedBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvedBefore))
 	}
 	if m.IrreversibleAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IrreversibleAt))
@@ -2011,6 +2022,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Proved = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvedBefore", wireType)
+			}
+			m.ProvedBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvedBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IrreversibleAt", wireType)
@@ -3391,6 +3421,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Proved = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvedBefore", wireType)
+			}
+			m.ProvedBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvedBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IrreversibleAt", wireType)

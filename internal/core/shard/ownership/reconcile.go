@@ -150,11 +150,11 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 // A peer shard that has rejoined this very takeover has not gone on without it: its raise has yet to arrive here.
 //
 // And it gives way if it was vouched for as current, and the peer shard shows that word false: these disks lack entries that both regions
-// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be.
+// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be. So it does if it is on former machines.
 func (a *ShardState) yieldsTo(b *ShardState) bool {
 	forgot := !a.Outbox.Extends(b.Inbox) || b.Outbox.Common(a.Inbox) < b.UndoFloor
 	missedBump := b.datedLater(a) || b.Outbox.EpochBumps > a.Outbox.EpochBumps && !a.datedLater(b)
-	putBack := (a.Waiting && missedBump || a.PresumedCurrent && forgot) && !b.rejoined(a)
+	putBack := (a.Waiting && missedBump || a.PresumedCurrent && forgot || a.onFormerMachines(b)) && !b.rejoined(a)
 	peerPutBack := !b.Outbox.Extends(a.Inbox) && a.bumpedLater(b)
 	onlyCopy := b.TrimmedPast(a) && !a.TrimmedPast(b) && !peerPutBack
 	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (onlyCopy || putBack)
@@ -176,10 +176,17 @@ func (a *ShardState) supersedes(b *ShardState) bool {
 	if !forked || takingOver || !a.MayTakeOver() {
 		return false
 	}
-	if a.knownCurrent() == b.knownCurrent() {
+	current := a.knownCurrent() && !a.onFormerMachines(b)
+	if current == (b.knownCurrent() && !b.onFormerMachines(a)) {
 		return a.bumpedLater(b)
 	}
-	return a.knownCurrent() && (a.bumpedLater(b) || a.Term >= b.Term)
+	return current && (a.bumpedLater(b) || a.Term >= b.Term)
+}
+
+// onFormerMachines reports whether the peer shard belies a proved restart, which shows only that these machines ran nothing since.
+// The shard has had nothing from the other region after it, and that region has entries of its log from a history with a later epoch bump.
+func (a *ShardState) onFormerMachines(b *ShardState) bool {
+	return a.Inbox.End < a.ProvedBefore && !a.Outbox.Extends(b.Inbox) && b.bumpedLater(a)
 }
 
 // bumpedLater reports whether a's history had the later epoch bump. That is the one with more, as long as some machine remembered
