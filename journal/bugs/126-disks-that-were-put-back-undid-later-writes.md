@@ -17,6 +17,7 @@ If both are, or neither is, it is the one with the later epoch bump. Only a late
 **Trimmed writes.** A re-seed handed over only logs, so a shard that gave way lost what it had trimmed and the survivor lacked. To avoid that, former disks that had trimmed still won. If both histories had trimmed, one lost those writes.
 Such a shard now sets aside all that the survivor lacks, as [a single returning replica](13-a-returning-replica-was-erased-with-its-unsent-writes.md) does: entries, records, deletes, creations and settings (`shard/trimmed.go`).
 The leader's file is durable before it proposes the snapshot's last piece, and the other replicas write theirs as they apply that. If the leader has no room, the shard keeps its keys, with an alarm.
+Shards that did so together at first each counted on the same room, and a tester filled a disk that way. Each write now takes its room (`TestGroupsThatSetWritesAsideTogetherShareTheRoom`).
 So trimming no longer favours former disks, whether they have an open takeover, or were taken over while they were swapped.
 A tester showed the first of those on real processes, with only one region's disks lost: a survivor that had abandoned its log was put back, and eight later `both` writes were neither in force nor in the ledger.
 

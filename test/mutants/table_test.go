@@ -905,7 +905,7 @@ var mutants = []mutant{
 	},
 	{
 		"put back: set trimmed writes aside into room that is promised",
-		[]edit{{"raft/replica/unfiled.go", "room < 0 {", "false {"}},
+		[]edit{{"raft/replica/unfiled.go", "g.host.Room().Deletes < 0 {", "false {"}},
 		catcher{"internal/core", "TestTheTrimmedWritesOfAReseedTakeNoRoomThatTheDiskLacks"},
 	},
 	{

@@ -200,3 +200,17 @@ func TestAStuckGroupDoesNotHoldTheLogBack(t *testing.T) {
 		t.Fatalf("the stuck group's log ends at %v, want %v", got, last)
 	}
 }
+
+func TestGroupsThatSetWritesAsideTogetherShareTheRoom(t *testing.T) {
+	c := running(t, 1, 2)
+	a := c.node("a")
+	a.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: 8 << 20, TotalBytes: 16 << 20})
+	c.Run(2 * time.Second)
+	write := make([]byte, a.host.Room().Deletes*2/3)
+	for i, want := range []error{nil, errNoRoom} {
+		err := a.host.sorted[i].SetAsideIfRoom("test", func(yield func([]byte)) error { yield(write); return nil })
+		if !errors.Is(err, want) {
+			t.Fatalf("group %d: got %v, want %v", i, err, want)
+		}
+	}
+}

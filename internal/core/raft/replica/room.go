@@ -27,7 +27,7 @@ type accepted struct {
 	unapplied int64
 	// compacted is what compactions have written since then. What they free shows at the next measurement.
 	compacted int64
-	// received is what snapshots have written since the node started.
+	// received is what snapshots and SetAsideIfRoom have written since the node started.
 	received int64
 	// extra and savedExtra are storage.Store.Extra.
 	extra, savedExtra int64

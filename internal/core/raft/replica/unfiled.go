@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bufio"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -216,10 +215,13 @@ func (g *Group) SetAsideOnce(name string, fill func(yield func(write []byte))) e
 // take room that the node has promised. It is safe from any goroutine.
 func (g *Group) SetAsideIfRoom(name string, fill func(yield func(write []byte)) error) error {
 	return g.setAsideOnce(name, func(file *fieldFile) error {
-		room := g.host.Room().Deletes
 		return fill(func(write []byte) {
-			if room -= int64(len(write)); room < 0 {
-				file.err = cmp.Or(file.err, errNoRoom)
+			if file.err != nil {
+				return
+			}
+			// Other groups may be doing the same, so each write takes its room before it looks.
+			if g.host.receivedBytes.Add(int64(len(write))); g.host.Room().Deletes < 0 {
+				file.err = errNoRoom
 			}
 			file.addChecked(write)
 		})
