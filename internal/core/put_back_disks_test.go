@@ -486,3 +486,21 @@ func TestFormerMachinesThatNeverRebootedUndoNoLaterWrite(t *testing.T) {
 		}
 	}
 }
+
+// East has filed its trimmed writes long before the narrow link has brought them all to West.
+func TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink(t *testing.T) {
+	const records = 30
+	c := newCluster(t, longRetention)
+	former := c.goOnFromOldDisks(east, func(c *cluster) {
+		for i := range records {
+			c.must(east, put("acme", fmt.Sprint(i), c.noise(100_000), ""))
+		}
+		trimLogs(c)
+	})
+	c.narrowLink(200_000)
+	c.restartWith(east, former)
+	c.eventually("West has the first", func() bool { return c.status(west).ItemsOpen() > 1 })
+	var s *pb.StatusResponse
+	c.eventually("West's ledger is complete", func() bool { s = c.status(west); return s.GetStrandedComplete() })
+	equal(c, "the items when the ledger was called complete", s.ItemsOpen(), records+1)
+}

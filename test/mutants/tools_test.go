@@ -18,6 +18,11 @@ var toolMutants = []mutant{
 		catcher{"internal/core", "TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile"},
 	},
 	{
+		"tools: call the ledger complete while filed writes cross the link",
+		[]edit{{"shard/mirror/rescuing.go", " || k.awaitsEntriesFrom(k.peerRescuingUntil)", ""}},
+		catcher{"internal/core", "TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink"},
+	},
+	{
 		"tools: take the other region's answer for a region's own",
 		[]edit{{"../operate/snapshot/snapshot.go", "response.AnsweredBy != r.only.Other()", "true"}},
 		catcher{"internal/operate/verify", "TestASecondLookClearsOnlyATenantThatIsAlike"},

@@ -30,13 +30,20 @@ func (mr *Mirror) hearRescuing(ids []uint32) {
 	}
 }
 
-// RemoteRescuing returns the shards on this node whose peer shards have lately had a replica with writes to file.
+// RemoteRescuing returns the shards on this node whose peer shards have lately had a replica with writes to file,
+// or have yet to send all that they filed.
 func (mr *Mirror) RemoteRescuing() (ids []uint32) {
 	for id, k := range mr.replicas {
-		if mr.m.Now() < k.peerRescuingUntil {
+		if mr.m.Now() < k.peerRescuingUntil || k.awaitsEntriesFrom(k.peerRescuingUntil) {
 			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// awaitsEntriesFrom reports whether the inbox is known to lack entries, and some may be from before an instant.
+func (k *lagProbes) awaitsEntriesFrom(before machine.Instant) bool {
+	k.received.advance(k.shard.ShardState().Inbox)
+	return len(k.received.ahead) > 0 && k.received.reached.at < before
 }
