@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/region/witness"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -462,6 +464,8 @@ func TestFormerMachinesThatNeverRebootedUndoNoLaterWrite(t *testing.T) {
 				c := newCluster(t, twoSites)
 				var putBack []func()
 				c.goOnFromOldDisks(returning, func(c *cluster) {
+					c.must(east, put("acme", "also", "1", "")) // so that both logs fork
+					c.converge()
 					for _, n := range c.nodes[returning] {
 						n.crash()
 						disk, memory := n.synced(), n.watermark
@@ -503,4 +507,36 @@ func TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink(t *testi
 	var s *pb.StatusResponse
 	c.eventually("West's ledger is complete", func() bool { s = c.status(west); return s.GetStrandedComplete() })
 	equal(c, "the items when the ledger was called complete", s.ItemsOpen(), records+1)
+}
+
+// West's former machines are only cut off while it goes on at other addresses, and never restart.
+func TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite(t *testing.T) {
+	c := newCluster(t, twoSites)
+	former := slices.Clone(c.nodes[west])
+	isFormer := func(p machine.Peer) bool {
+		return slices.ContainsFunc(former, func(n *node) bool { return n.peer == p })
+	}
+	c.goOnFromOldDisks(west, func(c *cluster) {
+		c.must(east, put("acme", "also", "1", ""))
+		c.converge()
+		c.Blocked = func(from, to machine.Peer) bool { return isFormer(from) != isFormer(to) }
+		for i, n := range former {
+			later := &node{name: n.name, peer: n.peer}
+			later.peer.Address = "later-" + n.peer.Address
+			c.nodes[west][i] = later
+		}
+		for i, n := range c.nodes[west] {
+			c.startNode(west, n, former[i].synced())
+		}
+		c.kill(west)
+	})
+	c.kill(east)
+	c.kill(west)
+	c.nodes[west] = former
+	c.heal()
+	c.start(east)
+	c.Run(30 * time.Second)
+	c.must(east, vouch("disks"))
+	c.must(east, confirmDown(west))
+	c.wantTheLaterWriteInForce()
 }

@@ -37,6 +37,7 @@ And where both histories have a bump and both regions have restarted, a calendar
 **Former machines that never rebooted.** Their restart is proved, which shows only that they ran nothing since. They were known to be current, so they beat a later history whose region had lost power: 12 of 12 `both` writes went to the ledger.
 A shard now notes where its inbox stood at a proved restart. Until it has had more from the other region, it gives way to a history that has other entries of its log and a later epoch bump (`onFormerMachines`), even if it has gone on alone or taken over.
 Between two sites the directories still wait for an operator. The test is `TestFormerMachinesThatNeverRebootedUndoNoLaterWrite`. It costs a field in a shard's state, and a later history that has only just made a proved restart now rests on the bumps too.
+Former machines that never restart at all still count as current. A story in which their successors have other addresses holds (`TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite`); one with the same addresses has not been tried.
 An independent tester of re-seeds found this form, on real processes.
 
 **What is still open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
