@@ -48,6 +48,8 @@ func sleepThroughASuccessor(t *testing.T, clockStops bool) {
 	if second := c.doAt(third, put("acme", "y", "1", "")).GetCommit(); second != nil && second.Epoch == first.Epoch {
 		t.Fatalf("epoch %d, seq %d was acknowledged, and then epoch %d, seq %d without it", first.Epoch, first.Seq, second.Epoch, second.Seq)
 	}
+	c.heal() // In the cut the replica may still wait for the leader, and take no write.
+	equal(c, "that the epoch has risen", c.epochOfAWrite(east, "acme") > first.Epoch, true)
 }
 
 func TestAVoterThatWasPausedDoesNotCountItselfInTouch(t *testing.T) { sleepThroughASuccessor(t, false) }
