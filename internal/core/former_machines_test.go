@@ -117,6 +117,52 @@ func TestTwoFormerMachinesThatHearTheWitnessLateListALoss(t *testing.T) {
 	equal(c, "the losses", len(c.losses(east)), listed)
 }
 
+// The later machines' folders are still proved, and lack what the former ones have acknowledged since.
+func TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent(t *testing.T) {
+	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
+	c.create("acme", east)
+	moved, third := c.nodes[east][:2], c.nodes[east][2]
+	var toFormer, toLater []func()
+	for _, n := range moved {
+		toFormer = append(toFormer, c.moveAway(east, n))
+	}
+	c.Run(20 * time.Second)
+	c.cut()
+	third.crash()
+	for _, n := range moved {
+		n.crash()
+		disk, memory := n.synced(), n.watermark
+		toLater = append(toLater, func() {
+			n.watermark = memory
+			c.startNode(east, n, disk)
+		})
+	}
+	for _, start := range toFormer {
+		start()
+	}
+	var first *pb.CommitResponse
+	c.eventually("a write is acknowledged", func() bool {
+		c.doAt(moved[0], vouch("region"))
+		c.Run(5 * time.Second)
+		first = c.doAt(moved[0], put("acme", "x", "1", "once")).GetCommit()
+		return first != nil
+	})
+
+	for _, n := range moved {
+		n.kill()
+	}
+	for _, start := range toLater {
+		start()
+	}
+	c.startNode(east, third, third.disk)
+	c.Run(20 * time.Second)
+	c.heal()
+	if epoch := c.epochOfAWrite(east, "acme"); epoch <= first.Epoch {
+		t.Fatalf("epoch %d, seq %d was acknowledged, and then a write under epoch %d without it", first.Epoch, first.Seq, epoch)
+	}
+	c.eventually("a possible loss is listed", func() bool { return len(c.losses(west)) > 0 })
+}
+
 // Every process that heard the other machines has ended. All is as after a restart of East's three processes and of the witness.
 func TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted(t *testing.T) {
 	knownissue.Expect(t, 3, "without it")

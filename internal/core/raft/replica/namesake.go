@@ -126,7 +126,11 @@ func (h *Host) ownDisk() diskID { return h.disks.latest[h.name].diskID }
 func (h *Host) renameDisk(above diskID) {
 	h.watermark.disarm()
 	h.watermark.name = h.m.Random() | 1
-	h.disks.set(h.name, diskID{max(above.generation+1, uint64(max(h.m.Wall().UnixMilli(), 0))), h.watermark.name})
+	h.disks.set(h.name, diskID{h.generationAfter(above), h.watermark.name})
+}
+
+func (h *Host) generationAfter(d diskID) uint64 {
+	return max(d.generation+1, uint64(max(h.m.Wall().UnixMilli(), 0)))
 }
 
 // disksToTell returns this node's own disk, and the records of its peers.

@@ -13,7 +13,8 @@ import (
 //
 // But the region needed the witness's lease in step 1. So each node tells the witness its disk's ID, and a process that starts asks
 // what the witness has. If that is a later disk of which no peer has told (namesake.go), the replicas go on as in absent.go: by their
-// proof, but with a Lossy Restart. The node then has the witness forget that disk, so that its next start raises no alarm.
+// proof, but with a Lossy Restart. The node then takes an ID above that disk's. So its next start raises no alarm, and a
+// start of that disk does, since it now lacks what this one acknowledges.
 //
 // Only the first answer is heeded, since two foundings of a region may both run under the same names. The witness may be dead, so it is
 // awaited only for a moment. A replica that has gone on meanwhile compares logs again when the answer comes.
@@ -21,6 +22,8 @@ const (
 	witnessWait = second
 	// retellEvery is for a witness that has restarted.
 	retellEvery = 2 * second
+	// maxGeneration is above any true ID. A false witness must not bring a node to where its next ID would overflow.
+	maxGeneration = 1 << 62
 )
 
 // witnessRecord is what a node knows of the witness's record of its disk.
@@ -32,17 +35,25 @@ type witnessRecord struct {
 
 // tellWitness runs at the start, and then once a tick.
 func (h *Host) tellWitness() {
-	w, every, overrules := &h.disks.witness, retellEvery, h.disks.witness.successor
-	if overrules != nil && h.actOnSuccessor() {
-		overrules = nil
+	w, every := &h.disks.witness, retellEvery
+	if w.successor != nil && !h.actOnSuccessor() {
+		h.outrank(diskIDOf(w.successor))
 	}
 	if diskIDOf(w.latest).before(h.ownDisk()) {
 		every = pollEvery
 	}
 	if h.config.Witness != "" && (w.toldAt == 0 || h.now >= w.toldAt+every) {
 		w.toldAt = h.now
-		claim := &replicapb.DiskClaim{Disk: h.disks.describe(h.name), Overrules: overrules}
+		claim := &replicapb.DiskClaim{Disk: h.disks.describe(h.name)}
 		h.m.Send(machine.Peer{Site: machine.Witness, Address: h.config.Witness}, machine.TopicDisks, codec.Encode(claim))
+	}
+}
+
+// outrank raises this disk's ID above another. It keeps its name, and so the watermark's proof.
+func (h *Host) outrank(other diskID) {
+	if own := h.ownDisk(); own.before(other) && other.generation < maxGeneration && !h.outdated() {
+		h.disks.set(h.name, diskID{h.generationAfter(other), own.name})
+		h.saveDiskRecords()
 	}
 }
 
@@ -86,7 +97,7 @@ func (vf *verifier) awaitsWitness() bool {
 
 // JudgeClaim is the witness's part. It returns what to record of a node, given what was recorded.
 func JudgeClaim(recorded *replicapb.Disk, claim *replicapb.DiskClaim) *replicapb.Disk {
-	if was := diskIDOf(recorded); diskIDOf(claim.GetDisk()).before(was) && was != diskIDOf(claim.GetOverrules()) {
+	if diskIDOf(claim.GetDisk()).before(diskIDOf(recorded)) {
 		return recorded
 	}
 	return &replicapb.Disk{Generation: claim.GetDisk().GetGeneration(), Name: claim.GetDisk().GetName()}
