@@ -118,6 +118,9 @@ func (rs *resolver) discard(c *change, item *shardpb.Item, actor string) {
 	for _, name := range rs.ledger.openRepeats(c, item.Write, replayKey(item), item) {
 		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: discarded, Actor: actor})
 	}
+	if rescued := c.rescuedEarlier(c.original(item)); rescued.GetState() == open {
+		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: nameOf(rescued), State: discarded, Actor: actor})
+	}
 	rs.outbox.append(c, e)
 }
 
@@ -291,12 +294,15 @@ func (l *ledger) dropRetry(c *change, e *shardpb.Entry) {
 	}
 }
 
-// discardedOriginal returns the discarded item that a stranded replay descends from, or nil.
+// discardedOriginal returns the discarded item that a stranded replay descends from, or under which the write was rescued earlier, or nil.
 //
 // West replays an item and dies. East takes over, finds the item still open, and an operator discards it. The
 // replay reaches the ledger only when West returns, and must not outlive the later decision. A client's retry
 // that arrives as late stays open: it is the client's own word, and no operator has seen it.
 func (s *source) discardedOriginal(item *shardpb.Item) *shardpb.Item {
+	if rescued := s.rescuedEarlier(s.original(item)); rescued.GetState() == discarded {
+		return rescued
+	}
 	for len(item.ReplayOf) > 0 {
 		original := &shardpb.Item{}
 		if s.load(s.item(item.ReplayOf), original); original.State == discarded {
