@@ -114,22 +114,23 @@ func TestARepeatedChangeOfQuotaDoesNotUndoALaterOne(t *testing.T) {
 	c.holds("acme", 1, 2, 1000)
 }
 
+func keyedQuota(key string, maxBytes uint64) *pb.Request {
+	request := setQuota("acme", &maxBytes)
+	request.GetSetQuota().IdempotencyKey = key
+	return request
+}
+
 func TestAChangeOfQuotaIsMadeOnceAcrossATakeover(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
-	keyed := func(key string, maxBytes uint64) *pb.Request {
-		request := setQuota("acme", &maxBytes)
-		request.GetSetQuota().IdempotencyKey = key
-		return request
-	}
-	c.must(east, keyed("delivered", 100))
+	c.must(east, keyedQuota("delivered", 100))
 	c.must(east, setQuota("acme", new(uint64(1000))))
 	c.cut()
-	c.must(east, keyed("stranded", 5))
+	c.must(east, keyedQuota("stranded", 5))
 	c.kill(east)
 	c.awaitOwner("acme", west)
-	equal(c, "the quota after a repeat", c.must(west, keyed("delivered", 100)).GetTenant().GetMaxBytes(), 1000)
-	equal(c, "the quota after the retry of a stranded change", c.must(west, keyed("stranded", 5)).GetTenant().GetMaxBytes(), 5)
+	equal(c, "the quota after a repeat", c.must(west, keyedQuota("delivered", 100)).GetTenant().GetMaxBytes(), 1000)
+	equal(c, "the quota after the retry of a stranded change", c.must(west, keyedQuota("stranded", 5)).GetTenant().GetMaxBytes(), 5)
 	c.bringBack(east)
 	c.holds("acme", 0, 0, 5)
 }

@@ -85,10 +85,7 @@ func (l *ledger) countSettings(c *change, e *shardpb.Entry, sign int64) {
 // restoreSettings makes a stranded change of a quota or of homes again. The entry has its term.
 func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 	if rs.deferSettings(c, stranded); stranded.Kind == shardpb.Kind_KIND_QUOTA {
-		if c.mayRestore(stranded.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetQuotas) && !c.decidedSince(stranded, stranded.Tenant) {
-			was := c.current(stranded.Tenant).quota.maxBytes()
-			rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: stranded.Tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true, Settings: stranded.Settings})
-		}
+		rs.restoreQuota(c, stranded)
 		return
 	}
 	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true, Settings: stranded.Settings}
@@ -101,6 +98,45 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 	if len(e.Handovers) > 0 {
 		rs.outbox.append(c, e)
 	}
+}
+
+// restoreQuota makes a stranded change again, or else keeps only its idempotency key, if a later change has replaced it.
+//
+// A change's own retry is no later change:
+//
+//  1. East sets the quota to A, and then to B. Both are stranded, and A's answer is lost.
+//  2. A is retried in West, which has taken over.
+//
+// So A is made again over its retry. It is then in force as a decision of East's term, which B replaces in its turn.
+func (rs *resolver) restoreQuota(c *change, stranded *shardpb.Entry) {
+	tenant, now := stranded.Tenant, c.decisionOn(&shardpb.Setting{Tenant: stranded.Tenant, Kind: stranded.Kind})
+	replaced := c.decidedSince(stranded, tenant) && !c.isOnlyRetried(stranded, now)
+	changes := (*shardpb.WatchPeriod).GetQuotas
+	if now.GetAgain() != nil || c.isOnlyRetried(stranded, now) {
+		changes = func(*shardpb.WatchPeriod) int64 { return 0 } // What the watch has counted is no longer in force, or is that retry.
+	}
+	if !replaced && c.mayRestore(tenant, stranded.Term, changes) {
+		was := c.current(tenant).quota.maxBytes()
+		rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true, Settings: stranded.Settings})
+	} else if replaced && c.current(tenant).owner == c.here && c.unlessRemembered(tenant, stranded.QuotaRequest) != 0 {
+		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Tenant: tenant, QuotaRequest: stranded.QuotaRequest})
+	}
+}
+
+// isOnlyRetried reports whether the decision in force is the retry of a stranded change of quota, and the only change since the takeover.
+// A use of its key after the held generations came when the key had expired, and is a new change.
+func (c *change) isOnlyRetried(stranded *shardpb.Entry, now *shardpb.Decision) bool {
+	retry, held := c.findIdempotencyRecord(stranded.Tenant, quotaKey(stranded)), c.state.HeldGenerations
+	if retry == nil || now.GetQuotaRequest() != stranded.QuotaRequest || now.Again != nil || held != nil && retry.generation >= held.End {
+		return false
+	}
+	var changes int64
+	for _, period := range c.watchOf(stranded.Tenant).Periods {
+		if period.Term > stranded.Term {
+			changes += period.Quotas
+		}
+	}
+	return changes == 1
 }
 
 // deferSettings keeps those of a stranded entry whose tenants were undone too, until they are created again (lost_decisions.go).

@@ -67,7 +67,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 	case shardpb.Kind_KIND_WRITE:
 		ef.enactWrite(c, origin, offset, e)
 	case shardpb.Kind_KIND_QUOTA:
-		c.enactQuota(origin, offset, e)
+		c.edit(e.Tenant).quota = quotaOf(e.MaxBytes)
 	case shardpb.Kind_KIND_TAKEOVER:
 		c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
 			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers), UnixMs: e.UnixMs, ForgottenEpochs: e.ForgottenEpochs,
@@ -112,6 +112,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 	for _, s := range e.Settings {
 		c.setDecision(s, s.Decision)
 	}
+	c.keepQuotaKey(origin, offset, e)
 	ef.ledger.countSettings(c, e, 1)
 }
 
@@ -121,7 +122,7 @@ func (ef *effects) retract(c *change, e *shardpb.Entry) {
 	case shardpb.Kind_KIND_WRITE:
 		ef.retractWrite(c, e)
 	case shardpb.Kind_KIND_QUOTA:
-		c.retractQuota(e)
+		c.edit(e.Tenant).quota = quotaOf(e.WasMaxBytes)
 	case shardpb.Kind_KIND_TAKEOVER:
 		ef.forgetTakeover(c, e.Term)
 		ef.ledger.unwatchTenants(c, e.Term)
@@ -138,6 +139,7 @@ func (ef *effects) retract(c *change, e *shardpb.Entry) {
 	for _, s := range e.Settings {
 		c.setDecision(s, s.Was)
 	}
+	c.dropQuotaKey(e)
 	ef.ledger.countSettings(c, e, -1)
 }
 

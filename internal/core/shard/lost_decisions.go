@@ -82,9 +82,10 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 		a, s := c.shardState, &shardpb.Setting{Tenant: tenant, Kind: e.Kind, Decision: original[tenant].CloneVT()}
 		this := &shardpb.Decision{Origin: c.here, Incarnation: a.Incarnation, Offset: a.Outbox.End + 1, Term: a.Term, BumpedOffset: new(a.Outbox.BumpedOffset)}
 		if s.Was = c.decisionOn(s); s.Decision != nil {
-			s.Decision.Again = this
+			s.Decision.Again, e.QuotaRequest = this, c.unlessRemembered(tenant, s.Decision.QuotaRequest)
 		} else {
 			t := c.current(tenant)
+			this.QuotaRequest = e.QuotaRequest
 			s.Decision, this.Serial, this.EpochBumps = this, s.Was.GetSerial()+1, max(a.Outbox.EpochBumps, a.Inbox.EpochBumps, s.Was.GetEpochBumps())
 			this.FirstHome, this.Creation, this.MaxBytes, this.Home = t.firstHome, t.creation, e.MaxBytes, cmp.Or(homes[tenant], t.home)
 		}

@@ -172,14 +172,22 @@ func quotaKey(e *shardpb.Entry) string {
 	return spareKey("", e.QuotaRequest)
 }
 
-func (c *change) enactQuota(origin pb.Region, offset uint64, e *shardpb.Entry) {
-	if c.edit(e.Tenant).quota = quotaOf(e.MaxBytes); e.QuotaRequest != 0 {
+// unlessRemembered returns zero for a request that has an idempotency record. A second entry for it would take that record along if it were undone.
+func (c *change) unlessRemembered(tenant string, request uint64) uint64 {
+	if c.findIdempotencyRecord(tenant, quotaKey(&shardpb.Entry{QuotaRequest: request})) != nil {
+		return 0
+	}
+	return request
+}
+
+func (c *change) keepQuotaKey(origin pb.Region, offset uint64, e *shardpb.Entry) {
+	if e.QuotaRequest != 0 {
 		c.keepIdempotencyRecord(e.Tenant, quotaKey(e), idempotencyRecord{origin: origin, offset: offset})
 	}
 }
 
-func (c *change) retractQuota(e *shardpb.Entry) {
-	if c.edit(e.Tenant).quota = quotaOf(e.WasMaxBytes); e.QuotaRequest != 0 {
+func (c *change) dropQuotaKey(e *shardpb.Entry) {
+	if e.QuotaRequest != 0 {
 		c.dropIdempotencyRecord(e.Tenant, quotaKey(e))
 	}
 }

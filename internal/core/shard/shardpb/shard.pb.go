@@ -2552,6 +2552,7 @@ type Entry struct {
 	MaxBytes    *uint64 `protobuf:"varint,80,opt,name=max_bytes,json=maxBytes,proto3,oneof" json:"max_bytes,omitempty"`
 	WasMaxBytes *uint64 `protobuf:"varint,81,opt,name=was_max_bytes,json=wasMaxBytes,proto3,oneof" json:"was_max_bytes,omitempty"`
 	// Unless zero, a hash of the request that set the quota, by which its repeats are known.
+	// A KIND_RESOLUTION has it, and the tenant, for a stranded change that a later one has replaced.
 	QuotaRequest uint64  `protobuf:"fixed64,134,opt,name=quota_request,json=quotaRequest,proto3" json:"quota_request,omitempty"`
 	Rescued      []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
 	// Of a write that was made up from its records, since its entry was lost.
@@ -2971,7 +2972,9 @@ type Decision struct {
 	// The epoch bumps that either log had counted. A loss of disks brings one, so they order the decisions of a term's rival histories.
 	EpochBumps uint64 `protobuf:"varint,11,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
 	// The last entry of its own log that had raised the epochs for one of those, or zero.
-	BumpedOffset  *uint64 `protobuf:"varint,12,opt,name=bumped_offset,json=bumpedOffset,proto3,oneof" json:"bumped_offset,omitempty"`
+	BumpedOffset *uint64 `protobuf:"varint,12,opt,name=bumped_offset,json=bumpedOffset,proto3,oneof" json:"bumped_offset,omitempty"`
+	// As in its entry, so that it keeps its idempotency key when it is made again.
+	QuotaRequest  uint64 `protobuf:"fixed64,13,opt,name=quota_request,json=quotaRequest,proto3" json:"quota_request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3086,6 +3089,13 @@ func (x *Decision) GetEpochBumps() uint64 {
 func (x *Decision) GetBumpedOffset() uint64 {
 	if x != nil && x.BumpedOffset != nil {
 		return *x.BumpedOffset
+	}
+	return 0
+}
+
+func (x *Decision) GetQuotaRequest() uint64 {
+	if x != nil {
+		return x.QuotaRequest
 	}
 	return 0
 }
@@ -5759,7 +5769,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
 	"\bdecision\x18\x03 \x01(\v2\x18.homeport.shard.DecisionR\bdecision\x12*\n" +
-	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xd3\x03\n" +
+	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xf8\x03\n" +
 	"\bDecision\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -5775,7 +5785,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	" \x01(\x0e2\x13.homeport.v1.RegionR\x04home\x12\x1f\n" +
 	"\vepoch_bumps\x18\v \x01(\x04R\n" +
 	"epochBumps\x12(\n" +
-	"\rbumped_offset\x18\f \x01(\x04H\x01R\fbumpedOffset\x88\x01\x01B\f\n" +
+	"\rbumped_offset\x18\f \x01(\x04H\x01R\fbumpedOffset\x88\x01\x01\x12#\n" +
+	"\rquota_request\x18\r \x01(\x06R\fquotaRequestB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_bumped_offset\"\xce\x02\n" +

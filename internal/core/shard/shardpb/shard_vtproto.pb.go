@@ -1126,6 +1126,7 @@ func (m *Decision) CloneVT() *Decision {
 	r.Creation = m.Creation
 	r.Home = m.Home
 	r.EpochBumps = m.EpochBumps
+	r.QuotaRequest = m.QuotaRequest
 	if rhs := m.MaxBytes; rhs != nil {
 		tmpVal := *rhs
 		r.MaxBytes = &tmpVal
@@ -4919,6 +4920,12 @@ func (m *Decision) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuotaRequest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.QuotaRequest))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.BumpedOffset != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.BumpedOffset))
 		i--
@@ -8554,6 +8561,9 @@ func (m *Decision) SizeVT() (n int) {
 	}
 	if m.BumpedOffset != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.BumpedOffset))
+	}
+	if m.QuotaRequest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16034,6 +16044,16 @@ func (m *Decision) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BumpedOffset = &v
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaRequest", wireType)
+			}
+			m.QuotaRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QuotaRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -28197,6 +28217,16 @@ func (m *Decision) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.BumpedOffset = &v
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaRequest", wireType)
+			}
+			m.QuotaRequest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.QuotaRequest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

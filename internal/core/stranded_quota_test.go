@@ -1,0 +1,132 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/shard"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
+)
+
+// strandQuotas has East make some changes in a cut and die, and West take over.
+func strandQuotas(t *testing.T, changes ...*pb.Request) *cluster {
+	c := newCluster(t, withOneLog)
+	c.create("acme", east)
+	c.cut()
+	for _, change := range changes {
+		c.must(east, change)
+	}
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	return c
+}
+
+func TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
+	first, second, other := keyedQuota("first", 100), keyedQuota("second", 1000), keyedQuota("other", 7)
+	for name, story := range map[string]struct {
+		after  time.Duration
+		inWest []*pb.Request
+		want   uint64
+	}{
+		"the first is retried":      {0, []*pb.Request{first}, 1000},
+		"the second is retried":     {0, []*pb.Request{second}, 1000},
+		"another follows the retry": {0, []*pb.Request{first, other}, 7},
+		"another comes before it":   {0, []*pb.Request{other, first}, 100},
+		"the key has expired":       {80 * time.Minute, []*pb.Request{first}, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := strandQuotas(t, first.CloneVT(), second.CloneVT())
+			c.Run(story.after)
+			for _, change := range story.inWest {
+				c.must(west, change.CloneVT())
+			}
+			c.bringBack(east)
+			c.converge()
+			c.wantQuota("acme", story.want)
+		})
+	}
+}
+
+func TestTheRetriesOfTwoStrandedQuotasDoNotOutrankAThird(t *testing.T) {
+	knownissue.Expect(t, 134, "the quota in")
+	c := strandQuotas(t, keyedQuota("first", 100), keyedQuota("second", 200), keyedQuota("third", 1000))
+	c.must(west, keyedQuota("first", 100))
+	c.must(west, keyedQuota("second", 200))
+	c.bringBack(east)
+	c.converge()
+	c.wantQuota("acme", 1000)
+}
+
+func TestAStrandedQuotaKeepsItsKey(t *testing.T) {
+	for name, setSince := range map[string]bool{"it is made again": false, "another was set since": true} {
+		t.Run(name, func(t *testing.T) {
+			c := strandQuotas(t, keyedQuota("stranded", 100))
+			if setSince {
+				c.must(west, keyedQuota("since", 7))
+			}
+			c.bringBack(east)
+			c.converge()
+			c.must(west, keyedQuota("later", 1000))
+			equal(c, "the quota after a repeat", c.must(west, keyedQuota("stranded", 100)).GetTenant().GetMaxBytes(), 1000)
+			c.converge()
+			c.kill(west)
+			c.awaitOwner("acme", east)
+			equal(c, "the quota after a repeat in East", c.must(east, keyedQuota("stranded", 100)).GetTenant().GetMaxBytes(), 1000)
+		})
+	}
+}
+
+func TestALostQuotaKeepsItsKey(t *testing.T) {
+	c := stocked(t)
+	disks := c.loseInACut(func() { c.must(east, keyedQuota("lost", 1<<30)) })
+	n := c.nodes[east][0]
+	n.kill()
+	clear(n.watermark[:])
+	c.startNode(east, n, disks[0])
+	c.Run(30 * time.Second)
+	c.converge()
+	c.wantQuota("acme", 1<<30)
+	c.must(east, keyedQuota("later", 2<<30))
+	equal(c, "the quota after a repeat", c.must(east, keyedQuota("lost", 1<<30)).GetTenant().GetMaxBytes(), 2<<30)
+}
+
+// The cut catches East's own epoch bump, which then looks like the one that follows the loss of West's disks.
+func TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
+	knownissue.Expect(t, 153, "the quota in east.*2147483648")
+	c := newCluster(t, withOneLog, twoSites)
+	c.create("acme", east)
+	old := c.disks(west)
+	c.kill(east)
+	c.start(east)
+	raised := false
+	c.RunUntil(time.Minute, func() bool {
+		for _, n := range c.nodes[east] {
+			n.core.Replicas(func(s *shard.Shard) bool {
+				raised = raised || s.ShardState().Outbox.EpochBumps > 0
+				return true
+			})
+		}
+		return raised
+	})
+	c.cut()
+	c.must(east, setQuota("acme", new(uint64(1<<30))))
+	c.kill(east)
+	c.Run(5 * time.Second)
+	c.must(west, confirmDown(east))
+	c.awaitOwner("acme", west)
+	c.must(west, setQuota("acme", new(uint64(2<<30))))
+	later := c.disks(west)
+	c.restartWith(west, old)
+	c.heal()
+	c.start(east)
+	c.converge()
+	c.wantQuota("acme", 1<<30)
+	n := c.nodes[west][0]
+	n.kill()
+	clear(n.watermark[:])
+	c.startNode(west, n, later[0])
+	c.Run(30 * time.Second)
+	c.converge()
+	c.wantQuota("acme", 2<<30)
+}
