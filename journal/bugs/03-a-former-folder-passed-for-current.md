@@ -41,10 +41,13 @@ One machine's failure, and restarts or reboots in turn on `/readyz`, cost nothin
 But those writes needed the witness's lease. So every node tells the witness its disk's ID, and a process that starts asks what the witness has (`replica/witnessed.go`). If that is a later disk of which no peer has told, its replicas go on, but list a possible loss and raise their epochs.
 The tests are `TestTwoFormerMachinesDoNotPassForCurrent` and the two after it. At first the witness's word took the proof away, as a peer's does. One former machine beside a dead one then needed an operator.
 
+At first the node then had the witness forget the later disk, and kept its own lower ID. An independent tester of that fix wrote on the former machines, and went to the later ones again. Those passed for successors, and the write was lost with no alarm.
+The node now takes an ID above the later disk's, once all its replicas have listed their loss, and keeps its proof (`TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent`). To take it sooner would lose the alarm if the process ended in between.
+
 A proved replica waits up to 1 s for that answer, so a restart takes a round trip to the witness longer, or a second if the witness is dead. Each node sends it a few bytes every 2 s.
 A false witness can cause a needless possible loss at a start, and so can a second founding under the same names.
 
-**What is still open.** If the answer comes later than 1 s, the shard may use a `seq` again until it does, and lists the loss only then. And there may be no witness, or it may have restarted since, or the region may be a survivor that it could not hear.
+**What is still open.** If the answer comes later than 1 s, the shard may use a `seq` again until it does, and lists the loss only then. And there may be no witness, or it may have restarted since, or the region may be a survivor that it could not hear. Nor does it know that a node went back to a former machine while any of that node's replicas has yet to list its loss.
 Every process is then, to the last byte, as after a restart of the three, and the other region heard nothing in the cut.
 The only way to tell the operator in every case would be to list a loss at every such restart, and in a cut to wait for a word.
 We did not do that: the watermark exists to spare just that alarm, which would soon be cleared unread. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` is expected to fail. Rebooting a former machine before its node runs there again avoids it.

@@ -1,5 +1,7 @@
 # 154. A write that was rescued and then stranded was made twice
 
+Still open in part.
+
 **How it showed.** Both regions lost a write that had no idempotency key. One disk brought it back, an operator forced it, and a client wrote the record. Then the other region's disks returned together and gave way. The write was filed again, as open, and to force it undid the client's write.
 
 **Cause.** Such a write is replayed under a key that is made up for it, and a rescued item and a takeover's make up different ones. Only in the other order was the second item left out.
@@ -9,6 +11,11 @@ The write is still listed twice, as one with a key is. To leave the second item 
 
 **Test.** `TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce` in `internal/core`.
 
-**Cost.** One more read to judge a stranded write that has no key. A discard of one of the two items leaves the other open.
+**Cost.** One more read to judge a stranded write that has no key.
+
+**Discards.** At first a discard of one item left the other to be replayed. Now a discard of either refuses the replay of both (`TestAWriteThatIsRescuedAndThenStrandedIsDiscardedOnce`).
+
+**What is still open.** If the rescued item is discarded after the takeover's was filed, that one is listed as open until it is discarded too. Only the takeover's item can find the other, short of a scan of the tenant's ledger at each discard.
+`TestTheDiscardOfARescuedWriteClosesItsStrandedItem` is expected to fail.
 
 **Found by** an independent tester of the promises, on real processes.

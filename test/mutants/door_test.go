@@ -143,6 +143,26 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestALostQuotaReplacesOneThatItsTakeoverHadCutOff"},
 	},
 	{
+		"door: take the retry of a stranded quota for a later change",
+		[]edit{{"shard/decisions.go", "return changes == 1", "return false"}},
+		catcher{"internal/core", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
+	},
+	{
+		"door: forget the key of a quota that is made again",
+		[]edit{{"shard/lost_decisions.go", "this.QuotaRequest = e.QuotaRequest", ""}},
+		catcher{"internal/core", "TestAStrandedQuotaKeepsItsKey"},
+	},
+	{
+		"door: go on under a lower disk ID than that which the witness told of",
+		[]edit{{"raft/replica/witnessed.go", "h.outrank(diskIDOf(w.successor))", ""}},
+		catcher{"internal/core", "TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent"},
+	},
+	{
+		"door: make a stranded write though its rescued item was discarded",
+		[]edit{{"shard/namesakes.go", "rescued.GetState() == discarded", "false"}},
+		catcher{"internal/core", "TestAWriteThatIsRescuedAndThenStrandedIsDiscardedOnce"},
+	},
+	{
 		"door: make a stranded write again though its rescued item was made",
 		[]edit{{"shard/namesakes.go", "rescued.GetRemadeBy() != 0", "rescued.GetRemadeBy() == anyWrite"}},
 		catcher{"internal/core", "TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce"},
