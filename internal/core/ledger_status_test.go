@@ -74,3 +74,19 @@ func TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile(t *testi
 		})
 	}
 }
+
+// As above, but the link fails once West has heard of those writes, so they are on their way for longer than that word is believed.
+func TestTheLedgerIsNotCalledCompleteWhileFiledWritesHaveYetToCross(t *testing.T) {
+	c := givenUpByAnOperator(t)
+	c.heal()
+	c.eventually("East's shard has a leader", func() bool { return c.status(east).ShardsSilent == 0 })
+	c.eventually("West has heard", func() bool { return !c.status(west).StrandedComplete })
+	c.cut()
+	c.Run(10 * time.Second)
+	apart := c.status(west)
+	c.heal()
+	c.healsItself()
+	equal(c, "that items were on their way", apart.ItemsOpen() < c.status(west).ItemsOpen(), true)
+	equal(c, "that the ledger was called complete meanwhile", apart.StrandedComplete, false)
+	c.eventually("it is complete", func() bool { return c.status(west).StrandedComplete })
+}

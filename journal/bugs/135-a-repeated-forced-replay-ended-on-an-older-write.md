@@ -15,6 +15,8 @@ And without a takeover no tombstones were kept, so the replay of a later delete 
 **That repair refused later writes,** as a third tester found. A lost delete and a command of a Raft log have no epoch of their own, and it used that of their filing, so a run could stop at a delete or an old record and call the later write overtaken.
 Such items now go by their offsets in one log, and commands follow what has a place. A lost delete cannot be ordered against a write in the other region's log, nor against a stranded write of another incarnation. The second of the two is left open, and the refusal says to compare them.
 
+A third tester lost two histories in turn. An older lost delete was then forced over a later put, since their offsets were compared. A lost delete now has the epoch bumps of its history, and a write past those is later (`lostBefore`).
+
 **Test.** `in_order_test.go` in `internal/core/shard`, and `test/commands/testdata/replay-overtaken.txtar`.
 
 **Cost.** A request has one more field. An item that was overtaken must be discarded, or forced alone. If a client has written the record since the later replay, force overwrites that, as it always does.

@@ -4,12 +4,12 @@
 
 **Cause.** A region asked only its own replicas whether they had writes to file.
 
-**Fix.** A node that has such writes tells the replicas of the peer shard at each heartbeat (`mirror/rescuing.go`). They count that as their own, until 2 s after they last heard it.
-That was too short for 60,000 writes, of which a third had yet to cross the link. So it also lasts until the inbox has what the other region had logged by then.
+**Fix.** A node that has such writes tells the replicas of the peer shard at each heartbeat (`mirror/rescuing.go`). They count that as their own, until their inbox has all that the other region had written 2 s after they last heard it.
+A first fix waited only for those 2 s, and two other testers beat it: with 60,000 writes, and with 30 MB on a narrow link.
 
-**Test.** `TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile` and `TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink` in `internal/core`.
+**Test.** `TestTheLedgerIsNotCalledCompleteWhileTheOtherRegionHasWritesToFile`, `TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink` and `TestTheLedgerIsNotCalledCompleteWhileFiledWritesHaveYetToCross`, in `internal/core`.
 
-**Cost.** The other region's shard is called settled up to 2 s later, or once the filed writes have arrived.
+**Cost.** The other region's shard is called settled 2 s later, and not while a cut or a backlog holds those writes back.
 
 **Its limit.** The word has to arrive. A region cannot know of a disk that returned in a cut, or a moment ago, any more than of one that has yet to return.
 

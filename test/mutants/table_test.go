@@ -1322,7 +1322,7 @@ var mutants = []mutant{
 	},
 	{
 		"finish an upgrade while a member runs the previous release",
-		[]edit{{"region/directory/level.go", "case level(m.NewestLevel) < target || mixed:", "case false:"}},
+		[]edit{{"region/directory/level.go", "case level(m.NewestLevel) < target || mixed:", "case mixed:"}},
 		catcher{"internal/core/region/directory", "TestTheLevelRisesOnlyOnAnOrderAndWhenEveryMemberKnowsIt"},
 	},
 	{

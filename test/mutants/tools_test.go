@@ -19,7 +19,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: call the ledger complete while filed writes cross the link",
-		[]edit{{"shard/mirror/rescuing.go", " || k.awaitsEntriesFrom(k.peerRescuingUntil)", ""}},
+		[]edit{{"shard/mirror/rescuing.go", "k.lag(now) <= now.Sub(k.peerRescuingUntil)", "now >= k.peerRescuingUntil"}},
 		catcher{"internal/core", "TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink"},
 	},
 	{
@@ -56,6 +56,16 @@ var toolMutants = []mutant{
 		"tools: keep no tombstone of a replay without a takeover",
 		[]edit{{"shard/watch.go", "len(e.Resolutions) > 0 || period != nil", "period != nil"}},
 		catcher{"internal/core/shard", "TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten"},
+	},
+	{
+		"tools: believe that filed writes cross the link in two seconds",
+		[]edit{{"shard/mirror/rescuing.go", "k.lag(now) <= now.Sub(k.peerRescuingUntil)", "now >= k.peerRescuingUntil"}},
+		catcher{"internal/core", "TestTheLedgerIsNotCalledCompleteWhileFiledWritesHaveYetToCross"},
+	},
+	{
+		"tools: order a lost delete by its offset in a log that was used again",
+		[]edit{{"shard/resolve.go", "writtenEpoch(b)/epochsPerBump > a.Write.EpochBumps", "false"}},
+		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{
 		"tools: name an item that differs only at the last look",

@@ -118,6 +118,9 @@ func TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling(t *testing.T) {
 		return &shardpb.Item{Origin: pb.East, Offset: offset, StrandedBy: 2, Write: &shardpb.Entry{Tenant: "acme", Epoch: epoch, Seq: 1, Incarnation: incarnation}}
 	}
 	lostDelete := placed(pb.East, 7, 50, 0)
+	lostDelete.Write.Ops, lostDelete.Write.Incomplete = []*pb.Op{{Key: "a"}}, true
+	laterHistorys := filed(4*epochsPerBump+1, placed(pb.East, 9, 3, 2*epochsPerBump+1))
+	lateDelete := filed(4*epochsPerBump+1, lostDelete.CloneVT())
 	for name, c := range map[string]struct {
 		first, second *shardpb.Item
 		known         bool
@@ -128,8 +131,9 @@ func TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling(t *testing.T) {
 		"a stranded put, and its lost delete":          {stranded(7, 40, 1), lostDelete, true},
 		"a record, and a command filed with no tenant": {placed(pb.East, 6, 40, 1), command(0, 1000), true},
 		"two commands": {command(100, 1000), command(100, 1001), true},
-		"a lost delete, and a put in the other log":        {lostDelete, placed(pb.West, 8, 60, 2), false},
-		"a lost delete, and a put stranded after the loss": {lostDelete, stranded(9, 3, 99), false},
+		"a lost delete, and a put of a later history that was lost too": {lateDelete, laterHistorys, true},
+		"a lost delete, and a put in the other log":                     {lostDelete, placed(pb.West, 8, 60, 2), false},
+		"a lost delete, and a put stranded after the loss":              {lostDelete, stranded(9, 3, 99), false},
 	} {
 		if comesNoLater(c.first, c.second) != c.known || comesNoLater(c.second, c.first) {
 			t.Errorf("%s: the first may be overwritten: %v, and the second: %v", name, comesNoLater(c.first, c.second), comesNoLater(c.second, c.first))

@@ -221,9 +221,9 @@ func comesNoLater(a, b *shardpb.Item) bool {
 		return cmp.Or(cmp.Compare(epochA, epochB), logged) <= 0
 	case sameLog && atA.incarnation == atB.incarnation:
 		return logged <= 0
-	case filedBefore(a, b):
+	case filedBefore(a, b) || lostBefore(a, b):
 		return true
-	case filedBefore(b, a) || !isRescued(a) || !isRescued(b): // A log that went on from old disks has used its offsets again.
+	case filedBefore(b, a) || lostBefore(b, a) || !isRescued(a) || !isRescued(b): // A log that went on from old disks has used its offsets again.
 		return false
 	case isPlaced(a) && isPlaced(b):
 		return sameLog && logged <= 0
@@ -243,4 +243,9 @@ func writtenEpoch(item *shardpb.Item) uint64 {
 // filedBefore reports whether a, of unknown epoch, was filed under one that b was written in or after.
 func filedBefore(a, b *shardpb.Item) bool {
 	return writtenEpoch(a) == 0 && a.Write.Epoch != 0 && a.Write.Epoch <= writtenEpoch(b)
+}
+
+// lostBefore reports whether a is a lost delete, and b was written past an epoch bump that the delete's history never had.
+func lostBefore(a, b *shardpb.Item) bool {
+	return isLostDelete(a) && writtenEpoch(a) == 0 && writtenEpoch(b)/epochsPerBump > a.Write.EpochBumps
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // rescuingShown is how long the other region's word that it has writes to file is believed. The last of them are filed
-// just after the last such word, and have then yet to cross the link.
+// just after the last such word. They have crossed the link once the inbox has reached a lag probe from after that time.
 const rescuingShown = 2 * time.Second
 
 // tellRescuing tells the replicas of each such shard's peer shard, which would otherwise call their ledger complete.
@@ -30,20 +30,16 @@ func (mr *Mirror) hearRescuing(ids []uint32) {
 	}
 }
 
-// RemoteRescuing returns the shards on this node whose peer shards have lately had a replica with writes to file,
-// or have yet to send all that they filed.
+// RemoteRescuing returns the shards on this node whose peer shards have lately had a replica with writes to file, which may not have arrived.
 func (mr *Mirror) RemoteRescuing() (ids []uint32) {
 	for id, k := range mr.replicas {
-		if mr.m.Now() < k.peerRescuingUntil || k.awaitsEntriesFrom(k.peerRescuingUntil) {
+		if now := mr.m.Now(); k.peerRescuingUntil != 0 && k.lag(now) <= now.Sub(k.peerRescuingUntil) {
+			k.peerRescuingUntil = 0
+		}
+		if k.peerRescuingUntil != 0 {
 			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)
 	return ids
-}
-
-// awaitsEntriesFrom reports whether the inbox is known to lack entries, and some may be from before an instant.
-func (k *lagProbes) awaitsEntriesFrom(before machine.Instant) bool {
-	k.received.advance(k.shard.ShardState().Inbox)
-	return len(k.received.ahead) > 0 && k.received.reached.at < before
 }
