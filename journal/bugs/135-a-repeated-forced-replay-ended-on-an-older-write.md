@@ -16,6 +16,7 @@ And without a takeover no tombstones were kept, so the replay of a later delete 
 Such items now go by their offsets in one log, and commands follow what has a place. A lost delete cannot be ordered against a write in the other region's log, nor against a stranded write of another incarnation. The second of the two is left open, and the refusal says to compare them.
 
 A third tester lost two histories in turn. An older lost delete was then forced over a later put, since their offsets were compared. A lost delete now has the epoch bumps of its history, and a write past those is later (`lostBefore`).
+The same tester had an old command of a Raft log forced over a later entry from another disk. Such a command has only an upper bound for its place, so it is now left open beside any whole entry.
 
 **Test.** `in_order_test.go` in `internal/core/shard`, and `test/commands/testdata/replay-overtaken.txtar`.
 

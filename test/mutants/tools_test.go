@@ -68,6 +68,11 @@ var toolMutants = []mutant{
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{
+		"tools: take the last place that a command may have had for its own",
+		[]edit{{"shard/resolve.go", "b.MayBeInForce && isPlaced(b) && !b.Write.Incomplete:", "false:"}},
+		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
+	},
+	{
 		"tools: name an item that differs only at the last look",
 		[]edit{{"../operate/verify/tenant.go", " && (look == 1 || suspects[id])", ""}},
 		catcher{"internal/operate/verify", "TestOnlyAnItemThatDiffersAtEveryLookIsNamed"},

@@ -120,6 +120,8 @@ func TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling(t *testing.T) {
 	lostDelete := placed(pb.East, 7, 50, 0)
 	lostDelete.Write.Ops, lostDelete.Write.Incomplete = []*pb.Op{{Key: "a"}}, true
 	laterHistorys := filed(4*epochsPerBump+1, placed(pb.East, 9, 3, 2*epochsPerBump+1))
+	trimmedCommand := placed(pb.East, 7, 50, 0)
+	trimmedCommand.MayBeInForce = true
 	lateDelete := filed(4*epochsPerBump+1, lostDelete.CloneVT())
 	for name, c := range map[string]struct {
 		first, second *shardpb.Item
@@ -132,6 +134,7 @@ func TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling(t *testing.T) {
 		"a record, and a command filed with no tenant": {placed(pb.East, 6, 40, 1), command(0, 1000), true},
 		"two commands": {command(100, 1000), command(100, 1001), true},
 		"a lost delete, and a put of a later history that was lost too": {lateDelete, laterHistorys, true},
+		"a put, and a command from some place up to a later one":        {placed(pb.East, 7, 40, 1), trimmedCommand, false},
 		"a lost delete, and a put in the other log":                     {lostDelete, placed(pb.West, 8, 60, 2), false},
 		"a lost delete, and a put stranded after the loss":              {lostDelete, stranded(9, 3, 99), false},
 	} {

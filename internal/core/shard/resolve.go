@@ -219,6 +219,8 @@ func comesNoLater(a, b *shardpb.Item) bool {
 		return false
 	case epochA != 0 && epochB != 0: // The writes of one epoch are in one region's log.
 		return cmp.Or(cmp.Compare(epochA, epochB), logged) <= 0
+	case epochA != 0 && !a.Write.Incomplete && b.MayBeInForce && isPlaced(b) && !b.Write.Incomplete:
+		return false // A command's place is only the last that it may have had (auditCommands).
 	case sameLog && atA.incarnation == atB.incarnation:
 		return logged <= 0
 	case filedBefore(a, b) || lostBefore(a, b):
