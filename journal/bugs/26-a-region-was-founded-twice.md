@@ -37,6 +37,15 @@ Both regions may start on old or empty disks, and then confirm each other. Only 
 Old disks have old seats, so West may take copies on East's former machines for a power loss. It used to keep to them, and stop the East that wrote, even if that answered before the copies were confirmed. A founding with a lease now replaces one that waits (`answererStillWrites`).
 The copies' shards may have met West's by then. Writes that West had missed then go to the ledger, as in [bug 126](126-disks-that-were-put-back-undid-later-writes.md).
 
+A word is true only when it is given. Yet a directory used to say just that it had one, until the other region had agreed. An East that lost power in a cut, was vouched for and was then replaced is in no list, since West never heard that incarnation.
+On its old word West took it in its successor's place, or the witness went on serving it, and two regions wrote. An independent tester found both, on real processes. A directory now tells the word's age (`lease/word.go`, `old_word_test.go`), and it counts:
+
+- against the founding that West deals with, only if it is later than West's choice of that one, and than the present leadership of West's directory. A West that has restarted does not take an East with an older word, and no lease, for one that it has confirmed and forgotten;
+- at the witness, only if it is some 5 s later than the witness's reading of that choice or, for a move, than the start of West's wait;
+- for a region that has moved unseen and meets a new incarnation of the other, only if that one had it once they were in contact, or at most 2 s sooner.
+
+Otherwise it has to be repeated. If takeovers are automatic, West takes such an East over as it does any stranger, and the writes that West lacks go to the ledger. The models do not have the age of a word.
+
 If two Easts do come to write, that ends when the first reaches West. West answers that it keeps to a rival, and the first East then takes no lease, its own or the witness's, and records that (`supplanted`). It writes until its lease runs out, which is 3.25 s by default.
 West keeps to the second even if that is silent, unless the first goes on by an operator's word or West may itself have forgotten it.
 

@@ -49,8 +49,33 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let a word of any age confirm the other region",
-		[]edit{{"region/lease/keeper.go", "a.GetFreshWord()", "a.GetFounding().GetOnWord()"}},
+		[]edit{{"region/lease/keeper.go", "a.GetFreshWord()", "a.WordAge != nil"}},
 		catcher{"internal/core", "TestAnOldVouchDoesNotReviveAnEastThatWasReplaced"},
+	},
+	{
+		"identity: let a word of any age put a region in its successor's place",
+		[]edit{{"region/lease/founding.go", "k.answererWord > k.named", "k.answererWord != 0"}},
+		catcher{"internal/core", "TestAnOldVouchDoesNotPutAnEastInItsSuccessorsPlace"},
+	},
+	{
+		"identity: take a region that has only an old word for one that was confirmed and forgotten",
+		[]edit{{"region/lease/founding.go", " && (!k.answererOnWord || k.answerer.GetLeased())", ""}},
+		catcher{"internal/core", "TestAnOldVouchDoesNotPutAnEastInItsSuccessorsPlaceAtARestartedWest"},
+	},
+	{
+		"identity: serve a replaced region on a word of any age",
+		[]edit{{"region/witness/boot.go", "hasWordSince(other.named, ask)", "hasWordSince(0, ask)"}},
+		catcher{"internal/core", "TestTheWitnessServesNoReplacedEastOnAnOldVouch"},
+	},
+	{
+		"identity: note a move on a word from before the other region's wait",
+		[]edit{{"region/witness/boot.go", "hasWordSince(other.waitingSince, ask)", "hasWordSince(0, ask)"}},
+		catcher{"internal/core/region/witness", "TestOnlyAWordGivenDuringTheOtherRegionsWaitHasAMoveServed"},
+	},
+	{
+		"identity: end an unseen move on the other region's word of any age",
+		[]edit{{"region/lease/seats.go", " && k.answererSince.Sub(k.answererWord) < contactTimeout", ""}},
+		catcher{"internal/core", "TestAnEastThatMovedUnseenTakesNoNewWestOnAnOldVouch"},
 	},
 	{
 		"identity: keep to copies that wait, though the region that writes answers",

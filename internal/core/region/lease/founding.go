@@ -44,6 +44,9 @@ type foundings struct {
 	answerer                     *leasepb.Founding
 	answererWaits                bool
 	answererAsked, answererSince machine.Instant
+	// answererOnWord says that it goes on by an operator's word, and answererWord is no later than that, or zero. See word.go.
+	answererOnWord bool
+	answererWord   machine.Instant
 	// named is when the lease record came to name the founding that it does, or else when this leadership began.
 	named machine.Instant
 	// predecessorUntil is when the leases of the founding before that are over.
@@ -82,7 +85,6 @@ func (k *keeper) dealsWith(incarnation uint64) bool {
 
 func (k *keeper) ownFounding(now machine.Instant) *leasepb.Founding {
 	f := &leasepb.Founding{Incarnation: k.incarnation, Seats: k.seatsToTell(), Empty: k.leaseRecord.GetIncarnation() == 0}
-	f.OnWord = !k.waiting() && (k.leaseRecord.GetVouched() || k.leaseRecord.GetEpochBumpOwed())
 	f.Leased = !k.waiting() && now < k.share.expires
 	if f.Empty {
 		f.Vacated = k.vacated
@@ -126,14 +128,14 @@ func (k *keeper) counts(asked machine.Instant, a *leasepb.RegionAnswer) bool {
 	if a.GetSupplanted() && !k.waiting() {
 		k.supplantedAt = max(k.supplantedAt, asked)
 	}
-	k.hearFounding(asked, a.GetFounding(), a.GetWaiting())
+	k.hearFounding(asked, a.GetFounding(), a.GetWaiting(), a.WordAge)
 	return !a.GetDisowns() && k.dealsWith(a.GetFounding().GetIncarnation())
 }
 
 // hearFounding notes who has replied to what this keeper sent at an instant. A message that is merely late may be from a founding
 // that has since been replaced. Only a reply to one sent after the last change shows that its sender has outlived that.
 // A new leader has no seats to tell of until its first beat. If it were recorded so, no later founding could displace it.
-func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits bool) {
+func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits bool, wordAge *int64) {
 	named := k.leaseRecord.GetRemoteFounding()
 	if len(f.GetSeats()) == 0 || asked <= max(k.named, k.answererAsked) {
 		return
@@ -148,6 +150,7 @@ func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits 
 		k.answererSince = asked
 	}
 	k.answerer, k.answererWaits, k.answererAsked = f, waits, asked
+	k.answererOnWord, k.answererWord = wordAge != nil, DateWord(asked, wordAge)
 }
 
 // amendFounding returns the next change that the lease record's account of the other region needs, or nil.
@@ -213,6 +216,8 @@ func (k *keeper) answererStillWrites() bool {
 //
 // One that does not wait was vouched for, or was confirmed by this region at a time that it has forgotten. If the named one
 // has confirmed this region since then, it had no word and yet writes, so each is a rival of the other.
+// A word from before this region came to deal with the named one is no word against it. Nor does one that has only such a word,
+// and no lease, pass for one that was confirmed.
 func (k *keeper) isStranger() bool {
 	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) || k.answererStillWrites() {
 		return false
@@ -224,7 +229,8 @@ func (k *keeper) isStranger() bool {
 		witnessed := displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && hasEmptied(k.answerer, k.witnessedSeats())
 		return !witnessed && !k.confirmedDown()
 	}
-	mayBeSuccessor := !k.answererWaits && (k.answerer.GetOnWord() || k.waiting() || k.leaseRecord.GetEpochBumpOwed())
+	mayBeForgotten := (k.waiting() || k.leaseRecord.GetEpochBumpOwed()) && (!k.answererOnWord || k.answerer.GetLeased())
+	mayBeSuccessor := !k.answererWaits && (k.answererWord > k.named || mayBeForgotten)
 	return !displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && !mayBeSuccessor
 }
 

@@ -121,6 +121,7 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 		LeaseRecord: k.leaseRecord,
 		Waiting:     k.waiting(),
 		Founding:    k.ownFounding(now),
+		WordAge:     k.wordAge(now),
 		Seats:       k.seats,
 		RemoteEcho:  k.remoteStamp,
 		Deaf:        now.Sub(max(k.awake, k.remoteHeard, k.witnessHeard)) >= k.config.Length.Gap(),
@@ -154,7 +155,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 	best, freshWord := k.share.failoverTerm, k.hasWordFor(now, ask.GetFounding().GetIncarnation())
 	if !k.dealsWith(ask.GetFounding().GetIncarnation()) {
 		return &leasepb.RegionAnswer{
-			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(now), Waiting: k.waiting(),
+			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(now), Waiting: k.waiting(), WordAge: k.wordAge(now),
 			Disowns: true, KnownSeats: slices.Concat(k.leaseRecord.GetRemoteFounding().GetSeats(), k.witnessedSeats()),
 			Supplanted: k.supplants(now, ask.GetFounding().GetIncarnation()),
 		}
@@ -178,7 +179,7 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
 		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
 		Settings: k.leaseRecord.GetSettings(), InEffectFor: int64(k.inEffectFor(now)),
-		Founding: k.ownFounding(now), Waiting: k.waiting(), KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
+		Founding: k.ownFounding(now), Waiting: k.waiting(), WordAge: k.wordAge(now), KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
 	}
 }
 

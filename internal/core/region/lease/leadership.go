@@ -143,7 +143,7 @@ func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
 	case fromRemote && e.GetAsk() != nil:
 		l.noteRemote(from.Peer, e.GetAsk().GetFounding().GetIncarnation())
 		if echo := e.GetAsk().GetRemoteEcho(); s.stamped(echo) {
-			k.hearFounding(machine.Instant(echo.GetInstant()), e.GetAsk().GetFounding(), e.GetAsk().GetWaiting())
+			k.hearFounding(machine.Instant(echo.GetInstant()), e.GetAsk().GetFounding(), e.GetAsk().GetWaiting(), e.GetAsk().WordAge)
 		}
 		l.afterBarrier(func() {
 			if k.leaseRecord.GetSettings() == nil {

@@ -41,9 +41,10 @@ func (k *keeper) isUnseen(seats []string) bool {
 //  3. If West met the first East and recorded its move, that would write too.
 //
 // So a directory that has moved unseen takes no new incarnation of the other region's without a word for either region. One that is
-// deposed could be given no true word, and goes on.
+// deposed could be given no true word, and goes on. The answerer's word counts only if it was given once the two were in contact, or a moment sooner.
 func (k *keeper) mayHaveSuccessor() bool {
-	return !k.waiting() && k.isUnseen(k.seats) && !k.answerer.GetOnWord() && k.share.failoverTerm.Deposed() != k.region
+	onWord := k.answererWord != 0 && k.answererSince.Sub(k.answererWord) < contactTimeout
+	return !k.waiting() && k.isUnseen(k.seats) && !onWord && k.share.failoverTerm.Deposed() != k.region
 }
 
 // witnessedSeats returns all that the witness has heard the other region's directory to have, or nil if it cannot say.

@@ -47,10 +47,16 @@ type side struct {
 	// disowns are the incarnations of the other region's directory that this one has replaced, as of so many replacements.
 	disowns      []uint64
 	replacements uint64
-	// names is the founding that it deals with instead.
+	// names is the founding that it deals with instead, as this boot has known since named.
 	names *leasepb.Founding
+	named machine.Instant
+	// word is no later than an operator's word for the incarnation wordFor of this region's directory, or zero.
+	word    machine.Instant
+	wordFor uint64
 	// waited is when a directory of the region last asked while it waited, or zero if one that is confirmed has asked since.
 	waited machine.Instant
+	// waitingSince is when that wait was first heard of.
+	waitingSince machine.Instant
 	// seats are all that the region's directories have told this boot of, sorted. See lease/seats.go.
 	seats []string
 	// writerSeats are those of the region's founding that was last seen to be able to get a lease. Any that it had is over by writerUntil.
@@ -70,6 +76,23 @@ func (l *boot) noteSurvivor(now machine.Instant, r pb.Region, ask *leasepb.Ask) 
 	if t := ask.GetLeaseRecord().GetFailoverTerm(); !ask.GetWaiting() && t.IsSurvivor(r) && !l.failoverTerm.Follows(t) {
 		l.side(r).noteWriter(now, ask)
 	}
+}
+
+// noteWord runs for every ask. It keeps the best date, since an age tells less as it grows. The ask is taken to have been under
+// way for as long as a lease can last: a grant is of no use to one that is older.
+func (s *side) noteWord(now machine.Instant, ask *leasepb.Ask) {
+	if ask.WordAge == nil {
+		return
+	}
+	if incarnation := ask.GetFounding().GetIncarnation(); incarnation != s.wordFor {
+		s.word, s.wordFor = 0, incarnation
+	}
+	s.word = max(s.word, lease.DateWord(now.Add(-lease.Longest.WaitOut()), ask.WordAge))
+}
+
+// hasWordSince reports whether the asker goes on by a word that was given after an instant. See lease/word.go.
+func (s *side) hasWordSince(since machine.Instant, ask *leasepb.Ask) bool {
+	return ask.WordAge != nil && ask.GetFounding().GetIncarnation() == s.wordFor && s.word > since
 }
 
 // mostSeats bounds those.
@@ -117,7 +140,7 @@ func (l *boot) believes(s *side, ask *leasepb.Ask) bool {
 // that it has forgotten with its disks is in no list, but it deals with another on other machines.
 func (l *boot) disowned(r pb.Region, ask *leasepb.Ask) bool {
 	other, f := l.side(r.Other()), ask.GetFounding()
-	forgotten := !ask.GetWaiting() && !f.GetOnWord() && f.GetIncarnation() != other.names.GetIncarnation() &&
+	forgotten := !ask.GetWaiting() && !l.side(r).hasWordSince(other.named, ask) && f.GetIncarnation() != other.names.GetIncarnation() &&
 		lease.HasQuorumBeyond(ask.GetSeats(), other.names.GetSeats())
 	return forgotten || slices.Contains(other.disowns, f.GetIncarnation())
 }
@@ -127,9 +150,9 @@ func (l *boot) disowned(r pb.Region, ask *leasepb.Ask) bool {
 //
 // The asker counts as the region's writer even if it is granted nothing now. It may be granted a lease later, or take over on a word and grant its own.
 func (l *boot) hearMove(r pb.Region, ask *leasepb.Ask) (noted []string, mayHold bool) {
-	s, f := l.side(r), ask.GetFounding()
+	s, other, f := l.side(r), l.side(r.Other()), ask.GetFounding()
 	isNew := func(seat string) bool { return !slices.Contains(s.seats, seat) }
-	switch held := l.side(r.Other()).waited != 0 && !f.GetOnWord(); {
+	switch held := other.waited != 0 && !s.hasWordSince(other.waitingSince, ask); {
 	case held && lease.HasQuorumBeyond(ask.GetSeats(), s.writerSeats):
 		return nil, false
 	case held && len(s.seats) > 0 && slices.ContainsFunc(f.GetSeats(), isNew):
@@ -186,6 +209,9 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		a.NamesakeOutstanding = int64(s.writerUntil.Sub(now))
 	}
 	if ask.GetWaiting() {
+		if s.waited == 0 {
+			s.waitingSince = now
+		}
 		s.waited, a.WriterSeats, a.OtherWriterSeats = now, s.writerSeats, other.writerSeats
 	}
 	if ask.GetWaiting() && l.active() {
@@ -213,6 +239,9 @@ func (l *boot) read(now machine.Instant, r pb.Region, c *leasepb.LeaseRecord) {
 		s.incarnation, s.switched, s.replacements = c.GetIncarnation(), now, 0
 	}
 	if c.GetReplacements() >= s.replacements {
+		if c.GetRemoteFounding().GetIncarnation() != s.names.GetIncarnation() {
+			s.named = now
+		}
 		s.disowns, s.names, s.replacements = c.GetReplacedFoundings(), c.GetRemoteFounding(), c.GetReplacements()
 	}
 	if s.replaces == nil {

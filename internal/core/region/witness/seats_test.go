@@ -2,6 +2,7 @@ package witness
 
 import (
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -57,6 +58,32 @@ func TestNoMoveBackIsServedWhileTheOtherRegionWaits(t *testing.T) {
 	c.ask(l, pb.West, 0)
 	if a := tell("a", "b", "c"); !a.GetGranted() {
 		t.Fatalf("after West was confirmed, East's move back was answered with %v", a)
+	}
+}
+
+// A word from before West began to wait says nothing of the machines that West may now be dealing with.
+func TestOnlyAWordGivenDuringTheOtherRegionsWaitHasAMoveServed(t *testing.T) {
+	c := newCourt()
+	l := c.register(1)
+	tell := func(wordAge time.Duration, seats ...string) *leasepb.WitnessAnswer {
+		ask := c.write(l, pb.East, 0)
+		ask.Seats, ask.Founding, ask.WordAge = seats, &leasepb.Founding{Incarnation: 7, Seats: seats}, new(int64(wordAge))
+		l.east.noteWord(c.now, ask)
+		return l.answer(c.now, pb.East, ask)
+	}
+	c.now = c.now.Add(time.Minute)
+	tell(0, "a", "b", "c")
+	for range 2 {
+		c.now = c.now.Add(10 * time.Second)
+		waiting := c.write(l, pb.West, 0)
+		waiting.Waiting = true
+		l.answer(c.now, pb.West, waiting)
+	}
+	if a := tell(20*time.Second, "d", "e", "f"); len(a.GetSeats()) > 0 || a.GetGranted() {
+		t.Fatalf("on an old word, East's move was answered with %v", a)
+	}
+	if a := tell(0, "d", "e", "f"); !a.GetGranted() {
+		t.Fatalf("on a new word, East's move was answered with %v", a)
 	}
 }
 

@@ -7,7 +7,7 @@
 //     except to record an operator's word. So its grant proves that the asker has not been taken over.
 //   - A vote is released only when the region that asked for it has committed a later attempt.
 //   - It does not answer a founding of a region that the other region has replaced.
-//   - What it tells a region that waits of the other's seats stays true until that region is confirmed, but for an operator's word.
+//   - What it tells a region that waits of the other's seats stays true until that region is confirmed, but for an operator's word that is given meanwhile.
 //   - A boot grants and votes only after both directories have registered it, and so after it has
 //     read every decision that an earlier boot's vote allowed.
 package witness
@@ -70,6 +70,7 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	if ask == nil || !region.Valid() {
 		return
 	}
+	w.boot.side(region).noteWord(w.m.Now(), ask)
 	if w.boot.noteSurvivor(w.m.Now(), region, ask); w.boot.disowned(region, ask) {
 		return
 	}

@@ -515,8 +515,6 @@ type Founding struct {
 	Empty bool `protobuf:"varint,3,opt,name=empty,proto3" json:"empty,omitempty"`
 	// While it is empty: those seats of the founding before it at which it has members that hold no directory.
 	Vacated []string `protobuf:"bytes,4,rep,name=vacated,proto3" json:"vacated,omitempty"`
-	// It goes on because of an operator's word, and the other region has yet to agree.
-	OnWord bool `protobuf:"varint,70,opt,name=on_word,json=onWord,proto3" json:"on_word,omitempty"`
 	// It is confirmed, and held a lease as it said so.
 	Leased        bool `protobuf:"varint,71,opt,name=leased,proto3" json:"leased,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -579,13 +577,6 @@ func (x *Founding) GetVacated() []string {
 		return x.Vacated
 	}
 	return nil
-}
-
-func (x *Founding) GetOnWord() bool {
-	if x != nil {
-		return x.OnWord
-	}
-	return false
 }
 
 func (x *Founding) GetLeased() bool {
@@ -986,7 +977,9 @@ type Ask struct {
 	// The stamp of the other region's latest answer.
 	RemoteEcho *Stamp `protobuf:"bytes,51,opt,name=remote_echo,json=remoteEcho,proto3" json:"remote_echo,omitempty"`
 	// The addresses of the directory's voters. The founding has only those that the other region may be told of.
-	Seats         []string `protobuf:"bytes,52,rep,name=seats,proto3" json:"seats,omitempty"`
+	Seats []string `protobuf:"bytes,52,rep,name=seats,proto3" json:"seats,omitempty"`
+	// If the directory goes on because of an operator's word, and the other region has yet to agree: nanoseconds since that word, or more.
+	WordAge       *int64 `protobuf:"varint,73,opt,name=word_age,json=wordAge,proto3,oneof" json:"word_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1098,6 +1091,13 @@ func (x *Ask) GetSeats() []string {
 	return nil
 }
 
+func (x *Ask) GetWordAge() int64 {
+	if x != nil && x.WordAge != nil {
+		return *x.WordAge
+	}
+	return 0
+}
+
 type RegionAnswer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Asked        *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -1124,8 +1124,10 @@ type RegionAnswer struct {
 	// To a directory that waits: nanoseconds until every lease that the answerer gave its region is surely over.
 	OwnOutstanding int64 `protobuf:"varint,71,opt,name=own_outstanding,json=ownOutstanding,proto3" json:"own_outstanding,omitempty"`
 	// An operator has spoken for the answerer since the asker's directory started. See blackout.go.
-	FreshWord bool      `protobuf:"varint,72,opt,name=fresh_word,json=freshWord,proto3" json:"fresh_word,omitempty"`
-	Settings  *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
+	FreshWord bool `protobuf:"varint,72,opt,name=fresh_word,json=freshWord,proto3" json:"fresh_word,omitempty"`
+	// As in an ask.
+	WordAge  *int64    `protobuf:"varint,73,opt,name=word_age,json=wordAge,proto3,oneof" json:"word_age,omitempty"`
+	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Nanoseconds for which the answerer's takeover has been in effect, or less. It decides nothing.
 	InEffectFor   int64 `protobuf:"varint,7,opt,name=in_effect_for,json=inEffectFor,proto3" json:"in_effect_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1265,6 +1267,13 @@ func (x *RegionAnswer) GetFreshWord() bool {
 		return x.FreshWord
 	}
 	return false
+}
+
+func (x *RegionAnswer) GetWordAge() int64 {
+	if x != nil && x.WordAge != nil {
+		return *x.WordAge
+	}
+	return 0
 }
 
 func (x *RegionAnswer) GetSettings() *Settings {
@@ -2059,13 +2068,12 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x125\n" +
 	"\x17remote_namesake_may_run\x18Q \x01(\bR\x14remoteNamesakeMayRun\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12+\n" +
-	"\x11disks_vouched_for\x18\xd3\x01 \x01(\x04R\x0fdisksVouchedFor\"\xa3\x01\n" +
+	"\x11disks_vouched_for\x18\xd3\x01 \x01(\x04R\x0fdisksVouchedFor\"\x8a\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
 	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x18\n" +
-	"\avacated\x18\x04 \x03(\tR\avacated\x12\x17\n" +
-	"\aon_word\x18F \x01(\bR\x06onWord\x12\x16\n" +
+	"\avacated\x18\x04 \x03(\tR\avacated\x12\x16\n" +
 	"\x06leased\x18G \x01(\bR\x06leased\"k\n" +
 	"\bSettings\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12'\n" +
@@ -2089,7 +2097,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pong\x12\x1f\n" +
 	"\vholds_lease\x18\t \x01(\bR\n" +
 	"holdsLeaseB\x06\n" +
-	"\x04body\"\xd2\x03\n" +
+	"\x04body\"\xff\x03\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12>\n" +
 	"\flease_record\x18\x02 \x01(\v2\x1b.homeport.lease.LeaseRecordR\vleaseRecord\x12\x18\n" +
@@ -2103,9 +2111,11 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\bfounding\x182 \x01(\v2\x18.homeport.lease.FoundingR\bfounding\x126\n" +
 	"\vremote_echo\x183 \x01(\v2\x15.homeport.lease.StampR\n" +
 	"remoteEcho\x12\x14\n" +
-	"\x05seats\x184 \x03(\tR\x05seatsB\n" +
+	"\x05seats\x184 \x03(\tR\x05seats\x12\x1e\n" +
+	"\bword_age\x18I \x01(\x03H\x01R\awordAge\x88\x01\x01B\n" +
 	"\n" +
-	"\b_backlog\"\xa7\x05\n" +
+	"\b_backlogB\v\n" +
+	"\t_word_age\"\xd4\x05\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2125,9 +2135,11 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"supplanted\x12'\n" +
 	"\x0fown_outstanding\x18G \x01(\x03R\x0eownOutstanding\x12\x1d\n" +
 	"\n" +
-	"fresh_word\x18H \x01(\bR\tfreshWord\x124\n" +
+	"fresh_word\x18H \x01(\bR\tfreshWord\x12\x1e\n" +
+	"\bword_age\x18I \x01(\x03H\x00R\awordAge\x88\x01\x01\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
-	"\rin_effect_for\x18\a \x01(\x03R\vinEffectFor\"\xb8\x05\n" +
+	"\rin_effect_for\x18\a \x01(\x03R\vinEffectForB\v\n" +
+	"\t_word_age\"\xb8\x05\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2307,6 +2319,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		(*Envelope_Pong)(nil),
 	}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}

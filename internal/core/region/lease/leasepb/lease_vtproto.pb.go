@@ -116,7 +116,6 @@ func (m *Founding) CloneVT() *Founding {
 	r := new(Founding)
 	r.Incarnation = m.Incarnation
 	r.Empty = m.Empty
-	r.OnWord = m.OnWord
 	r.Leased = m.Leased
 	if rhs := m.Seats; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -310,6 +309,10 @@ func (m *Ask) CloneVT() *Ask {
 		copy(tmpContainer, rhs)
 		r.Seats = tmpContainer
 	}
+	if rhs := m.WordAge; rhs != nil {
+		tmpVal := *rhs
+		r.WordAge = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -346,6 +349,10 @@ func (m *RegionAnswer) CloneVT() *RegionAnswer {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.KnownSeats = tmpContainer
+	}
+	if rhs := m.WordAge; rhs != nil {
+		tmpVal := *rhs
+		r.WordAge = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -996,18 +1003,6 @@ func (m *Founding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
-	if m.OnWord {
-		i--
-		if m.OnWord {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0xb0
-	}
 	if len(m.Vacated) > 0 {
 		for iNdEx := len(m.Vacated) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Vacated[iNdEx])
@@ -1462,6 +1457,13 @@ func (m *Ask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WordAge != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WordAge))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
 	if len(m.Seats) > 0 {
 		for iNdEx := len(m.Seats) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.Seats[iNdEx])
@@ -1608,6 +1610,13 @@ func (m *RegionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x7
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.WordAge != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.WordAge))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.FreshWord {
 		i--
@@ -2700,9 +2709,6 @@ func (m *Founding) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.OnWord {
-		n += 3
-	}
 	if m.Leased {
 		n += 3
 	}
@@ -2940,6 +2946,9 @@ func (m *Ask) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.WordAge != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WordAge))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3006,6 +3015,9 @@ func (m *RegionAnswer) SizeVT() (n int) {
 	}
 	if m.FreshWord {
 		n += 3
+	}
+	if m.WordAge != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.WordAge))
 	}
 	if m.Established {
 		n += 3
@@ -4439,26 +4451,6 @@ func (m *Founding) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Vacated = append(m.Vacated, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 70:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OnWord", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.OnWord = bool(v != 0)
 		case 71:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leased", wireType)
@@ -5559,6 +5551,26 @@ func (m *Ask) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Seats = append(m.Seats, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WordAge", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WordAge = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6036,6 +6048,26 @@ func (m *RegionAnswer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FreshWord = bool(v != 0)
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WordAge", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WordAge = &v
 		case 120:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Established", wireType)
