@@ -224,12 +224,13 @@ func TestALostQuotaReplacesOneThatItsTakeoverHadCutOff(t *testing.T) {
 		"the takeover is forgotten": {true, false, true}, "the takeover is forgotten, and it is set since": {true, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, withOneLog, func(config *core.Config) {
-				if story.twoSites {
-					twoSites(config)
-				}
-			})
-			c.create("acme", east)
+			var c *cluster
+			if story.twoSites {
+				c = newCluster(t, withOneLog, twoSites)
+				c.create("acme", east)
+			} else {
+				c = stocked(t)
+			}
 			old := c.disks(west)
 			c.cut()
 			c.must(east, setQuota("acme", new(uint64(1<<30))))
