@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -120,15 +121,34 @@ func TestTwoFormerMachinesThatHearTheWitnessLateListALoss(t *testing.T) {
 // The later machines' folders are still proved, and lack what the former ones have acknowledged since.
 func TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent(t *testing.T) {
 	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
-	c.create("acme", east)
-	moved, third := c.nodes[east][:2], c.nodes[east][2]
+	c.leaveLaterMachinesForFormerOnes("acme", c.nodes[east][:2], c.nodes[east][2:])
+}
+
+// Each of the two also has a replica of a shard whose other voters are down, and which can therefore list no loss.
+func TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrentThoughOtherShardsWereDown(t *testing.T) {
+	knownissue.Expect(t, 3, "without it")
+	c := newClusterOf(t, 5, manualFailover, func(c *core.Config) { c.Shards = 8 })
+	moved, tenant := nodesHolding(c, east, replica.DirectoryGroup)[:2], "a"
+	for !hasReplicaOf(moved[0], pb.ShardOf(tenant, 8)) || !hasReplicaOf(moved[1], pb.ShardOf(tenant, 8)) {
+		if tenant += "a"; len(tenant) > 50 {
+			c.Fatal("the two share no shard")
+		}
+	}
+	c.leaveLaterMachinesForFormerOnes(tenant, moved, slices.DeleteFunc(slices.Clone(c.nodes[east]), func(n *node) bool { return slices.Contains(moved, n) }))
+}
+
+// leaveLaterMachinesForFormerOnes has two moved nodes write on their former machines while the others are down, and then return to the later ones.
+func (c *cluster) leaveLaterMachinesForFormerOnes(tenant string, moved, others []*node) {
+	c.create(tenant, east)
 	var toFormer, toLater []func()
 	for _, n := range moved {
 		toFormer = append(toFormer, c.moveAway(east, n))
 	}
 	c.Run(20 * time.Second)
 	c.cut()
-	third.crash()
+	for _, n := range others {
+		n.crash()
+	}
 	for _, n := range moved {
 		n.crash()
 		disk, memory := n.synced(), n.watermark
@@ -144,7 +164,7 @@ func TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent(t *testing.T) {
 	c.eventually("a write is acknowledged", func() bool {
 		c.doAt(moved[0], vouch("region"))
 		c.Run(5 * time.Second)
-		first = c.doAt(moved[0], put("acme", "x", "1", "once")).GetCommit()
+		first = c.doAt(moved[0], put(tenant, "x", "1", "once")).GetCommit()
 		return first != nil
 	})
 
@@ -154,11 +174,13 @@ func TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent(t *testing.T) {
 	for _, start := range toLater {
 		start()
 	}
-	c.startNode(east, third, third.disk)
+	for _, n := range others {
+		c.startNode(east, n, n.disk)
+	}
 	c.Run(20 * time.Second)
 	c.heal()
-	if epoch := c.epochOfAWrite(east, "acme"); epoch <= first.Epoch {
-		t.Fatalf("epoch %d, seq %d was acknowledged, and then a write under epoch %d without it", first.Epoch, first.Seq, epoch)
+	if epoch := c.epochOfAWrite(east, tenant); epoch <= first.Epoch {
+		c.Fatalf("epoch %d, seq %d was acknowledged, and then a write under epoch %d without it", first.Epoch, first.Seq, epoch)
 	}
 	c.eventually("a possible loss is listed", func() bool { return len(c.losses(west)) > 0 })
 }

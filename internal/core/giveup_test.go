@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories a shard is damaged on all of East's replicas, and West lacks some of its writes.
@@ -495,4 +497,105 @@ func TestReassembledKeysThatHaveLostTheirPositionFileNoFalseDelete(t *testing.T)
 	c.givesUpOnAWord("acme")
 	equal(c, "the number of false deletes", len(slices.DeleteFunc(c.filedDeletes(), func(key string) bool { return key == "a" })), 0)
 	equal(c, "that the files are kept", c.hasAlarm(east, "has kept the files of a replica"), true)
+}
+
+// Nothing is left that says that the keys were reassembled, either.
+func TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete(t *testing.T) {
+	knownissue.Expect(t, 60, "the number of false deletes")
+	c := stockedWithBadIndexes(t)
+	var before []*memfs.FS
+	c.forgetsAfterTheSurrender(func(c *cluster) {
+		c.pushOutOfTheRaftLog()
+		c.checkpoint()
+		c.losesAPageOfRecords(east, "small 150.")
+		before = c.disks(east)
+	}, c.awaitSurrender)
+	c.checkpoint()
+	c.spoilState(c.nodes[east])
+	c.losesItsPosition(c.nodes[east]...)
+	for i, n := range c.nodes[east] {
+		spoilHeadsSince(before[i], n.disk)
+	}
+	c.start(east)
+	c.givesUpOnAWord("acme")
+	equal(c, "the number of false deletes", len(slices.DeleteFunc(c.filedDeletes(), func(key string) bool { return key == "a" })), 0)
+}
+
+// spoilHeadsSince damages those heads of shard 0 in a disk's Raft log that an earlier copy of the disk lacks.
+func spoilHeadsSince(earlier, disk *memfs.FS) {
+	const header, head = 12, 3
+	eachHead := func(disk *memfs.FS, do func(record []byte)) {
+		names, _ := disk.List(logFolder)
+		for _, name := range names {
+			_ = disk.Spoil(logFolder+name, func(data []byte) {
+				for len(data) > header+1 {
+					end := min(len(data), header+int(binary.LittleEndian.Uint32(data[8:])))
+					if data[header] == head && data[header+1] == 0 {
+						do(data[:end])
+					}
+					data = data[end:]
+				}
+			})
+		}
+	}
+	had := map[string]bool{}
+	eachHead(earlier, func(record []byte) { had[string(record)] = true })
+	eachHead(disk, func(record []byte) {
+		if !had[string(record)] {
+			record[0] ^= 1
+		}
+	})
+}
+
+// The others have dropped those entries from their logs, so the replica has nothing to compare its own with.
+func TestEntriesWithNoRestartIDAreNotFiledIfTheirReplicaCatchesUpByASnapshot(t *testing.T) {
+	knownissue.Expect(t, 165, "the refused writes in the ledger is 1")
+	c := newCluster(t, withOneLog)
+	c.create("acme", east)
+	c.restartWith(east, c.disks(east)) // which lists a possible loss
+	c.converge()
+	c.insist(east, put("acme", "a", "1", ""), "")
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, conditionally(put("acme", "refused", scrambled("refused"), ""), "*"))
+	c.converge()
+	n := c.nodes[east][2]
+	n.kill()
+	spoilHeadsAndRestarts(n.disk)
+	c.Run(5 * time.Second)
+	c.pushOutOfTheRaftLog()
+	c.startNode(east, n, n.disk)
+	c.Run(time.Minute)
+	c.converge()
+	equal(c, "the refused writes in the ledger", len(c.itemsFor("refused")), 0)
+}
+
+// Nobody answers the replica that asks for what its gap lacks.
+func TestAReplicaWithAGapIsCountedAsBehind(t *testing.T) {
+	for name, spoil := range map[string]func(*cluster, *node){
+		"an entry is damaged":   func(c *cluster, n *node) { c.spoilIn(n, logFolder, "b", func([]byte) bool { return true }) },
+		"every head is damaged": func(_ *cluster, n *node) { spoilHeadsAndRestarts(n.disk) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, func(c *core.Config) { c.Shards, c.MemoryBytes = 1, 64<<20 })
+			c.create("acme", east)
+			c.restartWith(east, c.disks(east))
+			c.converge()
+			for _, key := range stock {
+				c.insist(east, put("acme", key, scrambled(key), ""), "")
+			}
+			c.converge()
+			n := c.nodes[east][2]
+			n.kill()
+			spoil(c, n)
+			c.starve(n, machine.TopicGap)
+			c.startNode(east, n, n.disk)
+			c.Run(4 * time.Second)
+			for range 20 {
+				equal(c, "readiness", n.core.Ready(), false)
+				equal(c, "that the status counts a replica as behind", c.status(east).CopiesBehind > 0, true)
+				c.Run(time.Second)
+			}
+			c.heal()
+			c.eventually("it is ready again", n.core.Ready)
+		})
+	}
 }

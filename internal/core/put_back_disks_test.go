@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/region/witness"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -509,9 +510,8 @@ func TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink(t *testi
 	equal(c, "the items when the ledger was called complete", s.ItemsOpen(), records+1)
 }
 
-// West's former machines are only cut off while it goes on at other addresses, and never restart.
-func TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite(t *testing.T) {
-	c := newCluster(t, twoSites)
+// returnToMachinesThatWereLeftRunning only cuts West's former machines off while it goes on at other addresses. They never restart.
+func (c *cluster) returnToMachinesThatWereLeftRunning(later func()) {
 	former := slices.Clone(c.nodes[west])
 	isFormer := func(p machine.Peer) bool {
 		return slices.ContainsFunc(former, func(n *node) bool { return n.peer == p })
@@ -530,6 +530,7 @@ func TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite(t *testing.T) {
 		}
 		c.kill(west)
 	})
+	later()
 	c.kill(east)
 	c.kill(west)
 	c.nodes[west] = former
@@ -539,4 +540,63 @@ func TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite(t *testing.T) {
 	c.must(east, vouch("disks"))
 	c.must(east, confirmDown(west))
 	c.wantTheLaterWriteInForce()
+}
+
+func TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite(t *testing.T) {
+	newCluster(t, twoSites).returnToMachinesThatWereLeftRunning(func() {})
+}
+
+func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteOfTheOtherRegion(t *testing.T) {
+	knownissue.Expect(t, 126, "that East's later write is in force is false")
+	c := newCluster(t, twoSites)
+	c.returnToMachinesThatWereLeftRunning(c.shareAWriteOfEast)
+	c.wantTheWriteOfEastInForce()
+}
+
+func (c *cluster) shareAWriteOfEast() {
+	c.insist(east, put("acme", "x", "1", ""), "")
+	c.converge()
+}
+
+func (c *cluster) wantTheWriteOfEastInForce() {
+	c.Helper()
+	inForce := c.do(east, get("acme", "x", "")).GetError() == nil
+	equal(c, "that East's later write is kept, and a loss listed", (inForce || len(c.itemsFor("x")) == 1) && len(c.losses(east)) > 0, true)
+	equal(c, "that East's later write is in force", inForce, true)
+}
+
+// The successors have the former machines' addresses, on a network of their own. East then returns to the first network.
+func TestFormerMachinesThatWereLeftRunningAtTheSameAddressesUndoNoLaterWrite(t *testing.T) {
+	knownissue.Expect(t, 126, "that East's later write is in force is false")
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	c.create("zenith", west)
+	old := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}
+	c.must(east, put("acme", "lost", "1", ""))
+	c.must(west, put("zenith", "lost", "1", ""))
+	c.converge()
+	c.kill(east)
+
+	later := &cluster{TB: t, World: sim.NewWorld(2), config: c.config, nodes: map[pb.Region][]*node{}}
+	for region, disks := range old {
+		for i, n := range c.nodes[region] {
+			later.nodes[region] = append(later.nodes[region], &node{name: n.name, peer: n.peer, disk: disks[i]})
+		}
+	}
+	later.Run(c.Now())
+	later.start(east)
+	later.start(west)
+	later.converge()
+	later.insist(west, put("zenith", "x", "1", ""), "")
+	later.shareAWriteOfEast()
+	later.kill(east)
+	later.kill(west)
+
+	c.Run(later.Now() - c.Now())
+	c.restartWith(east, later.disks(east))
+	c.Run(30 * time.Second)
+	c.must(east, vouch("disks"))
+	c.must(east, confirmDown(west))
+	c.wantTheLaterWriteInForce()
+	c.wantTheWriteOfEastInForce()
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -85,4 +86,32 @@ func TestAWriteOfAnUnknownTenantCanBeForcedIntoTheOneThatHadTheNameThen(t *testi
 	c.Run(time.Second)
 	c.returnWithNoIndex(0, c.loseShopAndItsRow())
 	c.must(west, force(c.writesToShop()[0].Id))
+}
+
+// East undoes Alice's tenant a moment before Bob's arrives, and meanwhile knows none of that name.
+func TestARegionThatRejoinsDoesNotDenyANewerTenantThatItHasShown(t *testing.T) {
+	c := newCluster(t, withOneLog)
+	c.create("acme", east)
+	c.cut()
+	c.must(east, creationUnder("alice", "shop", east))
+	c.isolate(east)
+	c.awaitOwner("acme", west)
+	c.must(west, creationUnder("bob", "shop", west))
+	bob := c.tokenOf(west, "bob", "shop")
+	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool {
+		return topic == machine.TopicMirror || topic == machine.TopicMirrorBeat
+	})
+	c.Run(3 * time.Second)
+	c.heal()
+	shown := false
+	for range 600 {
+		request, shownBefore := bob(&pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "shop"}}}), shown
+		c.next(east).core.Submit("test", []*pb.Request{request}, func(r *pb.Response) {
+			if shown = shown || r.GetTenant() != nil; shownBefore && r.GetTenant() == nil {
+				t.Errorf("East had shown the tenant, and answered %v", r)
+			}
+		})
+		c.Run(5 * time.Millisecond)
+	}
+	equal(c, "that East has shown the tenant", shown, true)
 }

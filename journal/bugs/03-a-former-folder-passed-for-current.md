@@ -47,10 +47,13 @@ The node now takes an ID above the later disk's, once all its replicas have list
 A proved replica waits up to 1 s for that answer, so a restart takes a round trip to the witness longer, or a second if the witness is dead. Each node sends it a few bytes every 2 s.
 A false witness can cause a needless possible loss at a start, and so can a second founding under the same names.
 
-**What is still open.** If the answer comes later than 1 s, the shard may use a `seq` again until it does, and lists the loss only then. And there may be no witness, or it may have restarted since, or the region may be a survivor that it could not hear. Nor does it know that a node went back to a former machine while any of that node's replicas has yet to list its loss.
+**What is still open.** If the answer comes later than 1 s, the shard may use a `seq` again until it does, and lists the loss only then. And there may be no witness, or it may have restarted since, or the region may be a survivor that it could not hear.
 Every process is then, to the last byte, as after a restart of the three, and the other region heard nothing in the cut.
 The only way to tell the operator in every case would be to list a loss at every such restart, and in a cut to wait for a word.
 We did not do that: the watermark exists to spare just that alarm, which would soon be cleared unread. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` is expected to fail. Rebooting a former machine before its node runs there again avoids it.
+
+Nor does the witness know that a node went back to a former machine while any of that node's replicas has yet to list its loss, as when another shard's voters are down. If two such nodes write, and then return to their later machines,
+those pass for current. `TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrentThoughOtherShardsWereDown` is expected to fail. No fix has been tried.
 
 **What the word must cover.** The former *process* must have stopped. If it still runs, and reaches the absent voter, those two are a majority that never stopped. The two that are vouched for see the same as if both were dead,
 so no design can keep one pair from writing without stopping the other. The runbook and the command now say so.

@@ -37,11 +37,15 @@ And where both histories have a bump and both regions have restarted, a calendar
 **Former machines that never rebooted.** Their restart is proved, which shows only that they ran nothing since. They were known to be current, so they beat a later history whose region had lost power: 12 of 12 `both` writes went to the ledger.
 A shard now notes where its inbox stood at a proved restart. Until it has had more from the other region, it gives way to a history that has other entries of its log and a later epoch bump (`onFormerMachines`), even if it has gone on alone or taken over.
 Between two sites the directories still wait for an operator. The test is `TestFormerMachinesThatNeverRebootedUndoNoLaterWrite`. It costs a field in a shard's state, and a later history that has only just made a proved restart now rests on the bumps too.
-Former machines that never restart at all still count as current. A story in which their successors have other addresses holds (`TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite`); one with the same addresses has not been tried.
 An independent tester of re-seeds found this form, on real processes.
 
 **What is still open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
 `TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack` is expected to fail. No design closes this where both regions have restarted: the two histories begin from the same disks and neither has seen the other,
 so only calendars differ from the run in which they came in the other order. A region that has stayed up is no proof against a later term either, since it may be on machines that were replaced and left running.
+
+Former machines that never restart at all still count as current. Between two sites they can win once the other region returns to them from a power loss, whether their successors had the same addresses or others.
+A later write of their own region stays in force (`TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite`). One of the other region goes to the ledger, under a listed loss, though both regions had it.
+With the same addresses, that shard was seen to give way before any operator's word. `TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteOfTheOtherRegion` and `TestFormerMachinesThatWereLeftRunningAtTheSameAddressesUndoNoLaterWrite` are expected to fail.
+No fix has been tried, and no such story with a witness. Stopping the former machines avoids it.
 
 **An attempt that failed.** Before trimmed writes were filed, any trimmed entry of the later history was at first enough to keep it. Its restarts and raises then outweighed the only copy of a quota (`TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether`).

@@ -10,4 +10,7 @@
 
 **Cost.** In a region without a lease, the secret of an undone tenant gets 503 in place of 403. It is shown nothing either way.
 
+**A moment with no tenant.** As it rejoins, East undoes the old tenant a moment before the new one arrives, and meanwhile answers a read of the tenant with `tenant_not_found`. That read is of the tenant as the region knows it, so no promise is broken.
+Once East has shown the new tenant, it does not deny it (`TestARegionThatRejoinsDoesNotDenyANewerTenantThatItHasShown`).
+
 **Found by** an independent tester of the clients.

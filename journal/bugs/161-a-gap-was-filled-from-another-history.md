@@ -11,6 +11,8 @@ That fix also had a refused replica give up its fragments one at a time, which k
 
 **The tests** are those of `replica/rival_gap_test.go`.
 
+A replica that has a gap is not ready, and the status counts it as behind (`TestAReplicaWithAGapIsCountedAsBehind`). `status --wait` does not wait for that, so a restart in turn must go by `/readyz`.
+
 **The cost.** A log that has lost its last Restart and every head after it has no gap filled. It gives up what lies beyond, and writes that no other replica has go to the ledger. `GapRequest` and `GapReply` changed on the wire.
 
 **Found by** a developer, as second reader of the fix of bug 131. An independent tester of the rescue of writes found the long wait, on real processes.

@@ -12,5 +12,6 @@
 **Cost.** A rescue reads those entries of the log.
 
 **What remains.** If the replica catches up by a snapshot instead, it has nothing to compare with, and such requests are filed as of unknown outcome. That is the cost of bug 131.
+`TestEntriesWithNoRestartIDAreNotFiledIfTheirReplicaCatchesUpByASnapshot` is expected to fail.
 
 **Found by** the simulator, with seed 2052000204 of `3c7f658e`.

@@ -96,6 +96,7 @@ If the node that has reassembled a shard dies just after its marker, the shard w
 The extents are kept with the checkpoint's position, which is stored twice, since a second fault could take the shard's state. Keys that had lost the state and both copies gave only the deletes of whole tenants.
 The heads of the Raft log now say whether the keys were reassembled. If not, they are of one checkpoint, which had all up to the last write that any record shows, so they are listed as far as that (`listUndated`).
 The test is `TestADiskThatHasLostItsStateAndItsPositionGivesTheLedgerADeleteBesideAHole`. If the log has also lost every head since a reassembly, a record that lay in a hole is filed as deleted, which only a forced replay carries out.
+That is still open: `TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete` is expected to fail. No fix has been tried.
 
 Some trimmed deletes have no copy left, like any write whose disks are all lost. A loss is listed for each, and the files are kept, with an alarm.
 
