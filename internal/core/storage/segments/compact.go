@@ -26,7 +26,7 @@ type sweep struct {
 	metDamage bool
 }
 
-// Compact does a fraction of a second's work to reclaim room on the disk, and reports whether there may be more.
+// Compact does a fraction of a second's work to reclaim room on the disk, and reports whether to go on at once.
 // Calls never overlap. After a failure the spaces hold what they did before.
 //
 // It sweeps one space at a time, so that only one has moved values twice on the disk.
@@ -44,7 +44,11 @@ func (st *Store) Compact() (more bool, err error) {
 		}
 	}
 	if st.steps++; neediest == nil || st.steps%scrubEvery == 0 {
-		return st.scrub() || neediest != nil, nil
+		// A disk may take writes and refuse reads. Then what each sweep writes fails the next scrub, and is swept in its turn.
+		// So only the first of several failures in a row is swept at once. The rest wait until the caller next looks at Stats.
+		failedBefore := st.scrubFailed
+		st.scrubFailed = st.scrub()
+		return st.scrubFailed && !failedBefore || neediest != nil, nil
 	}
 	return true, neediest.compact(c)
 }

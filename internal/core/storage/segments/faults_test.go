@@ -1,8 +1,12 @@
 package segments
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tidewell.dev/homeport/internal/vfs"
 	"tidewell.dev/homeport/internal/vfs/memfs"
@@ -48,6 +52,37 @@ func TestAFewDeletesFreeRoomOnAFullDisk(t *testing.T) {
 			s.compact()
 			if freed := before - s.space.current.Load().size; freed < 30_000 {
 				t.Fatalf("deleting 40,000 bytes freed %d", freed)
+			}
+		})
+	}
+}
+
+// What a sweep writes to such a disk fails the next scrub, and is swept in its turn.
+func TestCompactionRestsOnADiskThatTakesWritesAndRefusesReads(t *testing.T) {
+	for _, suffix := range []string{".seg", ".mirror", ""} {
+		t.Run("files ending in "+suffix, func(t *testing.T) {
+			refusing := false
+			s := newSubject(t, 1, memfs.New().Faulty(func(op errorfs.Op) error {
+				if refusing && op.Kind == errorfs.OpFileReadAt && strings.HasSuffix(op.Path, suffix) {
+					return syscall.EIO
+				}
+				return nil
+			}))
+			s.churn(1000, 1000)
+			s.audit()
+			refusing = true
+			s.space.Scrub()
+			for range 5 {
+				if steps := s.compact(); steps > 20 {
+					t.Fatalf("compaction rested only after %d steps", steps)
+				}
+			}
+			refusing = false
+			for range 5 {
+				s.compact()
+			}
+			if s.holds(s.space, s.model); s.space.Unchecked() {
+				t.Fatal("the disk has recovered, and the space is still unchecked")
 			}
 		})
 	}

@@ -38,6 +38,8 @@ type Store struct {
 	// newDamage says that a segment has failed since the last scrub of all spaces began.
 	newDamage atomic.Bool
 	steps     int // of Compact
+	// scrubFailed says that the last step of a scrub found damage.
+	scrubFailed bool
 
 	mu     sync.Mutex
 	spaces map[engine.SpaceID]*Space
