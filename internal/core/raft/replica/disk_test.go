@@ -214,3 +214,37 @@ func TestGroupsThatSetWritesAsideTogetherShareTheRoom(t *testing.T) {
 		}
 	}
 }
+
+// The backlog alone has more segments than a log may, so no cut can bring their number down.
+func TestALargeBacklogIsNotCarriedForwardAgainAndAgain(t *testing.T) {
+	c := running(t, 3, 1)
+	stuck := c.leader(0)
+	n, logs := stuck.node, stuck.node.host.logs
+	c.isolate(n)
+	for start := logs.appended.Load(); logs.appended.Load()-start < 2*mostSegments*int64(logs.segmentBytes); c.Run(100 * time.Microsecond) {
+		if err := stuck.propose(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.Run(5 * time.Second)
+	last, before := stuck.group.log.last(), logs.appended.Load()
+	c.Run(5 * time.Second)
+	if written := logs.appended.Load() - before; written > int64(logs.segmentBytes) {
+		t.Fatalf("a node with nothing to do wrote %d bytes to its log", written)
+	}
+
+	c.turnOverLog(n) // the backlog is carried once that frees enough
+	c.Run(time.Second)
+	c.kill(n)
+	c.start(n)
+	if got := n.lists[0].group.log.last(); got != last {
+		t.Fatalf("the stuck group's log ends at %v, want %v", got, last)
+	}
+	c.heal()
+	c.settle()
+	c.write(100)
+	c.Run(time.Second)
+	if left := len(n.host.logs.segments); left > mostSegments {
+		t.Fatalf("with the backlog gone, the log has %d segments", left)
+	}
+}

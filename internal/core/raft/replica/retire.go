@@ -14,7 +14,7 @@ func segmentBytes(memoryBytes int64) uint32 { return uint32(min(max(memoryBytes/
 
 // retireSegments truncates all logs at once, by giving up the oldest segments. It spares those that
 // followers need, as far as it can afford to (retain.go). An entry may go once it is applied and a
-// checkpoint has saved that; one that is not applied yet is carried forward, so that a stuck group holds no segment back.
+// checkpoint has saved that; one that is not applied yet is carried forward, so that a stuck group holds back little more than twice its backlog.
 func (h *Host) retireSegments() {
 	usual := h.logs.usualBytes()
 	surplus, due := h.logs.surplus(usual)
@@ -31,6 +31,9 @@ func (h *Host) retireSegments() {
 	through := surplus
 	if from, needed := h.retainedFrom(h.logs.newestBeyond(usual + h.retentionBudget())); needed {
 		through = min(through, max(from-1, gap))
+	}
+	if through >= h.logs.segments[0].number && !h.worthRetiring(through) {
+		through = min(through, gap)
 	}
 	if through < h.logs.segments[0].number {
 		return
@@ -68,6 +71,23 @@ func (h *Host) retireSegments() {
 		h.syncer.request()
 		h.turnSoon()
 	})
+}
+
+// worthRetiring reports whether giving up segments would carry little forward, or at most half of what it frees. Otherwise the copy of
+// a large backlog would itself call for the next cut, without end. That would fill the disk while a repair holds the old files (holdsLog).
+func (h *Host) worthRetiring(through uint32) bool {
+	var carried, freed int64
+	for _, g := range h.sorted {
+		if !g.eraser.erasing {
+			for _, s := range g.log.toCarry(through, g.applied.Index) {
+				carried += int64(s.at.size)
+			}
+		}
+	}
+	for _, seg := range h.logs.segments[:through+1-h.logs.segments[0].number] {
+		freed += int64(seg.size)
+	}
+	return carried <= max(int64(h.logs.segmentBytes), freed/2)
 }
 
 func (s *logStore) usualBytes() int64 { return keptSegments * int64(s.segmentBytes) }
@@ -113,12 +133,18 @@ func (cp *checkpointer) needsOldEntries(through uint32) bool {
 	return !cp.eraser.erasing && !cp.snapshotter.installing && cp.log.lastIn(through) > cp.saved && cp.log.firstRecent() > cp.saved+1 && (cp.holder.held == nil || cp.holder.spoiled)
 }
 
-// carryForward writes the entries after an index again, if any lies in a segment that is to go.
-func (l *raftLog) carryForward(through uint32, after uint64) {
+// toCarry returns the slots of the entries after an index, if any lies in a segment that is to go.
+func (l *raftLog) toCarry(through uint32, after uint64) []slot {
 	kept := l.slots[max(after, l.firstRecent()-1)-l.head.BaseIndex:]
 	if !slices.ContainsFunc(kept, func(s slot) bool { return s.at.segment <= through }) {
-		return
+		return nil
 	}
+	return kept
+}
+
+// carryForward writes those entries again.
+func (l *raftLog) carryForward(through uint32, after uint64) {
+	kept := l.toCarry(through, after)
 	for i, e := range l.recent[len(l.recent)-len(kept):] {
 		termBefore, _ := l.Term(e.GetIndex() - 1) // it is the base or later
 		kept[i].at = l.store.writeEntry(l.id, e, termBefore)
