@@ -158,7 +158,6 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [What stays undefended, and why](findings/loose-ends-door.md): the limits of the front door that were looked at again
 - [What stays undefended, and why](findings/loose-ends-door.md)
 - [Loose ends about moves and rival takeovers](findings/loose-ends-moves.md): which of the undone answers no design avoids
-- [A stuck replica's backlog is carried forward again and again](findings/a-backlog-is-carried-forward-again-and-again.md), which is not mended
 
 ## Bugs
 
@@ -331,6 +330,8 @@ what that cost and which test shows it.
 - [162. A re-seed took over below an epoch bump](bugs/162-a-re-seed-fell-below-an-epoch-bump.md)
 - [165. A torn write put refused requests in the ledger](bugs/165-a-torn-write-filed-refused-requests.md)
 - [169. A waiting survivor raises false alarms](bugs/169-a-waiting-survivor-raises-false-alarms.md)
+- [167. A stuck replica's backlog was copied without end](bugs/167-a-backlog-was-copied-without-end.md)
+- [168. Sweeps of an unreadable store never rested](bugs/168-sweeps-of-an-unreadable-store-never-rested.md)
 
 ## Old words and new
 
