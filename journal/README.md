@@ -329,7 +329,7 @@ what that cost and which test shows it.
 - [164. A forced creation was forgotten](bugs/164-a-forced-creation-was-forgotten.md)
 - [162. A re-seed took over below an epoch bump](bugs/162-a-re-seed-fell-below-an-epoch-bump.md)
 - [165. A torn write put refused requests in the ledger](bugs/165-a-torn-write-filed-refused-requests.md)
-- [169. A waiting survivor raises false alarms](bugs/169-a-waiting-survivor-raises-false-alarms.md)
+- [166. A waiting survivor raises false alarms](bugs/166-a-waiting-survivor-raises-false-alarms.md)
 - [167. A stuck replica's backlog was copied without end](bugs/167-a-backlog-was-copied-without-end.md)
 - [168. Sweeps of an unreadable store never rested](bugs/168-sweeps-of-an-unreadable-store-never-rested.md)
 

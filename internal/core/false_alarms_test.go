@@ -26,13 +26,12 @@ func survivorThatWaits(t *testing.T) (c *cluster, asked *node) {
 }
 
 func TestASurvivorThatWaitsDoesNotCallARunningWitnessUnreachable(t *testing.T) {
-	knownissue.Expect(t, 169, "that the witness is called unreachable is true")
+	knownissue.Expect(t, 166, "that the witness is called unreachable is true")
 	c, asked := survivorThatWaits(t)
 	equal(c, "that the witness is called unreachable", asked.hasAlarm(c, "the witness cannot be reached"), false)
 }
 
 func TestASurvivorThatIsVouchedForDoesNotSayThatItHasMoved(t *testing.T) {
-	knownissue.Expect(t, 169, "that East says that it has moved is true")
 	c, asked := survivorThatWaits(t)
 	c.eventually("the word is taken", func() bool { return c.doAt(asked, vouch("region")).GetError() == nil })
 	c.Run(10 * time.Second)

@@ -171,7 +171,7 @@ func (k *keeper) confirm(c *leasepb.LeaseRecord) {
 		c.KnownSeats = k.seats
 	}
 	if k.waiting() {
-		if slices.Equal(k.echoedSeats, k.seats) {
+		if len(k.seats) > 0 && slices.Equal(k.echoedSeats, k.seats) { // A new leader has yet to look its seats up.
 			knowSeats(c, k.seats)
 		} else if len(c.GetToldSeats()) == 0 {
 			c.ToldSeats = k.seats // a directory that waits tells of the seats that it has
