@@ -41,7 +41,7 @@ A word is true only when it is given. Yet a directory used to say just that it h
 On its old word West took it in its successor's place, or the witness went on serving it, and two regions wrote. An independent tester found both, on real processes. A directory now tells the word's age (`lease/word.go`, `old_word_test.go`), and it counts:
 
 - against the founding that West deals with, only if it is later than West's choice of that one, and than the present leadership of West's directory. A West that has restarted does not take an East with an older word, and no lease, for one that it has confirmed and forgotten;
-- at the witness, only if it is some 5 s later than the witness's reading of that choice or, for a move, than the start of West's wait;
+- at the witness, only if it is some 5 s later than the witness's reading of that choice or, for a move, than the start of West's wait (a late ask defeats this; see below);
 - for a region that has moved unseen and meets a new incarnation of the other, only if that one had it once they were in contact, or at most 2 s sooner.
 
 Otherwise it has to be repeated. If takeovers are automatic, West takes such an East over as it does any stranger, and the writes that West lacks go to the ledger. The models do not have the age of a word.
@@ -75,6 +75,12 @@ The same holds if *both* regions have moved and give each other their leases, an
 `TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved` is expected to fail too.
 
 The former machines need not start again. A first East that was *replaced* may still run, cut off. If West comes back on old or empty disks and reaches only that, it is the case above, with the second East as the survivor that a restarted witness has not heard.
+
+**Two more forms are open**, on current disks and with one witness that runs throughout. In each the witness serves a first East that was replaced, and votes for it, while West writes beside the second.
+The status may not warn of it. An independent tester found both, on real processes. The ideas are the tester's, and neither has been tried.
+
+- *A late ask makes an old word fresh.* `noteWord` (`witness/boot.go`) dates a word from the ask's arrival, less 5.25 s, and keeps the latest such date. So one ask that was held up for 12 or 15 s makes a true vouch from before the replacement count for every later ask. Idea: date the word by the ask's echo of the witness's stamp, as West does. Or judge each ask by its own age, and keep nothing from one without an echo.
+- *A successor releases the vote that fenced its predecessor.* This needs no word. A survivor re-seeds and reinstates a second East without the witness having read of it (`predecessorsOver`), since its vote fences the first. But `releaseVote` gives that vote up on the reinstated term in any East's ask, such as that of the second while it waits after a power loss. The witness then takes the first East for the one that was reinstated. Idea: a reinstatement tells the survivor's count of replacements, and releases the vote only at a witness that has read as many. Or it waits for `witnessTold`.
 
 **What the operator is told.** Each side says what it cannot rule out. A region that has ever moved, and renews its own lease out of contact, has the alarm that it "once ran on other machines", and that those may be writing.
 After old disks, the second cluster has the alarm that the regions "restarted together", until its possible losses are cleared. One on empty disks has no alarm, since it is a new cluster for all that it can know.
