@@ -39,6 +39,11 @@ A shard now notes where its inbox stood at a proved restart. Until it has had mo
 Between two sites the directories still wait for an operator. The test is `TestFormerMachinesThatNeverRebootedUndoNoLaterWrite`. It costs a field in a shard's state, and a later history that has only just made a proved restart now rests on the bumps too.
 An independent tester of re-seeds found this form, on real processes.
 
+That rule has another cost. `onFormerMachines` is true after any proved restart while the other region is away, even one that follows a takeover on `vouch disks`.
+So if a survivor took over on disks from before an epoch bump, a plain restart of its processes decides whether its takeover stands. With one, it gives way when the other region returns: all that it has written since goes to the ledger,
+however long it has served, and the earlier `both` writes are in force again. Without one, those go to the ledger instead. Nothing is lost, and it ends by itself.
+An independent tester found this on real processes, between two sites, in 3 of 3 runs.
+
 **What is still open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
 `TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack` is expected to fail. No design closes this where both regions have restarted: the two histories begin from the same disks and neither has seen the other,
 so only calendars differ from the run in which they came in the other order. A region that has stayed up is no proof against a later term either, since it may be on machines that were replaced and left running.

@@ -21,5 +21,14 @@ A repeat changes nothing, and is answered with the tenant as it then is.
 
 **What is still open.** A retry is known for one only if it is the survivor's only change of that quota. If two stranded changes are retried, a third that followed them is dropped, and `TestTheRetriesOfTwoStrandedQuotasDoNotOutrankAThird` is expected to fail.
 The watch only counts changes. To tell that all of them were retries, both regions would have to keep a list, and to take it for granted could undo a true later change.
+Two stranded changes are enough, if the second is retried and then the first.
+
+An independent tester of the second fix found that on real processes, and three more forms. In each, two changes are made in a cut, and the first ends in force. No fix has been tried.
+
+- The tenant's creation was stranded too. `restoreQuota` finds no tenant, so it keeps no key, and `keepDeferred` keeps only the latest setting. Once the creation is replayed, a repeat of the first change undoes the second.
+- Both changes were lost with their disks, and the first is retried in the survivor. When a disk returns, the second is dropped: `isStillToMake` (`shard/lost_decisions.go`) compares terms, and takes the retry for a later decision. A possible loss is listed, but no tenant is named.
+- Both were lost, and the survivor sets a third. After a disk's return, a repeat of the first undoes the third, since `setAgain` keeps no key of a change that it does not make.
+
+The tester's findings point to a fix: give these paths what `restoreQuota` has, a test like `isOnlyRetried` and an entry that only keeps a key, and defer the keys of earlier changes with the latest setting.
 
 **Found by** an independent tester of the clients, on real processes.
