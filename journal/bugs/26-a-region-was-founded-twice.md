@@ -77,7 +77,7 @@ The same holds if *both* regions have moved and give each other their leases, an
 The former machines need not start again. A first East that was *replaced* may still run, cut off. If West comes back on old or empty disks and reaches only that, it is the case above, with the second East as the survivor that a restarted witness has not heard.
 
 **Two more forms are open**, on current disks and with one witness that runs throughout. In each the witness serves a first East that was replaced, and votes for it, while West writes beside the second.
-The status may not warn of it. An independent tester found both, on real processes. The ideas are the tester's, and neither has been tried.
+The status may not warn of it. An independent tester found both, on real processes. The ideas are the tester's, and neither has been tried. `misled_witness_test.go` in `internal/core` shows both, and is expected to fail.
 
 - *A late ask makes an old word fresh.* `noteWord` (`witness/boot.go`) dates a word from the ask's arrival, less 5.25 s, and keeps the latest such date. So one ask that was held up for 12 or 15 s makes a true vouch from before the replacement count for every later ask. Idea: date the word by the ask's echo of the witness's stamp, as West does. Or judge each ask by its own age, and keep nothing from one without an echo.
 - *A successor releases the vote that fenced its predecessor.* This needs no word. A survivor re-seeds and reinstates a second East without the witness having read of it (`predecessorsOver`), since its vote fences the first. But `releaseVote` gives that vote up on the reinstated term in any East's ask, such as that of the second while it waits after a power loss. The witness then takes the first East for the one that was reinstated. Idea: a reinstatement tells the survivor's count of replacements, and releases the vote only at a witness that has read as many. Or it waits for `witnessTold`.
