@@ -82,6 +82,10 @@ The status may not warn of it. An independent tester found both, on real process
 - *A late ask makes an old word fresh.* `noteWord` (`witness/boot.go`) dates a word from the ask's arrival, less 5.25 s, and keeps the latest such date. So one ask that was held up for 12 or 15 s makes a true vouch from before the replacement count for every later ask. Idea: date the word by the ask's echo of the witness's stamp, as West does. Or judge each ask by its own age, and keep nothing from one without an echo.
 - *A successor releases the vote that fenced its predecessor.* This needs no word. A survivor re-seeds and reinstates a second East without the witness having read of it (`predecessorsOver`), since its vote fences the first. But `releaseVote` gives that vote up on the reinstated term in any East's ask, such as that of the second while it waits after a power loss. The witness then takes the first East for the one that was reinstated. Idea: a reinstatement tells the survivor's count of replacements, and releases the vote only at a witness that has read as many. Or it waits for `witnessTold`.
 
+**A true word lapses**, which stops writes until it is repeated. The same tester found that, on real processes. East has moved in a cut, lost power and been vouched for.
+A restarted witness finds it `disowned`, so never becomes active, and West stops too. And `DateWord` stretches an age by 5%, while West keeps only the latest date, so a word given D after West's leadership began stops counting after some 20 D: the heal then fences East.
+So it does after a restart of East's processes (`unknownAge`), which has no test. No alarm says to repeat the word, and East's warns against it. No fix has been proposed or tried. `lapsed_word_test.go` is expected to fail.
+
 **What the operator is told.** Each side says what it cannot rule out. A region that has ever moved, and renews its own lease out of contact, has the alarm that it "once ran on other machines", and that those may be writing.
 After old disks, the second cluster has the alarm that the regions "restarted together", until its possible losses are cleared. One on empty disks has no alarm, since it is a new cluster for all that it can know.
 Once the first East has reached West, it says that West "knows another directory", and West that East "has been founded again".
