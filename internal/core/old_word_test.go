@@ -76,7 +76,7 @@ func TestTheWitnessServesNoReplacedEastOnAnOldVouch(t *testing.T) {
 	}
 }
 
-// West has dealt with no other East since the word, so that still counts, however long the cut lasts.
+// West has dealt with no other East since the word, so that still counts after a minute. For a longer cut, see lapsed_word_test.go.
 func TestOneVouchIsEnoughForAnEastThatMovedAndLostPower(t *testing.T) {
 	c := newCluster(t, manualFailover)
 	c.create("acme", east)
