@@ -118,6 +118,31 @@ func TestTwoFormerMachinesThatHearTheWitnessLateListALoss(t *testing.T) {
 	equal(c, "the losses", len(c.losses(east)), listed)
 }
 
+// The vouch lets both nodes raise their disks' IDs. Each then meets the other anew, as if it had been started since the vouch.
+func TestOneVouchEndsTheWaitOfMachinesThatTheWitnessHasDisputed(t *testing.T) {
+	knownissue.Expect(t, 133, "the number of vouches that East needed is 2,")
+	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
+	c.create("acme", east)
+	moved := c.nodes[east][:2]
+	toFormer := []func(){c.moveAway(east, moved[0]), c.moveAway(east, moved[1])}
+	c.Run(20 * time.Second)
+	c.cut()
+	for _, n := range c.nodes[east] {
+		n.crash()
+	}
+	for _, start := range toFormer {
+		start()
+	}
+	c.Run(6 * time.Second)
+	vouches := 0
+	for written := false; !written && vouches < 3; vouches++ {
+		equal(c, "the refusal of the word", c.doAt(moved[0], vouch("region")).GetError(), nil)
+		c.Run(25 * time.Second)
+		written = c.doAt(moved[0], put("acme", "x", "1", "")).GetCommit() != nil
+	}
+	equal(c, "the number of vouches that East needed", vouches, 1)
+}
+
 // The later machines' folders are still proved, and lack what the former ones have acknowledged since.
 func TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent(t *testing.T) {
 	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })

@@ -91,6 +91,48 @@ func TestALostQuotaKeepsItsKey(t *testing.T) {
 	equal(c, "the quota after a repeat", c.must(east, keyedQuota("lost", 1<<30)).GetTenant().GetMaxBytes(), 2<<30)
 }
 
+func TestAnEarlierQuotaKeepsItsKeyThoughItsTenantsCreationWasStranded(t *testing.T) {
+	knownissue.Expect(t, 134, "the quota after a repeat is 100,")
+	c := newCluster(t, withOneLog)
+	c.create("other", east)
+	c.cut()
+	c.must(east, creationUnder("alice", "acme", east))
+	c.must(east, keyedQuota("first", 100))
+	c.must(east, keyedQuota("second", 1000))
+	c.kill(east)
+	c.awaitOwner("other", west)
+	c.bringBack(east)
+	c.converge()
+	equal(c, "what could not be replayed", c.replayAll(west), "")
+	c.converge()
+	c.wantQuota("acme", 1000)
+	equal(c, "the quota after a repeat", c.must(west, keyedQuota("first", 100)).GetTenant().GetMaxBytes(), 1000)
+}
+
+// loseTwoQuotas has East make two changes in a cut and lose its disks, and West make one. One of those disks then returns.
+func loseTwoQuotas(t *testing.T, inWest *pb.Request) *cluster {
+	c := stocked(t)
+	disks := c.loseInACut(func() {
+		c.must(east, keyedQuota("first", 1<<30))
+		c.must(east, keyedQuota("second", 2<<30))
+	})
+	c.must(west, inWest)
+	c.handOver(0, disks[0])
+	return c
+}
+
+func TestTheRetryOfALostQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
+	knownissue.Expect(t, 134, "the quota in east is 1073741824,")
+	loseTwoQuotas(t, keyedQuota("first", 1<<30)).wantQuota("acme", 2<<30)
+}
+
+func TestALostQuotaKeepsItsKeyThoughAnotherWasSetSince(t *testing.T) {
+	knownissue.Expect(t, 134, "the quota after a repeat is 1073741824,")
+	c := loseTwoQuotas(t, keyedQuota("since", 3<<30))
+	c.wantQuota("acme", 3<<30)
+	equal(c, "the quota after a repeat", c.must(west, keyedQuota("first", 1<<30)).GetTenant().GetMaxBytes(), 3<<30)
+}
+
 // The cut catches East's own epoch bump, which then looks like the one that follows the loss of West's disks.
 func TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
 	knownissue.Expect(t, 153, "the quota in east.*2147483648")

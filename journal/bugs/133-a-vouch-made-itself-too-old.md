@@ -18,5 +18,6 @@ Still open in part.
 The vouch lets the Lossy Restarts commit, and `outrank` (`replica/witnessed.go`) then raises each node's disk ID. Its peer meets it anew (`recordDisk` in `replica/namesake.go`), which moves `metAt` past the vouch.
 `noticeRestart` takes that for a voter that has been started since. Built without the call of `outrank`, one vouch was enough.
 The tester's idea for a fix is to leave `metAt` alone when the process and the disk's name are the same. It has not been tried.
+`TestOneVouchEndsTheWaitOfMachinesThatTheWitnessHasDisputed` is expected to fail.
 
 **Found by** an independent tester of the core, on real processes.

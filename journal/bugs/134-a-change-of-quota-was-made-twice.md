@@ -30,5 +30,6 @@ An independent tester of the second fix found that on real processes, and three 
 - Both were lost, and the survivor sets a third. After a disk's return, a repeat of the first undoes the third, since `setAgain` keeps no key of a change that it does not make.
 
 The tester's findings point to a fix: give these paths what `restoreQuota` has, a test like `isOnlyRetried` and an entry that only keeps a key, and defer the keys of earlier changes with the latest setting.
+`TestAnEarlierQuotaKeepsItsKeyThoughItsTenantsCreationWasStranded`, `TestTheRetryOfALostQuotaDoesNotOutrankTheOneAfterIt` and `TestALostQuotaKeepsItsKeyThoughAnotherWasSetSince` are expected to fail.
 
 **Found by** an independent tester of the clients, on real processes.
