@@ -162,7 +162,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 ## Bugs
 
 Reviews of `cd3f5b49` reproduced 70 bugs, and later ones are numbered from 71. Each page says how its bug showed, what caused it, how it was fixed,
-what that cost and which test shows it.
+what that cost, which test shows it and who found it.
 
 - [01. Two tenants could alter a third's records](bugs/01-dictionaries-of-one-name.md)
 - [02. A gateway queued writes in a cut](bugs/02-a-gateway-queued-writes-in-a-cut.md)
@@ -292,6 +292,12 @@ what that cost and which test shows it.
 - [126. Disks that were put back undid later writes that both regions had](bugs/126-disks-that-were-put-back-undid-later-writes.md)
 - [127. A ruined replica filed writes that were in force](bugs/127-a-ruined-replica-filed-writes-that-were-in-force.md)
 - [128. A rival's entries passed for the group's own](bugs/128-a-rivals-entries-passed-for-the-groups-own.md)
+- [129. A rescued write was given to another tenant of its name](bugs/129-a-rescued-write-was-given-to-a-namesake.md)
+- [130. A rescued write was forced into another tenant of its name](bugs/130-a-rescued-write-was-forced-into-a-namesake.md)
+- [131. An entry with no restart ID was judged by its term](bugs/131-an-entry-with-no-restart-id-was-judged-by-its-term.md)
+- [132. A dry run of a failover ended the wait for a machine](bugs/132-a-dry-run-ended-the-wait-for-a-machine.md)
+- [133. A vouch made itself too old](bugs/133-a-vouch-made-itself-too-old.md)
+- [134. A change of quota was made twice](bugs/134-a-change-of-quota-was-made-twice.md)
 - [135. A repeated forced replay ended on an older write](bugs/135-a-repeated-forced-replay-ended-on-an-older-write.md)
 - [136. A documented recipe copied from an earlier restore](bugs/136-a-runbook-copied-from-an-earlier-restore.md)
 - [137. `verify` called equal ledgers different](bugs/137-verify-called-equal-ledgers-different.md)
@@ -302,32 +308,26 @@ what that cost and which test shows it.
 - [142. A long poll began its wait again](bugs/142-a-long-poll-began-its-wait-again.md)
 - [143. The Python example looped for ever](bugs/143-the-example-looped-for-ever.md)
 - [144. The list of losses needed East](bugs/144-the-list-of-losses-needed-east.md)
+- [145. The status did not say why a drain waited](bugs/145-a-waiting-drain-was-not-named.md)
 - [146. A tenant that had just been created was not found](bugs/146-a-new-tenant-was-not-found.md)
 - [147. `Client.Tenant` missed the client's own write](bugs/147-the-clients-tenant-missed-its-own-write.md)
 - [148. `Client.Records` joined pages of two histories](bugs/148-records-joined-two-histories.md)
 - [149. Some `lost` answers had no token to go on with](bugs/149-a-lost-token-was-not-replaced.md)
 - [150. A deposed region forbade a valid secret](bugs/150-a-deposed-region-forbade-a-valid-secret.md)
 - [151. A commit refused a deep document, and any role listed the logs](bugs/151-two-slips-of-the-http-routes.md)
+- [152. A failover on true words locked applications out](bugs/152-a-failover-locked-applications-out.md)
 - [153. An older quota outlived a later one that had returned](bugs/153-an-older-quota-outlived-a-returned-one.md)
 - [154. A write that was rescued and then stranded was made twice](bugs/154-a-rescued-write-was-stranded-too-and-made-twice.md)
-- [129. A rescued write was given to another tenant of its name](bugs/129-a-rescued-write-was-given-to-a-namesake.md)
-- [130. A rescued write was forced into another tenant of its name](bugs/130-a-rescued-write-was-forced-into-a-namesake.md)
-- [131. An entry with no restart ID was judged by its term](bugs/131-an-entry-with-no-restart-id-was-judged-by-its-term.md)
-- [132. A dry run of a failover ended the wait for a machine](bugs/132-a-dry-run-ended-the-wait-for-a-machine.md)
-- [133. A vouch made itself too old](bugs/133-a-vouch-made-itself-too-old.md)
-- [145. The status did not say why a drain waited](bugs/145-a-waiting-drain-was-not-named.md)
-- [134. A change of quota was made twice](bugs/134-a-change-of-quota-was-made-twice.md)
-- [152. A failover on true words locked applications out](bugs/152-a-failover-locked-applications-out.md)
 - [155. A forced replay of the whole ledger merged two tenants](bugs/155-a-forced-run-merged-two-tenants.md)
 - [156. `stranded show` gave an old record as current](bugs/156-stranded-show-gave-an-old-record.md)
 - [157. `verify` cleared tenants that differed](bugs/157-verify-cleared-tenants-that-differed.md)
 - [158. An upgrade with no new level was finished with nodes down](bugs/158-an-upgrade-finished-with-nodes-down.md)
 - [159. The status passed over a node that was back](bugs/159-the-status-passed-over-a-node-that-was-back.md)
 - [160. The other region's ledger was complete too soon](bugs/160-the-other-regions-ledger-was-complete-too-soon.md)
-- [163. Deletes just before a log's trim point were lost](bugs/163-deletes-just-before-the-trim-point-were-lost.md)
 - [161. A gap was filled from another history](bugs/161-a-gap-was-filled-from-another-history.md)
-- [164. A forced creation was forgotten](bugs/164-a-forced-creation-was-forgotten.md)
 - [162. A re-seed took over below an epoch bump](bugs/162-a-re-seed-fell-below-an-epoch-bump.md)
+- [163. Deletes just before a log's trim point were lost](bugs/163-deletes-just-before-the-trim-point-were-lost.md)
+- [164. A forced creation was forgotten](bugs/164-a-forced-creation-was-forgotten.md)
 - [165. A torn write put refused requests in the ledger](bugs/165-a-torn-write-filed-refused-requests.md)
 - [166. A waiting survivor raises false alarms](bugs/166-a-waiting-survivor-raises-false-alarms.md)
 - [167. A stuck replica's backlog was copied without end](bugs/167-a-backlog-was-copied-without-end.md)

@@ -17,3 +17,5 @@ A commit that succeeds does not wait, since its idempotency key covers it. A wri
 
 **What remains.** A caller that cancels, or hangs up, is not made to wait, so an attempt that had been sent may start in the next 3 s. A plain HTTP or unary gRPC request that is itself held up on its way
 to a node carries no reading of that node's clock. An HTTP write is refused if its caller's hang-up has arrived with it.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -57,3 +57,5 @@ those pass for current. `TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCur
 
 **What the word must cover.** The former *process* must have stopped. If it still runs, and reaches the absent voter, those two are a majority that never stopped. The two that are vouched for see the same as if both were dead,
 so no design can keep one pair from writing without stopping the other. The runbook and the command now say so.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -9,3 +9,5 @@
 **Tests.** `TestNodesWithOnePathKeepTheirMemoryApart` and `TestOnlyMemoryThatWasMarkedIsFreedWithItsFolder`, in `internal/system/shm`.
 
 **Cost.** A node that is gone leaves one page of memory until the machine's next boot. The first start after an upgrade finds no proof, as after a reboot.
+
+**Found by** an independent review of `cd3f5b49`.

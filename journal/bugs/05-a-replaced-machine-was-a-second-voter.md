@@ -12,3 +12,5 @@ If it is started again it is an old disk. It is not heard until the other machin
 **Cost.** A node that moves to another address is heard no sooner than 2 s after it was last heard at the old one.
 
 **A hole in that fix.** One garbled heartbeat could raise a peer's record of a healthy node, which then exited (`FuzzMangledMessages`). A process now exits only when a peer refuses it and says that it hears another process under that name.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -13,3 +13,5 @@ knows only when clients made their writes. A second test of that model demands t
 A third adds rival takeovers and re-seeds. The checker of histories demands this rule too, and [that of bug 47](47-the-ledger-misjudged-replays.md) about what a replay replaced.
 
 **What it cost.** A stranded replay that had been forced must be forced again. An item stores the seq of the write that closed it.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -9,3 +9,5 @@
 **The tests.** `TestAClientsRetryIsNotTakenForTheStrandedReplayOfItsWrite`, and [the model of the ledger](06-a-stranded-replay-undid-a-newer-write.md).
 
 **What it cost.** A write that was stranded, retried and stranded again now makes the later items for its record conflict, where some were replayed without force.
+
+**Found by** an independent review of `cd3f5b49`.

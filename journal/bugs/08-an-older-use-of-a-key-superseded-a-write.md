@@ -88,3 +88,5 @@ A region that loses power, and is out of touch for about an hour without being t
 An idempotency record is up to six bytes longer, a command three, and a heartbeat eight. While a possible loss is open, a repeat that comes after the hour is refused. So is a younger one if the calendars
 of two of the shard's machines are then an hour ahead of the one that dated the write.
 A client of the HTTP API that goes on repeating such a write until its key has expired has it made again.
+
+**Found by** an independent review of `cd3f5b49`.

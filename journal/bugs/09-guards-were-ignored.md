@@ -21,3 +21,5 @@ the client's own token. And it overwrote a request's own `expiry`. All three are
 
 **What remains.** Most protobuf libraries do not send an empty string, so an empty ETag still reaches a node as no ETag. `optional` in the published messages would make them send it, but would change
 the fields' types in every program that is built on them, which the API promises not to do. A caller may declare them `optional` in its own copy. The Go client's options already refuse an empty value.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -11,3 +11,5 @@ goes through that region to the other. The records are then read in the owner's 
 **Test.** `test/commands/testdata/restore-in-a-cut.txtar`.
 
 **Cost.** One quorum read more for each tenant. A restore that cannot reach the owner now takes 30 s to fail.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -10,3 +10,5 @@ and nodes of East honoured the old secret until the two met. A plain cut shows t
 **Tests.** `TestARotationOfANameThatTheRegionLacksIsProvisional` and `TestOfTwoPutsInACutOnlyTheOneThatPrevailsBecomesFinal`, in `internal/core`.
 
 **Cost.** Making a credential waits for a round trip over the link, or for up to a second. In a cut a name that is truly new is called provisional too, since the region cannot tell.
+
+**Found by** an independent reader's check of the promises, on real processes.

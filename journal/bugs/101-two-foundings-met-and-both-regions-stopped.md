@@ -12,3 +12,5 @@ If West has dealt with the second founding, it takes the first over as before.
 **Test.** `TestARegionThatMeetsItsSecondFoundingNeedsNoOperator`, in `internal/core`: with a witness on empty disks and on copies, and between two sites on empty disks.
 
 **Cost.** None.
+
+**Found by** an independent reader's check of the promises, on real processes.

@@ -12,3 +12,5 @@ all go by that (`knownDelivered` in `shard/outbox.go`).
 **Test.** `TestAnAbandonedLogDoesNotCountAsDelivered`, in `internal/core`.
 
 **Cost.** One more field in the shard's state.
+
+**Found by** an independent reader's check of the promises, on real processes.

@@ -10,3 +10,5 @@ Replicas cut their logs into different runs, so within a log the next run must a
 **The tests** are `TestReplicasMergeIndexesThatAreDamagedInAdjacentPages` and `TestARunAdjoinsAnotherReplicasOnlyIfNoItemLiesBetween`.
 
 **What it cost.** A new field in a piece.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -13,3 +13,5 @@ It now does so whenever it had open items as it took over.
 **Tests.** `TestARetryClosesAnItemThatIsFiledWhileItsTenantMoves`, in `internal/core`, and `TestARetryClosesAnItemThatIsRescuedJustBeforeATakeover`, in `internal/core/shard`.
 
 **Cost.** After such a move, a failback included, the shard reads its ledger once from that tenant on, in steps. Its idempotency records do not expire meanwhile.
+
+**Found by** an independent reader's check of the promises, on real processes.

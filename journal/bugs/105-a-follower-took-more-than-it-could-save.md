@@ -27,3 +27,5 @@ We did not refuse a checkpoint beforehand by an estimate of its size. That could
 The tests that fill real disks at once went on when a node had exited. They now also do so when its checkpoint waits, and kill it.
 
 **Cost.** The estimate errs on the low side, so a follower with little room may fall behind in a burst that would have fitted, until its next measurement. Each try of a checkpoint that waits fills the disk for a moment.
+
+**Found by** an independent reader's check of the promises, on real processes.

@@ -11,3 +11,5 @@ If it has no address there, is pinned, or is passed on again, it keeps the token
 **Test.** `TestOnlyTheRegionThatAnsweredAReadSaysThatAnEarlierWriteIsInForce`, in `client`.
 
 **Cost.** One more request in that case. A client that can ask only one region's nodes or gateway gets `unavailable` for as long as its two questions are answered by different regions.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

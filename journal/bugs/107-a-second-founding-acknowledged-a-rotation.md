@@ -28,3 +28,5 @@ neither the other region nor the witness can know is bug 26.
 
 **Cost.** After a power loss, and in a new cluster, tokens are judged and credentials can be made only once the directory is confirmed or vouched for. A region that was founded again on other machines needs an operator's word before
 credentials can be changed. One that has moved its directory in a cut and lost its lease refuses reads too. The lease record has two more fields, the bulletin one, and the directories' exchange three.
+
+**Found by** an independent reader's check of the promises, on real processes.

@@ -13,3 +13,5 @@
 **What it cost.** A repeat under such a key is refused until the item is back or the key has expired. That spares the usual case, a retry that was made after the takeover and has one item.
 An item that is missing when its namesake is discarded comes back open, and needs a discard of its own. To refuse the first discard instead would leave that item open for ever if the other never came back.
 If the namesake was its own replay, it cannot be replayed again (`TestAnItemThatWasMissingWhenItsReplayWasDiscardedIsNotMade`). A client's retry can: it looks the same as one that reached the ledger after the discard, which nobody has seen.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

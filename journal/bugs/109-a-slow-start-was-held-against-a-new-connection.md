@@ -11,3 +11,5 @@ If a flood began meanwhile, it was closed at the first pause in its handshake, w
 **The test.** `TestTheSilenceBeforeAStrangersFirstWordIsNoStall`, in `internal/node/api`.
 
 **What it cost.** Nothing. A stranger that stays silent is closed after 10 s, as before.
+
+**Found by** a developer, in reading the code.

@@ -13,3 +13,5 @@ If the failover term rises meanwhile, all are presented again.
 **Cost.** One or two quorum reads for each tenant at the end, 256 tenants at a time, and a few tokens of memory for each.
 
 **Not chosen.** Making every commit `both` would need no check, but then nothing could be restored during a cut. So a takeover after the command has ended can still strand its writes. They go to the ledger, like any others.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -24,3 +24,5 @@ A receiver that restarts in the cut on disks that may be old gets no parcel eith
 **Tests.** `internal/core/parcel_test.go`, and two planted bugs. `TestAMoveThatACutCaughtOutlivesAPowerLossOfItsReceiver` is expected to fail.
 
 **Cost.** A new leader waits its own 10 s before it sends. The witness sees which shard a parcel is for. A hello no longer carries a key, and a move's command and record each have a new field.
+
+**Found by** an independent reader's check of the promises, on real processes.

@@ -16,3 +16,5 @@ Once East's shard has taken over, those writes are in force in East, and are sho
 **Tests.** `internal/core/undone_answers_test.go`.
 
 **Cost.** A few more reads are marked, in the seconds around a takeover or a rejoin. A batch of reads looks at the lease twice, and again wherever two shards differ in their terms.
+
+**Found by** an independent reader's check of the promises, on real processes.

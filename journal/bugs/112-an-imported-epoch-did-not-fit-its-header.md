@@ -9,3 +9,5 @@
 **Test.** `TestAnyEpochThatATenantCanHaveCrossesHTTPExactly`, in `internal/node/api`.
 
 **Cost.** An import above 2⁶² is refused.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -11,3 +11,5 @@ The same story now gives way after 29 s.
 **The test** is `TestAShardThatHasLostOnePageOnEveryReplicaStopsMergingAndGivesWay`, in `internal/core`.
 
 **What it cost.** A merge that has only just become possible may wait for a minute.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -23,3 +23,5 @@ We found beside this that a returning disk's record was dropped if the ledger ha
 
 Two items stay apart if nothing shows that they are one write: the incomplete one was a delete or a takeover's, and was emptied before the whole arrived, a disk could not name its incarnation, or a delete that only a list of records showed is from before the disk's last incarnation.
 Each is then replayed only by force, and is shown beside its current record. To guess would drop a write.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

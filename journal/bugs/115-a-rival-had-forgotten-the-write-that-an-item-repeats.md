@@ -14,3 +14,5 @@ The last five that were used therefore stay, however long the region waits, and 
 **The tests.** `TestARivalClosesTheRetryOfAWriteThatItMadeHoursBefore`, `TestARivalThatWritesAsSoonAsItTakesOverClosesTheRetriesOfItsLastHour`, `TestARivalClosesTheRetriesOfItsLastHourOfWrites` and `TestAKeyThatIsKeptForTheLedgerInACutStillExpires`, in `internal/core/shard`.
 
 **What it cost.** A shard that stops writing in a cut keeps five generations of records until the cut ends, which is what it has while it writes. The shard's state has two new fields.
+
+**Found by** the random stories of the ledger's model.

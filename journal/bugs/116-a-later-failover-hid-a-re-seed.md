@@ -9,3 +9,5 @@
 **Test.** `TestAForgottenReplacementMakesNoSecondWriterAfterALaterFailover`, in `internal/core`.
 
 **Cost.** A shard that was ever re-seeded waits for its peer shard after each power loss of either region, unless a region is deposed or was vouched for.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -10,3 +10,5 @@ A re-seed waits for the longest lease too, if the founding that was replaced may
 **Test.** `TestASecondEastWaitsOutTheLeaseThatTheFirstHadAsItMoved`, in `internal/core`; `model/copies.pml`. At first the wait followed `vouch disks` too, which the audit found (`TestARegionGoesOnSoonAfterAVouchForItsDisks`).
 
 **Cost.** A region that has lost power or its disks, and was not taken over meanwhile, comes back no sooner than its last lease is over. Between two sites, as the survivor or without its witness, it comes back up to 5.25 s later. After a power loss in both regions that was already so.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

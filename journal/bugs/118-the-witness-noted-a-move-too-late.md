@@ -13,3 +13,5 @@ Now the witness takes those seats from every ask that it believes and whose term
 **Tests.** `seats_test.go` in `witness`. In `internal/core`, `TestTheWitnessServesNoMoveThatItFirstHearsOfWhileWestWaits`, `TestASecondClusterWaitsForAnEastThatARestartedWitnessHasYetToServe` and `TestASecondClusterWaitsForASurvivorWhoseWordTheWitnessRecorded`.
 
 **Cost.** A region that moved while the witness was out of reach gets no lease from it while the other region waits to be confirmed. The link, or `vouch region`, ends that.
+
+**Found by** a developer, in reading the code.

@@ -9,3 +9,5 @@
 **Tests.** `TestOnlyALaterRestartIDListsTheForkOfAReplicaThatHasMovedAway`, and `TestALeaderAnswersForAForkOnlyAfterARollCall` for the leader's side.
 
 **Cost.** Such a replica stays for one more round of questions. Reports have two more fields.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

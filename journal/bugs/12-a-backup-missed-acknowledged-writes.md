@@ -13,3 +13,5 @@ for the latest. Such a read now stays in the region that it was put to.
 **Tests.** `TestALatestReadIsNotAnsweredByTheOtherRegion` in `client`, `TestALatestReadMissesNoAcknowledgedWrite` in `internal/core`, `TestABackupFromOneRegionHasWhatTheOtherHadAcknowledged` in `test/commands`, and the end of `restore-in-a-cut.txtar` there.
 
 **Cost.** One quorum read for each shard and page of tenants, and about one round trip of waiting with `--region`. Two fields were added to the gRPC API.
+
+**Found by** an independent review of `cd3f5b49`.

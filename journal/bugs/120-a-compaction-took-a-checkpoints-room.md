@@ -14,3 +14,5 @@ Each chunk is now checked, and counts as used until the next measurement. The sn
 **Tests.** `TestACompactionLeavesTheRoomThatACheckpointNeeds`, `TestASnapshotLeavesTheRoomThatACheckpointNeeds` and `TestASnapshotOnItsWayLeavesTheRoomOfWritesThatCameSince`, in `internal/core`.
 
 **Cost.** On a nearly full disk, snapshots and compactions wait for checkpoints, and compactions write no more in a second than is free. Writes may wait for the next measurement while one runs.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

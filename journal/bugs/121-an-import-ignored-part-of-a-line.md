@@ -9,3 +9,5 @@
 **Test.** `TestALineThatCannotBeObeyedInFullIsRefused`, in `internal/operate/archive`.
 
 **Cost.** None.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -9,3 +9,5 @@
 **The test.** `TestALongWaitForAReseedDoesNotAgeTheKeysThatItBrings`, in `internal/core`.
 
 **What it cost.** The time that a shard waits no longer counts toward the retention of its logs and keys.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -13,3 +13,5 @@ A re-seed's own takeover never stands in for one. And a survivor's shard that is
 
 **Cost.** One epoch bump in those cases, also where nothing was lost. If the other region falls silent again before it has agreed the bump, an alarm asks for the failover to be repeated.
 A share, a takeover and a reconciliation have new fields. An older Raft log that has a takeover just after a possible loss may give higher epochs now.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

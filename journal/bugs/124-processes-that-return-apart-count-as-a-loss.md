@@ -23,3 +23,5 @@ Nodes have one more question for each other.
 **What is still open.** With the link up, the shard goes on after 3 s, at the cost of a needless alarm and an epoch bump. A longer wait only moves the limit, and holds up every restart beside a machine that is really dead.
 `TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` is expected to fail. A replica also waits no longer than `vouch-after`.
 The latecomer's proof could in principle withdraw the suspicion, but by then the others have begun a new history. That was not tried.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -14,3 +14,5 @@ even if the token was of a later term than any that it had seen. It now waits fo
 The first run's tokens were not examined, so that this was its cause is an inference. After a false `vouch region` there is no later term, and the other region still says `lost`.
 
 **Cost.** A re-seed waits while the surrendered shard's leader is on a node that the shard is leaving. In a cut, the token of a lost takeover is answered `not_caught_up`, and no longer `lost`.
+
+**Found by** an independent reader's check of the promises, on real processes.

@@ -54,3 +54,5 @@ With the same addresses, that shard was seen to give way before any operator's w
 No fix has been tried, and no such story with a witness. Stopping the former machines avoids it.
 
 **An attempt that failed.** Before trimmed writes were filed, any trimmed entry of the later history was at first enough to keep it. Its restarts and raises then outweighed the only copy of a quota (`TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether`).
+
+**Found by** an independent reader's check of the promises, on real processes.

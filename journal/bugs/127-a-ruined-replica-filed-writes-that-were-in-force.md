@@ -10,3 +10,5 @@ The leader now leaves such an item out if its log has, at that offset, a write o
 The test is `TestARecordWithNoIncarnationIsNotFiledIfTheLogHasItsWriteThere`, and the seed is kept. It cost nothing.
 
 If the leader has trimmed that offset and the record has been overwritten, nothing can tell, and the item is still filed with `may_be_in_force`.
+
+**Found by** the simulator's random runs.

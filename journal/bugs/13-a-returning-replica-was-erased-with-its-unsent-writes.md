@@ -88,3 +88,5 @@ and demands that delete, no other, a listed loss and the kept files.
 
 **What no design can bring back.** A write is gone if no byte of it is left: a put that was overwritten and whose entry has left the files, or a delete whose entry has, on a disk that has lost the page where its record is missing.
 A loss window covers both, and a disk with a damaged index keeps its files, with an alarm.
+
+**Found by** an independent review of `cd3f5b49`.

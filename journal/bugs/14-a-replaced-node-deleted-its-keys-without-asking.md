@@ -11,3 +11,5 @@ A replica with an empty log that is placed elsewhere then passed for one that he
 **The test** is `TestAReplacedNodeThatMissedAPowerLossAsksBeforeItDeletesItsKeys` in `internal/core`.
 
 **The cost.** Such a replica takes up its disk until its shard has a leader that reports no damage.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -12,3 +12,5 @@ A leader reports that it may lack values until then (`lacksValues` in `replica/r
 **The test** is `TestAReplacedNodeKeepsItsReplicaUntilItsLeaderHasBeenScrubbed`.
 
 **What it cost.** After the leader's node has started, or has met new damage, a replica that has moved away takes up its disk until that scrub ends: about half a minute for each GiB on the leader's node.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -17,3 +17,5 @@ At first only the leader searched, and then every replica that applied a command
 (`TestAWriteThatIsFiledIncompleteAndWholeIsReplayedOnce`). The reverse is allowed, since only the whole item has the deletes. A command from a Raft log has no `seq`, so nothing links it to an `incomplete` item, and it is listed after the takeover's items.
 
 **The cost.** Each salvage that lacks a command has the shard's replicas read their Raft logs twice more, by a new command. Each leaves an empty file in `copies/searched`.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -34,3 +34,5 @@ A shard that has lost its state on all three replicas does not know that it kept
 
 **What it cost.** A shard whose re-seed lacked something takes up to twice its room on the disk, with an alarm, until the value is found or the record is written again. For an item that no replica will ever have,
 that lasts until the shard's next re-seed. The ledger is not called complete while it lacks an item, and a replay that depends on it is refused. If it may be a tenant's creation, only an admin can list that tenant's items. Documents that are deleted meanwhile stay in the old bank. The state has a new field and the bank a new table.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -21,3 +21,5 @@ some other damaged value, and so find the one that matters by itself. Neither go
 
 **What it cost.** For about half a minute for each GiB of the store, after a start and after new damage, the log takes new files in place of old ones. It grows by all that is written meanwhile, and its syncs
 are as slow as on a new node. A second start within that time replays those files too. On a disk that is nearly full, writes may be refused as `disk_full` until the scrub ends.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -15,3 +15,5 @@ has only its store, or that is placed on the node afterwards (`logOfUnseen`). `T
 
 **What it cost.** If the sectors never come back, the node keeps the file and logs an error, and the ledger is said to be incomplete, until an operator
 [moves the file away](../../docs/runbooks/damaged-data.md#a-node-has-given-up-entries-of-its-raft-log).
+
+**Found by** an independent review of `cd3f5b49`.

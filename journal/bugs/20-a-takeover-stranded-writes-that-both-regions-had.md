@@ -13,3 +13,5 @@ If that region is gone for good, `homeport vouch disks` ends the wait, and an al
 
 **Cost.** If a region loses power, and the other dies before it has caught up again, the dead region's tenants in the shards that are behind wait for it or for an operator. That is so even if the disks were in fact current, since nothing shows it.
 A restart on proved disks costs nothing. The shard's state has a new field, `forgot_nothing`; without it a shard counts as behind.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -35,3 +35,5 @@ The checker had excused any unanswered call by any later possible loss. It now d
 **What stands.** If a restart that lists a possible loss follows a write at once, nobody can tell whether it was acknowledged: [every node sees the same either way](../decisions/entries-that-leave-a-log.md#what-we-saw). It is filed as `outcome_unknown`.
 So is an overruled write if the returning disk is too damaged to say which history it is of, if its entry was torn, or if the group has been through more than 32 terms since. In doubt we file, since a mistake the other way would drop an acknowledged write.
 That breaks no promise. Its client was never told that it had failed, it is not in force, its item says that the outcome is unknown, and nothing is written unless an operator forces it. Any bound on the terms would leave such a case, and the record of them is saved with every checkpoint.
+
+**Found by** an independent review of `cd3f5b49`.

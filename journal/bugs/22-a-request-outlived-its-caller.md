@@ -17,3 +17,5 @@ and `TestAGatewayGivesUpTheWritesOfACallerThatPipelinedAndHungUp` in `internal/n
 
 **What it cost.** A system call and a timer for each write over HTTP. A caller that closes its sending side before it has its answer now always counts as gone; before, that was a race.
 A change of quota or of a credential that had to go around a silent node takes 3 to 5 s.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -28,3 +28,5 @@ A quota or a home that was set in a cut is out of force from the takeover until 
 **The tests.** Those of `decisions_test.go`, in `internal/core` and in `internal/core/shard`.
 
 **What it cost.** A discard takes a round trip of the link, and is not acknowledged in a cut or while the other region is down, though it is saved. So `homeport stranded discard` now sends many of a tenant's at once. The console still sends them in turn.
+
+**Found by** an independent review of `cd3f5b49`.

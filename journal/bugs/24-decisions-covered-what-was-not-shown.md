@@ -15,3 +15,5 @@ in `if_current` is refused if they have changed. The shard checks that as it app
 **Tests.** `test/console/decisions_test.go` and `test/commands/testdata/replay-order.txtar`.
 
 **Cost.** Three fields were added to the API, and listing an open item hashes its current documents. An item whose current documents are too large to show has no digest, and the page says that it does not show them.
+
+**Found by** an independent review of `cd3f5b49`.

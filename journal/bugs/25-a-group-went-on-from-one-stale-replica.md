@@ -15,3 +15,5 @@ One story of the simulator and one of `internal/core` demanded that two rebooted
 
 **A hole in that fix.** A replica that had been out of touch ever since it opened saw no restart, and so still used the earlier vouch: an acknowledged write read `not_found`. Such a replica now
 uses only a vouch that was given after it first heard the other voters' present boots. `TestAnEarlierVouchDoesNotCoverAStaleReplicaThatWasNeverInTouch` shows it.
+
+**Found by** an independent review of `cd3f5b49`.

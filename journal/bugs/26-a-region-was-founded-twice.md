@@ -101,3 +101,5 @@ A false `vouch` for a second founding gives two writers too, as any false word m
 - A shard took over for a re-seed on the seats alone, between two sites or if its directory had missed a takeover. That directory could then meet the first East's, and both regions wrote.
 - A drain went on in a cut, and cost the region its lease.
 - A new leader answers before it has looked up its seats, and a survivor recorded it without any. No later founding could displace that, so after a power loss in each region both waited for a word (seed 1062014377). Such a message now names no founding (`TestAFoundingIsNotRecordedWithoutItsSeats`).
+
+**Found by** an independent review of `cd3f5b49`.

@@ -11,3 +11,5 @@ Batches carry the key that their sender last heard, and the inbox refuses any ot
 **Tests.** `TestAReplacedLeaderDoesNotConfirmARestartedPeerShard`, `TestAShardDoesNotConfirmItsPeerWhileItIsStillCommittingThatPeersEntries` and `TestAShardTakesNoEntriesFromARunOfItsPeerThatItHasConfirmedTheEndOf`, in `internal/core`.
 
 **Cost.** A confirmation takes one more commit in the other region, so a shard that cannot commit there confirms nobody. There is a new command, two new fields in a shard's state, and up to ten bytes more in each batch and heartbeat.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -16,3 +16,5 @@ does not exist, so a witness that has kept running must register with both regio
 
 **Cost.** While a witness is being added or removed, a cut stops both regions' writes. A member that is down holds a change up. The lease record and three
 messages have a new field. A record without it is filled by the next leader, with the more cautious of its nodes' settings.
+
+**Found by** an independent review of `cd3f5b49`.

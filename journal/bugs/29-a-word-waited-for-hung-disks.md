@@ -15,3 +15,5 @@ The runbook no longer says that keeping clients from a region makes it down.
 **Tests.** `internal/core/held_word_test.go`.
 
 **Cost.** One more commit in the directory for each ordered failover.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -12,3 +12,5 @@ An epoch bump can now come seconds after the link is back, so a shard is not `se
 **Test.** `TestARestartedDirectoryWaitsOutTheLeasesOfItsOwnNodes`, in `internal/core`.
 
 **Cost.** After a power loss of both regions, or of one while the other has no lease, writes resume after 5.25 s and not after about one.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -10,3 +10,5 @@ epoch 9 was followed by 3, and a `both` write read `not_found`.
 **Test.** `TestAnOrderToTakeOverDoesNotVouchForOldDisks`, in `internal/core`.
 
 **Cost.** One more command, when a region loses power during its rejoin and the survivor then dies.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -39,3 +39,5 @@ one by the first region. Give the first and the last of those in the other order
 A takeover and a creation have a field, `on_one_scale`, without which they add the margins that they first did. A takeover, a raise or a creation that a still older release left in a Raft log gives other epochs now.
 
 **What we did not do.** Epochs that are simply the time would be plainer still. But a bump has no operator, so it would go by the nodes' calendars, and passing a forgotten takeover would rest on those. Today it rests on no clock.
+
+**Found by** an independent review of `cd3f5b49`.

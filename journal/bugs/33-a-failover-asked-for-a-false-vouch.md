@@ -45,3 +45,5 @@ An *epoch* from the operator would tell the runs apart, if somebody outside has 
 
 An attempt had such a takeover count one more bump by itself. That passed this test, but would not pass two forgotten bumps, and it made a worse hole: the other region had never agreed to that bump, so when it returned and took over in turn,
 epoch 1,032,103 was followed by 22,102.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -26,3 +26,5 @@ So the cursor of a log's page now carries a mark, and `homeport log` and snapsho
 
 **After a false word.** A `vouch region` says that the disks are current, and lets a shard write without the other region, and so without a bump. If they were in fact old, the word was false, and the shard gives epochs and `seq`s out again. It cannot raise them alone, because the other region
 would not know how far to go when it next took over. A possible loss is listed, and the tokens differ. The true words for such disks are `failover --confirm-down` and `vouch disks`, which raise the epochs.
+
+**Found by** an independent review of `cd3f5b49`.

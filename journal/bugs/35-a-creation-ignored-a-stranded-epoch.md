@@ -9,3 +9,5 @@
 **Test.** `TestARepeatOfAStrandedCreationPassesTheEpochThatItUsed`, in `internal/core`.
 
 **Cost.** Two more look-ups for each creation. The command has a new field, `above_stranded`, and applies as before without it.
+
+**Found by** an independent review of `cd3f5b49`.

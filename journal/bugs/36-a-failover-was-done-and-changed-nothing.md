@@ -11,3 +11,5 @@ conditions as the first time, and leaves out the terms that it may have missed. 
 **Tests.** `internal/core/failover_again_test.go`.
 
 **Cost.** Such an order waits a second, in case the lease returns by itself, and raises every tenant's epoch.
+
+**Found by** an independent review of `cd3f5b49`.

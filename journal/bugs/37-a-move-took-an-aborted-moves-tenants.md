@@ -9,3 +9,5 @@
 **Test.** `TestAMoveTakesOnlyTheTenantsThatItNames`.
 
 **Cost.** Operations' numbers may have gaps.
+
+**Found by** an independent review of `cd3f5b49`.

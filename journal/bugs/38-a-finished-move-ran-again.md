@@ -16,3 +16,5 @@ A directory on older disks sent it again, and it then gave up a tenant that had 
 **Tests.** `TestAFinishedMoveDoesNotRunAgainOnOldDisks`, `TestAFinishedMoveDoesNotRunAgainOnceItsShardHasForgottenIt` and `TestAnOrderThatMovedNothingDoesNotRunAgain`.
 
 **Cost.** A move fails if one of its shards is re-seeded before it has done its part, and ends as `unknown` if one has had 64 later orders by then. An operation that was accepted before this change names no term.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -10,3 +10,5 @@
 | A move was `done` into a region that could not write | Only the link was checked | The target's directory must answer too |
 
 **Cost.** A move that changes nothing takes a round trip longer, and is refused as `unavailable` if the shard cannot catch up in three seconds.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -9,3 +9,5 @@
 **Tests.** `internal/core/replaced_leader_test.go`.
 
 **Cost.** One round trip within the region for each such request.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -9,3 +9,5 @@
 **The test.** `TestARetryClosesItsItemThoughItsKeyHasExpired`.
 
 **What it cost.** One small key for each item that was retried, until the tenant's items are closed, and one more lookup for each item that is filed or judged.
+
+**Found by** an independent review of `cd3f5b49`.

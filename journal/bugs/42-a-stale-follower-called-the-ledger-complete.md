@@ -9,3 +9,5 @@
 **The test.** `TestOnlyALeaderCanCallTheLedgerComplete`.
 
 **What it cost.** `stranded_complete` is false while any shard has no leader.
+
+**Found by** an independent review of `cd3f5b49`.

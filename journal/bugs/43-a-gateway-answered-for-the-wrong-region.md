@@ -15,3 +15,5 @@
 **The tests** are in `test/gateway/regions_test.go`, with `TestAQuestionForTheOtherRegionIsNotSentThereToBeAskedBack` in `client`.
 
 **What it cost.** A dead region's gateway answers a status with `unavailable`, after 10 s. While the other region is dead, a read whose token never arrives is refused after 10 s and not after its `wait`.
+
+**Found by** an independent review of `cd3f5b49`.

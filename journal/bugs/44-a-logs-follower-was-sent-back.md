@@ -11,3 +11,5 @@ for delivery are more than the replay window may hold.
 **The tests.** Those of `internal/core/follow_log_test.go`.
 
 **What it cost.** After a cut the backlog stays on the owner's disks for one more retention, within the bound of the replay window.
+
+**Found by** an independent review of `cd3f5b49`.

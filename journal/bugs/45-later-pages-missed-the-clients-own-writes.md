@@ -9,3 +9,5 @@
 **The test** is `TestEveryPageOfRecordsShowsThePageBeforeAndTheClientsOwnWrites` in `client`.
 
 **What it cost.** A program that writes to a tenant while it lists it reads each later page twice.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -9,3 +9,5 @@
 **The test** is `TestTheRepeatOfAWriteForBothRegionsGetsItsFirstAnswerInACut` in `internal/core`.
 
 **What it cost.** In a cut, the repeat of a write that has not crossed the link waits 3 s for it, and is not refused at once.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -12,3 +12,5 @@ Five faults, each with a test in `internal/core/decisions_test.go` or `replay_or
 
 **What it cost.** Each item of a run that is older than a client's write must be forced. What a write replaced is one number for all its records, so a forced or retried commit of several records can make a later item conflict on
 a record that no client touched. While a shard has a watched tenant, a write with a key reads its tenant's watch, and if that is watched, the tombstones of the records that it finds absent.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -20,3 +20,5 @@ The test is `TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost`.
 While the tenant had other records, the count stayed too high by that record's length. So the write that replaces a tenant's last lost record now counts all that the tenant holds, and its entry carries the difference.
 That reads the tenant's records once, during which its shard applies nothing else. While the tenant has other lost records the count is still too high, since only the sum of their lengths is known.
 The command has a new flag for that, so an old one applies as it did. The test is `TestTheDeletionOfARecordWhoseLengthWasLostFreesItsBytes`.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -44,3 +44,5 @@ The last two holes have `TestALeaderCountsWhatItsFollowersHaveYetToMeasure`, `Te
 
 **What it cost.** Writes are refused sooner, by what is unsaved. Below the floor a client can no longer make room by deleting, and an operator must. A shard with one nearly full disk refuses puts while another of its machines is down.
 A follower that declines is sent the same entries again at each heartbeat, until it has room or the leader's log has moved on. If another machine fails meanwhile, and it has no room to catch up, its shard waits for an operator to make room.
+
+**Found by** an independent review of `cd3f5b49`.

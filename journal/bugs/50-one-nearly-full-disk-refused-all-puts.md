@@ -9,3 +9,5 @@
 **Test.** `TestLeadershipLeavesANearlyFullDisk`, in `internal/core`.
 
 **Cost.** The node goes on taking its shards' entries as a follower, as it always did where it did not lead. If nobody makes room it stops when its disk is full, and the other two go on.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -8,3 +8,5 @@ A missing `before` is now shown as omitted. And the answer is read through a sou
 
 **A follower that rehearsed a snapshot called a nil function.** A follower with no room for a snapshot beside its old replica first takes it as a rehearsal. If a value was damaged at the sender, the follower was to search its log for it,
 but only a real transfer had been given the function that searches. Both now get it in one place (`receiveChunk` in `replica/snapshot_receive.go`). `TestASnapshotIsRehearsedThoughItsSenderHasADamagedValue` shows it. It cost nothing.
+
+**Found by** an independent review of `cd3f5b49`.

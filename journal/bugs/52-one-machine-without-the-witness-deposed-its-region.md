@@ -10,3 +10,5 @@
 **Test.** `TestARegionKeepsItsLeaseInACutThoughOneMachineCannotReachTheWitness`.
 
 **Cost.** The witness answers 24 pings a second. The handover takes about 3 s, so in a cut the lease may lapse for a moment first.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -11,3 +11,5 @@ over records that takeover as forgotten, and is no longer fenced by it (`mirror/
 **Tests.** `internal/core/witness_test.go`.
 
 **Cost.** Such a cluster takes its first writes about 7 s late. Shards have a new command and a new field, and a failover term has two.
+
+**Found by** an independent review of `cd3f5b49`.

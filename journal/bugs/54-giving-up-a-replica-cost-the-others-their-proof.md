@@ -9,3 +9,5 @@
 **Test.** `TestGivingUpAReplicaLeavesTheOthersTheirProof`, in `internal/core`.
 
 **Cost.** None. A replica that is erased while it is still placed on the node disarms the watermark as before.
+
+**Found by** an independent review of `cd3f5b49`.

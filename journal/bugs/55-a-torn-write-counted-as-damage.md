@@ -13,3 +13,5 @@ damage to a write that some start has seen whole is never taken for a tear. A lo
 
 **What it cost.** About 17 bytes for each sync. Damage that hits the very last write after its sync, with the power going before another, cannot be told from a tear. That used to be so only for the last record. Under `vouch-after`
 the shard then goes on and lists a possible loss, where it used to wait. [Bug 84](84-damage-to-an-acknowledged-write-passed-for-a-tear.md) saw to it that such a write is not yet acknowledged.
+
+**Found by** an independent review of `cd3f5b49`.

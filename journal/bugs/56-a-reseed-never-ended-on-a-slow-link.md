@@ -10,3 +10,5 @@ with each repeat, up to five minutes. A question that times out is asked again: 
 **The tests** are `TestAReseedCarriesALargeCommitOverASlowLink`, `TestEveryShardOfAnEmptyRegionIsReseededOverASlowLink` and `TestAReseedResumesAfterALostPiece`.
 
 **What it cost.** A new field in the question. The survivor holds one piece more in memory for each shard that it is sending, and keeps a snapshot that its peer has given up for ten minutes, where it used to for ten seconds.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -20,3 +20,5 @@ Now the reinstatement records that some shard was passed over. Each of the survi
 **Tests.** `internal/core/no_writer_test.go` and `missed_takeover_test.go`.
 
 **Cost.** A shard that misses its region's takeover in this way keeps its owners, and the takeover's operation ends as `failed`. The failover term has one more field.
+
+**Found by** an independent review of `cd3f5b49`.

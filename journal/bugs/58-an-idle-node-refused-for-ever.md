@@ -12,3 +12,5 @@ directions, are charged to the call, whose charge ends when its handler has retu
 **The tests.** `TestTheSmallestNodeListsTheLargestItemOfTheLedger` and `TestCallsThatAreResetLeaveNothingOnTheirConnection`, in `internal/node/api`.
 
 **What it cost.** While it sends the largest item over HTTP, a node of 256 MiB may hold 24 MiB that nobody is charged for.
+
+**Found by** an independent review of `cd3f5b49`.

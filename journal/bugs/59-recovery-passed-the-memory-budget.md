@@ -30,3 +30,5 @@ It now counts all that is committed, and the same run had 258, and 297 on a lead
 **A hole in the second.** The window is the sender's, and leaves out what is sent as it is written. So a node could hold a window from each of many senders, and a large batch for each of its shards.
 A receiver now declines a large batch while it has two windows that it has accepted and not applied (`lacksMemoryFor` in `mirror/largebatches.go`). `TestANodeHoldsFewOfTheLargeBatchesThatItIsSent` shows it.
 A batch that is declined crosses the link again, up to 2 s later. It is still in memory for the moment in which it arrives.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -107,3 +107,5 @@ Some trimmed deletes have no copy left, like any write whose disks are all lost.
 **Damage in both regions.** If each had lost pages of a shard's index on all its replicas, neither could re-seed the other, and the status named no word. To each it looked like a cut, since a shard that cannot be loaded greets nobody.
 Its replicas now tell the other region that they are stuck (`tellStuck` in `mirror/giveup.go`), and both statuses name `vouch damage`. After both words the shard begins empty, and the ledger has every record that either region could read
 (`TestAShardThatIsStoppedInBothRegionsGivesTheLedgerWhatEitherCanRead`). We did not merge the two regions' keys, since each may have writes that the other lacks.
+
+**Found by** an independent review of `cd3f5b49`.

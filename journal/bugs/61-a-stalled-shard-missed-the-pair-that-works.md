@@ -9,3 +9,5 @@
 **The test** is `TestAStalledShardTriesEveryPairOfLeaders`, which allows each pair two minutes.
 
 **What it cost.** A shard that no pair can unstall changes its leader in East about nine times in ten minutes, where it used to three times.
+
+**Found by** an independent review of `cd3f5b49`.

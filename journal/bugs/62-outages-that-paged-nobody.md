@@ -9,3 +9,5 @@
 **Tests.** `TestARegionThatLosesItsDirectoryPages`, in `test/local`, gives promtool the series of a real cluster. `TestTheExpiryIsTheAuthoritysIfThatComesFirst` is in `internal/certs`.
 
 **Cost.** None. Operators must load the new `alerts.yml`.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -12,3 +12,5 @@ only to a token that may read every tenant anyway, and gives the disk's free roo
 **The tests.** `TestWhatADocumentTakesDoesNotDependOnANeighbours` in `internal/core`, and `TestOnlyThoseWhoReadEveryTenantSeeHowManyBytesWereSent` in `internal/node/api`.
 
 **What it cost.** The disk that 01 gives. The dashboard's panel of bytes over the link is empty unless Prometheus scrapes with a token.
+
+**Found by** an independent review of `cd3f5b49`.

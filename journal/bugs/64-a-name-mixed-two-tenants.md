@@ -35,3 +35,5 @@ Tenants and secrets from before the fix have no such hash. Such a secret is good
 **A bug that the fix caused.** A gateway set a request's scope as a node does, and sent it on. The node took that for a second body, and refused the request before it had read its id, so the gateway never
 had an answer. Every read with a tenant's own token through a gateway was `unavailable` after 10 s. A gateway now sends no scope, and that refusal has the id.
 The tests are `TestContractThroughGateways` and, in `client`, `TestARequestThatIsRefusedBeforeItsIDIsReadIsStillAnswered`.
+
+**Found by** an independent review of `cd3f5b49`.

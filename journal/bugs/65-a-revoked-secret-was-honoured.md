@@ -16,3 +16,5 @@ And the command line and the Go client dropped `provisional`. They now show it, 
 **Cost.** A region that was down or frozen and has no lease now answers every token but the bootstrap one with `unavailable` during a cut, until the link heals or it is vouched for.
 Between two sites that includes reads after a stall of over 5 s. A revocation takes a round trip to the other region, a second at the start of a cut, and up to 7 s after a change of the directory's leader.
 A data folder from before this change lacks the document, so if its first start is in a cut, its region waits in the same way.
+
+**Found by** an independent review of `cd3f5b49`.

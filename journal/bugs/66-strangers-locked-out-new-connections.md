@@ -10,3 +10,5 @@ that keep the node waiting, and a stranger in that queue seemed to be waiting fo
 **The test.** `TestStrangersWhoBeginLargeMessagesAreNotMadeToQueue`, in `internal/node/api`.
 
 **What it cost.** Nothing that we know of: an honest caller shows its token before it sends a large message.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -24,3 +24,5 @@ A node now proposes two at a time, whoever asks, and the rest take turns (`route
 `TestUnreadAnswersStayWithinTheirTenantsShare` in `internal/node/api`, and `TestAPageOfALogIsBoundedByWhatItTakesOnceDecoded` in `internal/core`.
 
 **What it cost.** A page of a log has about 16,000 operations at most. Replays and discards under several credentials no longer go faster than under one.
+
+**Found by** an independent review of `cd3f5b49`.

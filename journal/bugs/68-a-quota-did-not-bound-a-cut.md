@@ -19,3 +19,5 @@ The count is in the leader's memory. A new leader counts from nothing, but allow
 
 **What it cost.** While the other region is cut off, down or far behind, a tenant with a quota is held to about 1.5 to 2 MB of documents a second, once it has written 64 MiB or its quota.
 A single tenant can use only two thirds of the room for its backlog, and without a quota it is refused up to 1 GiB sooner than before. Each further tenant may take two thirds of what is left, so several together can still fill a disk.
+
+**Found by** an independent review of `cd3f5b49`.

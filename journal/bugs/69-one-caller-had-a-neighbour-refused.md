@@ -12,3 +12,5 @@ takes the rest, and everything that it then asks for is taken for a flood.
 `TestALeaderServesASmallWriteBesideLargeOnesAndANeighboursFlood` in `internal/core`.
 
 **What it cost.** A tenant that floods with both kinds of request can hold three fifths of the memory for requests, where it could hold half.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -12,3 +12,5 @@ and ends after 10 s with none. A real gateway's next request proves it again, so
 **What it cost.** A timer for each stream. A gateway that has had no caller yet dials its nodes again every 10 s.
 
 **What remains.** A gateway learns of a revocation at the token's next request, or else at its review of tokens, about every 5 minutes. Until then a quiet stream to the gateway itself stays open. It reaches no data.
+
+**Found by** an independent review of `cd3f5b49`.

@@ -7,3 +7,5 @@
 **The fix.** A leader stays awake until it has given the snapshot up (`tend` in `replica/group.go`).
 
 **The test** is `TestAnIdleLeaderGivesUpASnapshotThatItWasBeingSent`. The fix cost nothing.
+
+**Found by** the simulator's random runs.

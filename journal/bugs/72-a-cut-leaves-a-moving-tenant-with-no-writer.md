@@ -20,3 +20,5 @@ And "arrived" is of no use without the entries before the move, which hold the t
 `TestATimeoutNeverForcesAMove` demanded that the tenant have no writer beside a witness. It now makes the same demands of two sites.
 
 **Cost.** Sealed writes pass through the third site in that case. The witness must be allowed to connect to the nodes, which it never needed before. There is one more topic on the wire.
+
+**Found by** an independent reader's check of the promises, on real processes.

@@ -12,3 +12,5 @@ A gap in the watermark's own segment may be damage to a write that was synced, a
 **Tests.** `TestAStandingWordCoversATornWriteThroughARestartOfTheProcess` and `TestAStandingWordDoesNotCoverALastWriteThatTheWatermarkShowsSynced`, in `internal/core/raft/replica`, and the seed.
 
 **Cost.** None.
+
+**Found by** the simulator's random runs.

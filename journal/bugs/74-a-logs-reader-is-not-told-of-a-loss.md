@@ -14,3 +14,5 @@ During a cut nobody can tell, since the other region may still have the entry. T
 **Tests.** `internal/core/lost_mark_test.go`, and `test/gateway/lost_mark_test.go` for each way in, on real processes.
 
 **Cost.** A read with a mark of an unknown incarnation takes a quorum read longer, and in the other region also a round trip. Such reads of logs now cross the link.
+
+**Found by** an independent reader's check of the promises, on real processes.

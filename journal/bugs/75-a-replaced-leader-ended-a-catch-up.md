@@ -11,3 +11,5 @@ A replaced leader's later message could otherwise take that list away before it 
 **The test.** `TestAReplacedLeaderDoesNotTellTheOtherRegionThatItHasCaughtUp`, in `internal/core`.
 
 **What it cost.** One round of heartbeats in the other region, and one more message, each time that a region catches up.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -11,3 +11,5 @@ So replicas of one shard could write different entries, and the name could show 
 **Test.** `TestAStrandedDiscardThatIsFoundInTheLedgerKeepsItsActor`, in `internal/core`.
 
 **Cost.** None. A name that has already been spoiled is not mended.
+
+**Found by** the simulator's random runs.

@@ -37,3 +37,5 @@ Three tests had waited for `failed` while the other region could not know of it,
 **Cost.** A move that gives up stays `running` until its backlog has drained, and one that a takeover cut short until the deposed region has rejoined, on empty disks if need be. The latter does not count towards the 64 operations that may run at once.
 An operation of several shards is `done` one survey later, and only while each of them has a leader.
 A shard that finds nothing to move now adds a `move` entry with no tenants to its log. An entry, a command, a shard's state and status, and an operation's record have new fields.
+
+**Found by** a developer, in reading the code.

@@ -11,3 +11,5 @@ The Go client had the same fault, at 30 s, if its context had no deadline. So ha
 **Test.** `TestADigestIsWaitedForAsLongAsAtANodeAndRetriedNoLongerThanTheRest` checks the two limits, and `TestADigestIsWaitedForAsLongAsANodeMayTake` the client's. No test has a store large enough to take 10 s.
 
 **Cost.** None.
+
+**Found by** a developer, in reading the code.

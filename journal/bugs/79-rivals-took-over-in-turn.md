@@ -10,3 +10,5 @@ A rival whose directory has died loses its lease, and is taken over as before.
 **Test.** `TestRivalsWhoseDirectoriesCannotTalkDoNotTakeOverInTurn`, in `internal/core`.
 
 **Cost.** A rival whose directory dies while its other nodes run is taken over up to one lease later. Two messages each have one more flag.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -17,3 +17,5 @@ So silence must not stand for "it did not happen". Every such write reaches the 
 **Tests.** `internal/core/stopped_clocks_test.go`, and a planted bug.
 
 **Cost.** Three messages each have one more field. The second alarm follows every takeover that strands writes, until they are decided, though no clock has stopped in most.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -9,3 +9,5 @@
 **The test.** `TestReadsThatAreStuckLeaveASlotThoughNoProcessorIsIdle`, in `internal/node/api/gate`.
 
 **What it cost.** Nothing while reads are quick. A node that is so starved that reads take 0.1 s runs more of them at once, within the same bound on their memory.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -10,3 +10,5 @@ Room for the addresses of known members would have served only the peers' port, 
 **The test.** `TestAFloodThatFillsTheKernelsQueueDoesNotKeepOutAnotherAddress`, in `internal/node/api`.
 
 **What it cost.** In such a flood, an honest caller at the flood's own address may be closed, where the kernel would have ignored it until it tried again. macOS does not tell the length of the queue, so nothing changes there.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

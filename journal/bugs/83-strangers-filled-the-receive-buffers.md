@@ -10,3 +10,5 @@ A smaller buffer was not used. It would stay with the connection once that had s
 **The test.** `TestTheKernelHoldsNoMoreForTheLobbyThanThePoolMay`, in `internal/node/api`.
 
 **What it cost.** One system call for each newcomer that has spoken, six times a second, while anybody waits. Without TLS, a first request of over 8 KiB can be closed during such a flood from its own address.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

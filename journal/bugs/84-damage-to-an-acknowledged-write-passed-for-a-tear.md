@@ -18,3 +18,5 @@ The verdict now counts them (`TestLaterDamageToTheRestOfATornWriteIsNoTear`). A 
 **What it cost.** With `vouch-after`, each write waits for two syncs in place of one, and each sync adds 540 bytes to the log. Under load the second is the next write, so only an idle node syncs more often. We have not timed it on real disks. In simulation, with syncs of up to 2.5 s, a group still elected leaders and took writes. Without the setting nothing changes.
 
 **What stands.** Damage that blanks a write together with all that follows it leaves a log that is exactly an older one. That is a disk which drops synced writes, and the word says that there is none.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -10,3 +10,5 @@ The shard gave way to West, and its unsent writes were neither in force nor in t
 **The test** is `TestAShardThatHasLostItsStateAndItsTenantsHandsOverTheBankInUse`.
 
 **What it cost.** A field in the summary, and one in what a damaged shard entrusts to the other region.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

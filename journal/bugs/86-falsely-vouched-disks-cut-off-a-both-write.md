@@ -14,3 +14,5 @@ so a `both` write is now acknowledged only once that record is committed (`Recor
 **Cost.** A `both` write waits for one more commit in its own region, unless another write has carried the record meanwhile. After a false word the ledger may get many writes in place of a few.
 
 **What stands.** `vouch disks` gives up what only the other region has, and says so. A survivor that had abandoned its log could not give way either, until a re-seed [filed trimmed writes](126-disks-that-were-put-back-undid-later-writes.md).
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

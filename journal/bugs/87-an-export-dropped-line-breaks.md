@@ -9,3 +9,5 @@
 **The test.** `TestAnExportedItemHasItsDocumentsExactly`, in `cmd/homeport`.
 
 **What it cost.** Those documents are in the export twice.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

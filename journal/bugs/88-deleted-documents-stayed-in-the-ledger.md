@@ -18,3 +18,5 @@ and that takes the place of the note (`TestAnItemThatOneRegionLacksComesBackWhen
 
 **What it cost.** A discarded write can be read for only a day after the last decision, unless the ledger was exported. A shard ticks for that day even if it is idle, and then reads its ledger once.
 A tenant's closed items stay whole for as long as one of its items is left open.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

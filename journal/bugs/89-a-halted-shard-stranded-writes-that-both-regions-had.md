@@ -12,3 +12,5 @@ that had been trimmed here. It now gives way only to one that can re-seed it wit
 **Tests.** `TestAHaltedShardDoesNotGiveWayToOneThatLacksWhatItHasTrimmed` in `shard/ownership`; `TestAHaltedShardThatIsBehindGivesWayOverALiveLinkAndKeepsItsUnsentWrite`, `TestAHaltedShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad` and `TestAHaltedShardThatIsBehindTakesOverOnceItsDisksAreAllThatIsLeft`, in `internal/core`.
 
 **Cost.** Such a shard is re-seeded without an operator, so its own unsent writes go to the ledger, and only the nodes' logs say afterwards why it halted.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -10,3 +10,5 @@ The checksum is linear, so we could have solved for all 19 at once. But had the 
 **Test.** `TestARunWhoseTwoCopiesAreDamagedInManyWritesIsRebuilt`, in `internal/core/shard`. The seed passes on that commit with this fix alone.
 
 **Cost.** None until a repair has failed in all other ways. It does not help with a write of over 256 KiB, or with a run of the undo, which has no fingerprints.
+
+**Found by** the simulator's random runs.

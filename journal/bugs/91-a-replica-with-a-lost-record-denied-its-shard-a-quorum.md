@@ -12,3 +12,5 @@ The replica still refuses the snapshot while its disk will not read the place wh
 **Tests.** `TestAReplicaThatHasTheRecordOfAStandInStillGivesItsShardAQuorum`, `TestAReplicaWithARecordThatNoKeptBankHasStillGivesItsShardAQuorum`, `TestTheLastCopyOfARecordOutlivesASnapshotAndARestart` and `TestARecordThatNoKeptBankHasComesBackOnceTheThirdNodeStarts`, in `internal/core`.
 
 **Cost.** A new field in a snapshot's chunks, one more read for each stand-in that is sent, and a new kind of key in a replica's store.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

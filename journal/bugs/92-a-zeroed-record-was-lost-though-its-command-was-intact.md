@@ -9,3 +9,5 @@
 **Test.** `TestAZeroedRecordIsMadeAgainFromACommandAloneThoughItsRunIsLost`, in `internal/core/shard`.
 
 **Cost.** A search that has failed in all other ways reads the shard's logs once more for each such tenant. A record with more places than that to try stays lost, and is refused as before.
+
+**Found by** the simulator's random runs.

@@ -14,3 +14,5 @@ And a start believed no note that a replica had caught up, if that came after a 
 **Tests.** `TestATornSegmentIsRetiredThoughAVoterIsMissing` and `TestAStandingWordCoversAReplicaThatHasCaughtUpSinceATornWrite`, in `internal/core/raft/replica`, and the seeds.
 
 **Cost.** A follower that is behind while its leader retires such a segment needs a snapshot. A process that restarts in the moment between catching up and that retirement is still as unproved as after a reboot.
+
+**Found by** the simulator's random runs.

@@ -10,3 +10,5 @@ The replica then believed that it had no leader, so it never told Raft to forget
 **Test.** `TestAReplicaThatHearsItsLeaderJustAfterForgettingItStillVotes`, in `internal/core/raft/replica`, and the seed.
 
 **Cost.** None.
+
+**Found by** the simulator's random runs.

@@ -11,3 +11,5 @@ and a `seq` from before the item's branch began. It then passed for an older use
 **Test.** `TestARetryUnderALowerEpochIsNotMadeTwice`, in `internal/core`.
 
 **Cost.** None.
+
+**Found by** an independent reader's check of the promises, on real processes.

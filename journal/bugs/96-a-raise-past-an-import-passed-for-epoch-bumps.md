@@ -17,3 +17,5 @@ So did one that forgot a creation above the import. And a takeover that knew of 
 
 **Cost.** A handover has a new field, `imported_epochs`. Such a tenant's row, and the record of an undone epoch, have one more number at their end. If it is missing it is zero.
 A tenant whose stranded namesake began higher is raised by the difference even if it has passed that one already, which costs a client one `stale_epoch`. A command in an older Raft log that passes such a creation may give a higher epoch now.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -16,3 +16,5 @@ The word now takes a commit in the directory. The lease record, a share and a bu
 **What failed.** At first only a repeated order began a new term, and nothing made the operator repeat it.
 Counting the vouches within a term is not enough: the second disks may be older than the first by some moves, so each vouch needs a whole term's margin.
 A new term with no order would outrank a rival that was only cut off, and so [bring back its lower epochs](32-a-reseed-was-given-up-under-old-epochs.md).
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

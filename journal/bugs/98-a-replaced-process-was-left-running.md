@@ -11,3 +11,5 @@ took a new ID, and was from then on a newcomer that waits for its namesake to fa
 **The test.** `TestAMachineThatWasReplacedIsNoSecondVoter/it_wakes`, in `internal/core`. It fails without the fix, but does not itself force the order of the two messages.
 
 **What it cost.** A running process learns of a later disk one round trip later, and does not hear that peer meanwhile.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -9,3 +9,5 @@
 **The test.** `TestAGatewayShowsNobodyHowManyBytesItSent`, in `internal/node/api`.
 
 **What it cost.** Take a gateway's traffic from its machine's own metrics.
+
+**Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.
