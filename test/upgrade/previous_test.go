@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "5c5f7021cc54ecaf424f7fcac9241bbba499ed1f"
+const previousRelease = "9f96f20e479a122ba7733130866a70cde0b64cc2"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
