@@ -332,6 +332,8 @@ what that cost, which test shows it and who found it.
 - [166. A waiting survivor raises false alarms](bugs/166-a-waiting-survivor-raises-false-alarms.md)
 - [167. A stuck replica's backlog was copied without end](bugs/167-a-backlog-was-copied-without-end.md)
 - [168. Sweeps of an unreadable store never rested](bugs/168-sweeps-of-an-unreadable-store-never-rested.md)
+- [169. An ordered takeover did not happen](bugs/169-an-ordered-takeover-did-not-happen.md)
+- [170. Damage filed items that no loss explains](bugs/170-damage-filed-items-that-no-loss-explains.md)
 
 ## Old words and new
 
