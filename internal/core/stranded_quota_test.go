@@ -49,13 +49,71 @@ func TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
 }
 
 func TestTheRetriesOfTwoStrandedQuotasDoNotOutrankAThird(t *testing.T) {
-	knownissue.Expect(t, 134, "the quota in")
 	c := strandQuotas(t, keyedQuota("first", 100), keyedQuota("second", 200), keyedQuota("third", 1000))
 	c.must(west, keyedQuota("first", 100))
 	c.must(west, keyedQuota("second", 200))
 	c.bringBack(east)
 	c.converge()
 	c.wantQuota("acme", 1000)
+}
+
+// Whichever changes are retried, and in whatever order, the last of them ends in force, and no repeat undoes it.
+func TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts(t *testing.T) {
+	change := func(i rune) *pb.Request { return keyedQuota(string(i), uint64(i)<<30) }
+	for _, retries := range []string{"ba", "ca", "cba", "b"} {
+		for _, fate := range []string{"stranded", "lost"} {
+			t.Run(fate+" "+retries, func(t *testing.T) {
+				var c *cluster
+				var end func()
+				if fate == "stranded" {
+					c = strandQuotas(t, change('a'), change('b'), change('c'))
+					end = func() { c.bringBack(east) }
+				} else {
+					c = stocked(t)
+					disks := c.loseInACut(func() {
+						for _, i := range "abc" {
+							c.must(east, change(i))
+						}
+					})
+					end = func() { c.handOver(0, disks[0]); c.handOver(1, disks[1]) }
+				}
+				for _, i := range retries {
+					c.must(west, change(i))
+				}
+				end()
+				c.converge()
+				c.wantQuota("acme", 'c'<<30)
+				for _, i := range "ab" {
+					equal(c, "the quota after a repeat", c.must(west, change(i)).GetTenant().GetMaxBytes(), 'c'<<30)
+				}
+			})
+		}
+	}
+}
+
+// East has both changes in force, and it is the retry that comes back from a lost disk.
+func TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt(t *testing.T) {
+	c := stocked(t)
+	old := c.disks(west)
+	c.cut()
+	c.must(east, keyedQuota("first", 1<<30))
+	c.must(east, keyedQuota("second", 2<<30))
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.must(west, keyedQuota("first", 1<<30))
+	later := c.disks(west)
+	c.restartWith(west, old)
+	c.heal()
+	c.start(east)
+	c.converge()
+	c.wantQuota("acme", 2<<30)
+	n := c.nodes[west][0]
+	n.kill()
+	clear(n.watermark[:])
+	c.startNode(west, n, later[0])
+	c.Run(30 * time.Second)
+	c.converge()
+	c.wantQuota("acme", 2<<30)
 }
 
 func TestAStrandedQuotaKeepsItsKey(t *testing.T) {
@@ -92,7 +150,6 @@ func TestALostQuotaKeepsItsKey(t *testing.T) {
 }
 
 func TestAnEarlierQuotaKeepsItsKeyThoughItsTenantsCreationWasStranded(t *testing.T) {
-	knownissue.Expect(t, 134, "the quota after a repeat is 100,")
 	c := newCluster(t, withOneLog)
 	c.create("other", east)
 	c.cut()
@@ -122,12 +179,10 @@ func loseTwoQuotas(t *testing.T, inWest *pb.Request) *cluster {
 }
 
 func TestTheRetryOfALostQuotaDoesNotOutrankTheOneAfterIt(t *testing.T) {
-	knownissue.Expect(t, 134, "the quota in east is 1073741824,")
 	loseTwoQuotas(t, keyedQuota("first", 1<<30)).wantQuota("acme", 2<<30)
 }
 
 func TestALostQuotaKeepsItsKeyThoughAnotherWasSetSince(t *testing.T) {
-	knownissue.Expect(t, 134, "the quota after a repeat is 1073741824,")
 	c := loseTwoQuotas(t, keyedQuota("since", 3<<30))
 	c.wantQuota("acme", 3<<30)
 	equal(c, "the quota after a repeat", c.must(west, keyedQuota("first", 1<<30)).GetTenant().GetMaxBytes(), 3<<30)

@@ -1,7 +1,5 @@
 # 134. A change of quota was made twice
 
-Still open in part.
-
 **How it showed.** An admin set a quota just as the link was cut. A second admin read it, and set another. Both were answered 200, and the first quota was then in force again.
 
 **Cause.** The first change was made at once, and its answer waited for the other region. A node that is not the leader sends a request again when its answer is slow, and so do the Go client and the gateway. Nothing told the shard that this was a repeat.
@@ -19,17 +17,19 @@ A repeat changes nothing, and is answered with the tenant as it then is.
 - Both admins' changes were stranded, and the first was retried in the survivor. The retry passed for a later decision, so the second was dropped. Now the first is made again over its retry, and the second then replaces it.
 - A stranded or lost change lost its key when it was made again, so its repeat undid a later one. The decision now carries the key. A stranded change that a later one has replaced leaves its key in an entry that changes nothing.
 
-**What is still open.** A retry is known for one only if it is the survivor's only change of that quota. If two stranded changes are retried, a third that followed them is dropped, and `TestTheRetriesOfTwoStrandedQuotasDoNotOutrankAThird` is expected to fail.
-The watch only counts changes. To tell that all of them were retries, both regions would have to keep a list, and to take it for granted could undo a true later change.
-Two stranded changes are enough, if the second is retried and then the first.
+**Four more holes,** which an independent tester of the second fix found on real processes. In each, two or three changes were made in a cut, and an earlier one ended in force.
 
-An independent tester of the second fix found that on real processes, and three more forms. In each, two changes are made in a cut, and the first ends in force. No fix has been tried.
+- Two stranded changes were retried. The watch only counted changes, so a retry was known for one only if it was the survivor's only change.
+- The changes were lost with their disks, and one was retried. When a disk returned, the retry passed for a later decision.
+- The tenant's creation was stranded too. Only the latest setting awaited it, so an earlier one lost its key.
+- The changes were lost, and the survivor set another. A change that was not made again lost its key.
 
-- The tenant's creation was stranded too. `restoreQuota` finds no tenant, so it keeps no key, and `keepDeferred` keeps only the latest setting. Once the creation is replayed, a repeat of the first change undoes the second.
-- Both changes were lost with their disks, and the first is retried in the survivor. When a disk returns, the second is dropped: `isStillToMake` (`shard/lost_decisions.go`) compares terms, and takes the retry for a later decision. A possible loss is listed, but no tenant is named.
-- Both were lost, and the survivor sets a third. After a disk's return, a repeat of the first undoes the third, since `setAgain` keeps no key of a change that it does not make.
+**The fix of the class.** Each path had judged one change against one other. Now a decision carries the changes that led to it, while their keys last (`shard/quota_history.go`), whether it is stranded, comes from a returning disk or awaits a creation.
+Where two histories meet, the retries in either are set aside before they are compared, and the owner keeps the keys of both. The tests are in `stranded_quota_test.go`.
 
-The tester's findings point to a fix: give these paths what `restoreQuota` has, a test like `isOnlyRetried` and an entry that only keeps a key, and defer the keys of earlier changes with the latest setting.
-`TestAnEarlierQuotaKeepsItsKeyThoughItsTenantsCreationWasStranded`, `TestTheRetryOfALostQuotaDoesNotOutrankTheOneAfterIt` and `TestALostQuotaKeepsItsKeyThoughAnotherWasSetSince` are expected to fail.
+As with any write, a retry is a new change in a region that has yet to hear of the first attempt. So if the survivor also made a change that is no retry, its whole history stands, in the order in which it was answered.
+It also stands if more than 32 changes of one tenant were retried. And of two histories that both await one creation, which takes two takeovers that each undo it, the later term's is kept.
+
+**What that cost.** An entry lists up to 33 earlier changes, twice. Decisions and the shard's state have new fields.
 
 **Found by** an independent tester of the clients, on real processes.

@@ -144,13 +144,33 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: take the retry of a stranded quota for a later change",
-		[]edit{{"shard/decisions.go", "return changes == 1", "return false"}},
+		[]edit{{"shard/quota_history.go", "if !isRetry {", "if !isRetry || true {"}},
 		catcher{"internal/core", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
 	},
 	{
 		"door: forget the key of a quota that is made again",
 		[]edit{{"shard/lost_decisions.go", "this.QuotaRequest = e.QuotaRequest", ""}},
 		catcher{"internal/core", "TestAStrandedQuotaKeepsItsKey"},
+	},
+	{
+		"door: take a quota's key that has expired for a retry",
+		[]edit{{"shard/quota_history.go", "later.MayBeRetry && ", ""}},
+		catcher{"internal/core", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},
+	},
+	{
+		"door: drop a stranded entry that only keeps a quota's key",
+		[]edit{{"shard/ledger.go", " || onlyKeepsKey(e)", ""}},
+		catcher{"internal/core/shard", "TestAReplacedQuotaKeepsItsKeyThroughASecondTakeover"},
+	},
+	{
+		"door: let the lost retry of a quota undo a later change",
+		[]edit{{"shard/lost_decisions.go", " || onlyRetries(lost, now)", ""}},
+		catcher{"internal/core", "TestALostRetryDoesNotUndoTheQuotaThatFollowedItsFirstAttempt"},
+	},
+	{
+		"door: forget the keys of the changes that led to a quota",
+		[]edit{{"shard/quota_history.go", "for _, change := range history(d) {", "for _, change := range history(d)[:1] {"}},
+		catcher{"internal/core", "TestAnEarlierQuotaKeepsItsKeyThoughItsTenantsCreationWasStranded"},
 	},
 	{
 		"door: go on under a lower disk ID than that which the witness told of",

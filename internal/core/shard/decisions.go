@@ -84,6 +84,10 @@ func (l *ledger) countSettings(c *change, e *shardpb.Entry, sign int64) {
 
 // restoreSettings makes a stranded change of a quota or of homes again. The entry has its term.
 func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
+	if onlyKeepsKey(stranded) {
+		rs.outbox.keepKeys(c, stranded.Tenant, stranded.QuotaRequest)
+		return
+	}
 	if rs.deferSettings(c, stranded); stranded.Kind == shardpb.Kind_KIND_QUOTA {
 		rs.restoreQuota(c, stranded)
 		return
@@ -91,7 +95,7 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true, Settings: stranded.Settings}
 	for _, h := range stranded.Handovers {
 		if t := c.current(h.Tenant); h.Owner == h.WasOwner && t.home != h.Home && c.mayRestore(h.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetMoves) &&
-			!c.decidedSince(stranded, h.Tenant) {
+			!isSince(c.decisionOn(&shardpb.Setting{Tenant: h.Tenant, Kind: stranded.Kind}), stranded, h.Tenant) {
 			e.Handovers = append(e.Handovers, t.handOver(h.Tenant, h.Home, t.owner, t.epoch))
 		}
 	}
@@ -100,43 +104,24 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 	}
 }
 
-// restoreQuota makes a stranded change again, or else keeps only its idempotency key, if a later change has replaced it.
-//
-// A change's own retry is no later change:
-//
-//  1. East sets the quota to A, and then to B. Both are stranded, and A's answer is lost.
-//  2. A is retried in West, which has taken over.
-//
-// So A is made again over its retry. It is then in force as a decision of East's term, which B replaces in its turn.
+// restoreQuota makes a stranded change again, unless a later one has replaced it. Either way its idempotency key is kept.
+// A retry is no later change (quota_history.go), so a change is made again over its own.
 func (rs *resolver) restoreQuota(c *change, stranded *shardpb.Entry) {
 	tenant, now := stranded.Tenant, c.decisionOn(&shardpb.Setting{Tenant: stranded.Tenant, Kind: stranded.Kind})
-	replaced := c.decidedSince(stranded, tenant) && !c.isOnlyRetried(stranded, now)
+	d := decisionIn(stranded, tenant)
+	keys, beneath := c.missingKeys(tenant, d, c.findIdempotencyRecord), beneathRetries(now, d)
+	replaced := isSince(beneath, stranded, tenant) || onlyRetries(d, now)
 	changes := (*shardpb.WatchPeriod).GetQuotas
-	if now.GetAgain() != nil || c.isOnlyRetried(stranded, now) {
-		changes = func(*shardpb.WatchPeriod) int64 { return 0 } // What the watch has counted is no longer in force, or is that retry.
+	if now.GetAgain() != nil || beneath != now {
+		changes = func(*shardpb.WatchPeriod) int64 { return 0 } // What the watch has counted is no longer in force, or is those retries.
 	}
 	if !replaced && c.mayRestore(tenant, stranded.Term, changes) {
 		was := c.current(tenant).quota.maxBytes()
 		rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true, Settings: stranded.Settings})
-	} else if replaced && c.current(tenant).owner == c.here && c.unlessRemembered(tenant, stranded.QuotaRequest) != 0 {
-		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Tenant: tenant, QuotaRequest: stranded.QuotaRequest})
 	}
-}
-
-// isOnlyRetried reports whether the decision in force is the retry of a stranded change of quota, and the only change since the takeover.
-// A use of its key after the held generations came when the key had expired, and is a new change.
-func (c *change) isOnlyRetried(stranded *shardpb.Entry, now *shardpb.Decision) bool {
-	retry, held := c.findIdempotencyRecord(stranded.Tenant, quotaKey(stranded)), c.state.HeldGenerations
-	if retry == nil || now.GetQuotaRequest() != stranded.QuotaRequest || now.Again != nil || held != nil && retry.generation >= held.End {
-		return false
+	if c.current(tenant).identity() == (identity{d.GetFirstHome(), d.GetCreation()}) {
+		rs.outbox.keepKeys(c, tenant, keys...)
 	}
-	var changes int64
-	for _, period := range c.watchOf(stranded.Tenant).Periods {
-		if period.Term > stranded.Term {
-			changes += period.Quotas
-		}
-	}
-	return changes == 1
 }
 
 // deferSettings keeps those of a stranded entry whose tenants were undone too, until they are created again (lost_decisions.go).
@@ -153,16 +138,21 @@ func (rs *resolver) deferSettings(c *change, stranded *shardpb.Entry) {
 	}
 }
 
-// decidedSince reports whether a tenant's setting was decided after a takeover or a loss that came after a stranded entry. A watch does not
+// isSince reports whether a tenant's setting was decided after a takeover or a loss that came after a stranded entry. A watch does not
 // always know: the entry may be from disks that return long after their region has gone on without them.
-func (s *source) decidedSince(stranded *shardpb.Entry, tenant string) bool {
-	now := s.decisionOn(&shardpb.Setting{Tenant: tenant, Kind: stranded.Kind})
-	i := slices.IndexFunc(stranded.Settings, func(setting *shardpb.Setting) bool { return setting.Tenant == tenant })
-	if i < 0 { // The entry is from before settings were listed.
-		return now.GetTerm() > stranded.Term
+func isSince(d *shardpb.Decision, stranded *shardpb.Entry, tenant string) bool {
+	if was := decisionIn(stranded, tenant); was != nil {
+		return compareTermsAndBumps(d, was) > 0
 	}
-	was := stranded.Settings[i].Decision
-	return cmp.Or(cmp.Compare(now.GetTerm(), was.GetTerm()), cmp.Compare(now.GetEpochBumps(), was.GetEpochBumps())) > 0
+	return d.GetTerm() > stranded.Term
+}
+
+// decisionIn returns nil if the entry is from before settings were listed.
+func decisionIn(e *shardpb.Entry, tenant string) *shardpb.Decision {
+	if i := slices.IndexFunc(e.Settings, func(s *shardpb.Setting) bool { return s.Tenant == tenant }); i >= 0 {
+		return e.Settings[i].Decision
+	}
+	return nil
 }
 
 // mayRestore reports whether a tenant is surely the one that had a setting changed in some term, and has had no such change since.

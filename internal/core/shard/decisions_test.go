@@ -25,3 +25,21 @@ func TestAStrandedChangeOfHomeIsMadeAgain(t *testing.T) {
 		}
 	}
 }
+
+func (l *lone) setQuota(key string, maxBytes uint64) *pb.Response {
+	return l.do(&shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: &shardpb.SetQuota{Request: &pb.SetQuotaRequest{Tenant: "acme", MaxBytes: &maxBytes, IdempotencyKey: key}}}})
+}
+
+// West keeps the key of a stranded change that it has replaced, and the entry that does so is stranded in its turn.
+func TestAReplacedQuotaKeepsItsKeyThroughASecondTakeover(t *testing.T) {
+	east, west := peerShards(t)
+	east.setQuota("first", 100)
+	west.takeOver()
+	west.setQuota("since", 7)
+	east.rejoin(west)
+	east.takeOverIn(3)
+	west.rejoin(east)
+	if got := east.setQuota("first", 100); got.GetTenant().GetMaxBytes() != 7 {
+		t.Errorf("a repeat was answered %v", got)
+	}
+}

@@ -74,6 +74,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		})
 		ef.ledger.recordLoss(c, e)
 		ef.ledger.watchTenants(c, e.Term)
+		c.noteFork()
 		if e.KeysThrough != nil {
 			c.enactExpiry(origin, offset, e)
 		}
@@ -91,6 +92,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		log := c.shardState.Log(origin)
 		if e.EpochBumps > log.EpochBumps {
 			log.BumpedOffset, log.BumpedUnixMs = offset, e.UnixMs
+			c.noteFork()
 		}
 		log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true
 	case shardpb.Kind_KIND_RESCUE:
@@ -101,6 +103,7 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		c.enactExpiry(origin, offset, e)
 	case shardpb.Kind_KIND_REJOIN:
 		ef.ledger.recordLoss(c, e)
+		c.noteFork()
 		c.state.KeyDoubts, c.restated = nil, true // the ledger now tells the retry of a stranded write from a repeat
 	}
 	for _, h := range e.Handovers {

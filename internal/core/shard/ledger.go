@@ -202,7 +202,7 @@ func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by own
 			l.noteIfDecided(c, f, item)
 		}
 	}
-	if len(settingsOf(e)) > 0 {
+	if len(settingsOf(e)) > 0 || onlyKeepsKey(e) {
 		setting := e.CloneVT()
 		setting.Term = uint64(p.Term)
 		f.settings = append(f.settings, setting)

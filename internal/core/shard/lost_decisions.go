@@ -88,6 +88,9 @@ func (c *change) nameSettings(e *shardpb.Entry) {
 			this.QuotaRequest = e.QuotaRequest
 			s.Decision, this.Serial, this.EpochBumps = this, s.Was.GetSerial()+1, max(a.Outbox.EpochBumps, a.Inbox.EpochBumps, s.Was.GetEpochBumps())
 			this.FirstHome, this.Creation, this.MaxBytes, this.Home = t.firstHome, t.creation, e.MaxBytes, cmp.Or(homes[tenant], t.home)
+			if e.Kind == shardpb.Kind_KIND_QUOTA {
+				c.noteHistory(tenant, this, s.Was)
+			}
 		}
 		e.Settings = append(e.Settings, s)
 	}
@@ -173,8 +176,11 @@ func (s *source) isStillToMake(decision *shardpb.Item, t *row, group *ownership.
 	}
 	setting, known := decision.Write.Settings[0], decision.Known
 	lost, now := setting.Decision, s.decisionOn(setting)
-	if now == nil || !isForTenant(decision, t) {
-		return isForTenant(decision, t)
+	if !isForTenant(decision, t) || onlyRetries(lost, now) {
+		return false
+	}
+	if now = beneathRetries(now, lost); now == nil {
+		return true
 	}
 	had := func(d *shardpb.Decision) bool { return d != nil && known.Log(d.Origin).Has(d.Incarnation, d.Offset) }
 	if now.Term != lost.Term { // Serials say nothing across a takeover or a re-seed, and of two lost decisions the later stands.
@@ -190,8 +196,9 @@ func wasCutOff(d *shardpb.Decision, replica, group *ownership.ShardState) bool {
 	return group.Log(d.Origin).Extends(seen) && d.Term == seen.Head().Term && d.BumpedOffset != nil && *d.BumpedOffset <= seen.End
 }
 
-// lostDecisions returns those among some items that are still to be made, and those that are still to be kept for a tenant's creation.
-func (r *reading) lostDecisions(items []*shardpb.Item) (due, deferred []*shardpb.Item) {
+// lostDecisions returns those among some items that are still to be made, those that have only their keys to give, and those that
+// are still to be kept for a tenant's creation.
+func (r *reading) lostDecisions(items []*shardpb.Item) (due, keyed, deferred []*shardpb.Item) {
 	for _, item := range items {
 		if item.Keys != nil || isCreation(item) {
 			continue
@@ -206,9 +213,11 @@ func (r *reading) lostDecisions(items []*shardpb.Item) (due, deferred []*shardpb
 			}
 		case r.isStillToMake(item, t, r.view.ShardState):
 			due = append(due, item)
+		case isSetting && len(r.missingKeys(w.Tenant, decisionOf(item), r.findIdempotencyRecord)) > 0:
+			keyed = append(keyed, item)
 		}
 	}
-	return due, deferred
+	return due, keyed, deferred
 }
 
 func decisionOf(setting *shardpb.Item) *shardpb.Decision { return setting.Write.Settings[0].Decision }
@@ -260,10 +269,15 @@ func (rs *resolver) decideAgain(c *change, decision *shardpb.Item) {
 	}
 }
 
+// setAgain keeps the idempotency keys of a setting's history, even if it does not make the setting.
 func (w *handoverWriter) setAgain(c *change, setting *shardpb.Item) {
 	lost := setting.Write
 	t := c.current(lost.Tenant)
-	if t.owner != c.here || !c.isStillToMake(setting, t, c.shardState) {
+	if t.owner != c.here || !isForTenant(setting, t) {
+		return
+	}
+	w.outbox.keepKeys(c, lost.Tenant, c.missingKeys(lost.Tenant, decisionOf(setting), c.findIdempotencyRecord)...)
+	if !c.isStillToMake(setting, t, c.shardState) {
 		return
 	}
 	e := &shardpb.Entry{Kind: lost.Kind, Restored: true, Settings: lost.Settings}

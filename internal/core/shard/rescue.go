@@ -187,9 +187,12 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			if settled = (agreed || len(rescue.Items)+len(others) == 0) && r.decompressRescued(rescue); settled {
 				deletes, moreDeletes := r.lostDeletes(others)
 				rescue.Items = slices.Concat(r.view.lostCreations(others), rescue.Items, deletes)
-				rescue.Decisions, rescue.Deferred = r.lostDecisions(others)
+				var keyed []*shardpb.Item
+				rescue.Decisions, keyed, rescue.Deferred = r.lostDecisions(others)
 				rescue.Deferred = append(rescue.Deferred, r.listsToKeep(others)...)
 				more = moreDeletes || len(rescue.Decisions)+len(rescue.Deferred) > 0
+				// Keys are passed on once. The regions drop their records at different times, so this one might never see them kept.
+				rescue.Decisions, more = append(rescue.Decisions, keyed...), more || len(keyed) > 0 && !lastDecisionsArrived
 			}
 		})
 		settled = settled && read

@@ -2974,7 +2974,11 @@ type Decision struct {
 	// The last entry of its own log that had raised the epochs for one of those, or zero.
 	BumpedOffset *uint64 `protobuf:"varint,12,opt,name=bumped_offset,json=bumpedOffset,proto3,oneof" json:"bumped_offset,omitempty"`
 	// As in its entry, so that it keeps its idempotency key when it is made again.
-	QuotaRequest  uint64 `protobuf:"fixed64,13,opt,name=quota_request,json=quotaRequest,proto3" json:"quota_request,omitempty"`
+	QuotaRequest uint64 `protobuf:"fixed64,13,opt,name=quota_request,json=quotaRequest,proto3" json:"quota_request,omitempty"`
+	// Of a quota: the decisions that led to it, newest first, without their own. See quota_history.go.
+	Earlier []*Decision `protobuf:"bytes,14,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// Of a quota: it came soon enough after a takeover or a loss to be the retry of a change that its region lacked.
+	MayBeRetry    bool `protobuf:"varint,15,opt,name=may_be_retry,json=mayBeRetry,proto3" json:"may_be_retry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3098,6 +3102,20 @@ func (x *Decision) GetQuotaRequest() uint64 {
 		return x.QuotaRequest
 	}
 	return 0
+}
+
+func (x *Decision) GetEarlier() []*Decision {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Decision) GetMayBeRetry() bool {
+	if x != nil {
+		return x.MayBeRetry
+	}
+	return false
 }
 
 // KeyList has all the records that a replica had in a range of keys. See lost_deletes.go.
@@ -4108,6 +4126,8 @@ type State struct {
 	Losses []*LossRecord `protobuf:"bytes,60,rep,name=losses,proto3" json:"losses,omitempty"`
 	// The sum of all ticks.
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// What that was at the last takeover, rejoin or epoch bump.
+	ForkedAtAgeMs uint64 `protobuf:"varint,534,opt,name=forked_at_age_ms,json=forkedAtAgeMs,proto3" json:"forked_at_age_ms,omitempty"`
 	// Where the logs ended at each tick of the replay window, and at the last one before it.
 	Milestones            []*Milestone `protobuf:"bytes,7,rep,name=milestones,proto3" json:"milestones,omitempty"`
 	IdempotencyGeneration uint32       `protobuf:"varint,8,opt,name=idempotency_generation,json=idempotencyGeneration,proto3" json:"idempotency_generation,omitempty"`
@@ -4318,6 +4338,13 @@ func (x *State) GetLosses() []*LossRecord {
 func (x *State) GetAgeMs() uint64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *State) GetForkedAtAgeMs() uint64 {
+	if x != nil {
+		return x.ForkedAtAgeMs
 	}
 	return 0
 }
@@ -5769,7 +5796,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
 	"\bdecision\x18\x03 \x01(\v2\x18.homeport.shard.DecisionR\bdecision\x12*\n" +
-	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xf8\x03\n" +
+	"\x03was\x18\x04 \x01(\v2\x18.homeport.shard.DecisionR\x03was\"\xce\x04\n" +
 	"\bDecision\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -5786,7 +5813,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\vepoch_bumps\x18\v \x01(\x04R\n" +
 	"epochBumps\x12(\n" +
 	"\rbumped_offset\x18\f \x01(\x04H\x01R\fbumpedOffset\x88\x01\x01\x12#\n" +
-	"\rquota_request\x18\r \x01(\x06R\fquotaRequestB\f\n" +
+	"\rquota_request\x18\r \x01(\x06R\fquotaRequest\x122\n" +
+	"\aearlier\x18\x0e \x03(\v2\x18.homeport.shard.DecisionR\aearlier\x12 \n" +
+	"\fmay_be_retry\x18\x0f \x01(\bR\n" +
+	"mayBeRetryB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
 	"\x0e_bumped_offset\"\xce\x02\n" +
@@ -5878,7 +5908,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tafter_seq\x18\x02 \x01(\x04R\bafterSeq\x12\x16\n" +
 	"\x06branch\x18\x03 \x01(\fR\x06branch\"!\n" +
 	"\tNamesakes\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\fR\x05items\"\xf9\x14\n" +
+	"\x05items\x18\x01 \x03(\fR\x05items\"\xa3\x15\n" +
 	"\x05State\x12?\n" +
 	"\vshard_state\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\n" +
 	"shardState\x12#\n" +
@@ -5897,7 +5927,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12\x14\n" +
 	"\x05alarm\x18\x05 \x01(\tR\x05alarm\x122\n" +
 	"\x06losses\x18< \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x129\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12(\n" +
+	"\x10forked_at_age_ms\x18\x96\x04 \x01(\x04R\rforkedAtAgeMs\x129\n" +
 	"\n" +
 	"milestones\x18\a \x03(\v2\x19.homeport.shard.MilestoneR\n" +
 	"milestones\x125\n" +
@@ -6191,54 +6222,55 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	26,  // 61: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
 	54,  // 62: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
 	54,  // 63: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	28,  // 64: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	40,  // 65: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	40,  // 66: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	54,  // 67: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	54,  // 68: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	54,  // 69: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	54,  // 70: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	54,  // 71: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	60,  // 72: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	32,  // 73: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	24,  // 74: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	54,  // 75: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	60,  // 76: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	32,  // 77: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	57,  // 78: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	27,  // 79: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	54,  // 80: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	35,  // 81: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	36,  // 82: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	57,  // 83: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	46,  // 84: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	47,  // 85: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	47,  // 86: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	49,  // 87: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	48,  // 88: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	45,  // 89: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	44,  // 90: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	40,  // 91: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	40,  // 92: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	40,  // 93: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	41,  // 94: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	41,  // 95: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	40,  // 96: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	42,  // 97: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	59,  // 98: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	39,  // 99: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	17,  // 100: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	43,  // 101: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	40,  // 102: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	40,  // 103: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	59,  // 104: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	61,  // 105: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	49,  // 106: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	107, // [107:107] is the sub-list for method output_type
-	107, // [107:107] is the sub-list for method input_type
-	107, // [107:107] is the sub-list for extension type_name
-	107, // [107:107] is the sub-list for extension extendee
-	0,   // [0:107] is the sub-list for field type_name
+	26,  // 64: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	28,  // 65: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	40,  // 66: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	40,  // 67: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	54,  // 68: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	54,  // 69: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	54,  // 70: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	54,  // 71: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	54,  // 72: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	60,  // 73: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	32,  // 74: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	24,  // 75: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	54,  // 76: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	60,  // 77: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	32,  // 78: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	57,  // 79: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	27,  // 80: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	54,  // 81: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	35,  // 82: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	36,  // 83: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	57,  // 84: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	46,  // 85: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	47,  // 86: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	47,  // 87: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	49,  // 88: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	48,  // 89: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	45,  // 90: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	44,  // 91: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	40,  // 92: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	40,  // 93: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	40,  // 94: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	41,  // 95: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	41,  // 96: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	40,  // 97: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	42,  // 98: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	59,  // 99: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	39,  // 100: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	17,  // 101: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	43,  // 102: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	40,  // 103: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	40,  // 104: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	59,  // 105: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	61,  // 106: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	49,  // 107: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }

@@ -1,0 +1,104 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// A change of quota has one identity, its idempotency key, and one place in the order, that of its first attempt. But a region that
+// lacks the first attempt takes the retry for a new change:
+//
+//  1. East sets the quota to A, and then to B. Both are stranded or lost, and so is A's answer.
+//  2. A is retried in West, which has taken over.
+//  3. East's changes arrive. A's retry is newer than B, and yet B must end in force.
+//
+// So a decision carries those that led to it, wherever it goes. When two such histories meet, their retries are set aside
+// before they are compared, and the tenant's owner keeps the keys of both, whichever stands.
+
+// mostEarlierQuotas bounds a history. If more changes than this are retried, the retries stand.
+const mostEarlierQuotas = 32
+
+// history returns a decision and those that led to it, newest first.
+func history(d *shardpb.Decision) []*shardpb.Decision {
+	if d == nil {
+		return nil
+	}
+	return append([]*shardpb.Decision{d}, d.Earlier...)
+}
+
+func hasDecision(list []*shardpb.Decision, d *shardpb.Decision) bool {
+	return slices.ContainsFunc(list, func(o *shardpb.Decision) bool {
+		return o.Origin == d.Origin && o.Incarnation == d.Incarnation && o.Offset == d.Offset
+	})
+}
+
+// noteFork is for an entry after which a client may retry a change that this region lacks.
+func (c *change) noteFork() { c.state.ForkedAtAgeMs, c.restated = c.state.AgeMs, true }
+
+// noteHistory gives a new decision the changes whose keys have not expired, and the one before those without its key.
+func (c *change) noteHistory(tenant string, d, was *shardpb.Decision) {
+	d.MayBeRetry = c.state.AgeMs <= c.state.ForkedAtAgeMs+uint64(writerKeepsKey.Milliseconds())
+	for _, earlier := range history(was.CloneVT()) {
+		if earlier.Earlier = nil; c.unlessRemembered(tenant, earlier.QuotaRequest) != 0 {
+			earlier.QuotaRequest = 0
+		}
+		if d.Earlier = append(d.Earlier, earlier); earlier.QuotaRequest == 0 || len(d.Earlier) > mostEarlierQuotas {
+			return
+		}
+	}
+}
+
+// beneathRetries returns the newest decision in a history that is no retry of one in a rival history. It returns nil if there was none before the retries.
+func beneathRetries(d, rival *shardpb.Decision) *shardpb.Decision {
+	own, other := history(d), history(rival)
+	for _, later := range own {
+		isRetry := later.MayBeRetry && later.QuotaRequest != 0 && !hasDecision(other, later) && slices.ContainsFunc(other, func(first *shardpb.Decision) bool {
+			// If its region had the first use of the key, then the key had expired.
+			return first.QuotaRequest == later.QuotaRequest && !hasDecision(own, first) && compareTermsAndBumps(later, first) > 0
+		})
+		if !isRetry {
+			return later
+		}
+	}
+	if d.GetSerial() > uint64(len(own)) {
+		return d // What came before is not known.
+	}
+	return nil
+}
+
+// onlyRetries reports whether a history adds nothing but retries to the one in force.
+func onlyRetries(d, now *shardpb.Decision) bool {
+	beneath := beneathRetries(d, now)
+	return beneath != d && (beneath == nil || hasDecision(history(now), beneath))
+}
+
+func compareTermsAndBumps(a, b *shardpb.Decision) int {
+	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetEpochBumps(), b.GetEpochBumps()))
+}
+
+// missingKeys returns the requests of a history that a tenant has no idempotency record of, unless it had one that has expired.
+func (s *source) missingKeys(tenant string, d *shardpb.Decision, find func(tenant, key string) *idempotencyRecord) (requests []uint64) {
+	known := history(s.decisionOn(&shardpb.Setting{Tenant: tenant, Kind: shardpb.Kind_KIND_QUOTA}))
+	for _, change := range history(d) {
+		if change.QuotaRequest != 0 && !hasDecision(known, change) &&
+			find(tenant, quotaKey(&shardpb.Entry{QuotaRequest: change.QuotaRequest})) == nil {
+			requests = append(requests, change.QuotaRequest)
+		}
+	}
+	return requests
+}
+
+// keepKeys appends an entry that changes nothing for each of some requests, so that their repeats change nothing either.
+func (o *outboxWriter) keepKeys(c *change, tenant string, requests ...uint64) {
+	for _, request := range requests {
+		if t := c.current(tenant); t.exists() && t.owner == c.here && c.unlessRemembered(tenant, request) != 0 {
+			o.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Tenant: tenant, QuotaRequest: request})
+		}
+	}
+}
+
+func onlyKeepsKey(e *shardpb.Entry) bool {
+	return e.Kind == shardpb.Kind_KIND_RESOLUTION && e.QuotaRequest != 0
+}
