@@ -334,6 +334,7 @@ what that cost, which test shows it and who found it.
 - [168. Sweeps of an unreadable store never rested](bugs/168-sweeps-of-an-unreadable-store-never-rested.md)
 - [169. An ordered takeover did not happen](bugs/169-an-ordered-takeover-did-not-happen.md)
 - [170. Damage filed items that no loss explains](bugs/170-damage-filed-items-that-no-loss-explains.md)
+- [172. The quota route refused an idempotency key](bugs/172-the-quota-route-refused-a-key.md)
 
 ## Old words and new
 

@@ -10,7 +10,7 @@ A repeat changes nothing, and is answered with the tenant as it then is.
 
 **Tests.** `TestARepeatedChangeOfQuotaDoesNotUndoALaterOne` and `TestAChangeOfQuotaIsMadeOnceAcrossATakeover` in `internal/core`, and `TestTheRetryOfAQuotaDoesNotUndoAnotherCallersLaterOne` in `client`.
 
-**Cost.** One idempotency record for each change. The request and the entry have a new field. The HTTP route takes no key, so a caller's own repeat there is a new change.
+**Cost.** One idempotency record for each change. The request and the entry have a new field. The HTTP route took no key until [bug 172](172-the-quota-route-refused-a-key.md).
 
 **Two holes in that fix,** which an independent tester of it found, were both at a takeover (`restoreQuota` in `shard/decisions.go`, and `stranded_quota_test.go`).
 

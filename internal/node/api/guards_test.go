@@ -129,3 +129,19 @@ func TestARequestsOwnTokenIsNotIgnoredOnAnOrdinaryStream(t *testing.T) {
 		t.Errorf("a request with a narrower token than its stream's, and one with none, got %v", got)
 	}
 }
+
+func TestAChangeOfQuotaTakesAnIdempotencyKey(t *testing.T) {
+	keys := make(chan string, 1)
+	s, _ := start(t, answering(func(request *pb.Request) *pb.Response {
+		keys <- request.GetSetQuota().GetIdempotencyKey()
+		return &pb.Response{Body: &pb.Response_Tenant{Tenant: &pb.Tenant{Name: "acme"}}}
+	}))
+	r := httptest.NewRequest(http.MethodPut, "/v1/tenants/acme/quota", strings.NewReader(`{"max_bytes": 1}`))
+	r.Header.Set("Idempotency-Key", "first")
+	if w := serveHTTP(s, r); w.Code != http.StatusOK {
+		t.Fatalf("got %d: %s", w.Code, w.Body)
+	}
+	if key := <-keys; key != "first" {
+		t.Errorf("the shard got the key %q", key)
+	}
+}

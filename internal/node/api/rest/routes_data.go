@@ -28,6 +28,7 @@ var (
 	// needlessKeyParameter is for a request that takes effect once by its nature. Any other would be made again, so it refuses a key.
 	needlessKeyParameter = inHeader("Idempotency-Key", "Not needed: a repeat of this request writes nothing, whatever its key.", idempotencyParameter.Schema)
 	creationKeyParameter = inHeader("Idempotency-Key", "If a takeover undoes the creation, only a repeat with the same key gives the same tenant again.", idempotencyParameter.Schema)
+	quotaKeyParameter    = inHeader("Idempotency-Key", "A repeat with the same max_bytes changes nothing, and is answered with the tenant as it then is.", idempotencyParameter.Schema)
 	epochParameter       = inHeader("Homeport-Epoch", "Write only under this epoch.", &huma.Schema{Type: "integer", Format: "int64", Minimum: new(0.0)})
 	durabilityParameter  = inHeader("Homeport-Durability", "Answer only once the other region has the write too.", enumSchema("both"))
 	ifMatchParameter     = inHeader("If-Match", "Only if the record has this ETag, or exists at all if it is `*`.", &huma.Schema{Type: "string", Pattern: "^[^,]+$"})
@@ -53,7 +54,7 @@ func dataRoutes() []*route {
 		parameters: []*parameter{tenantParameter, afterParameter, waitParameter}, gives: ok(message(&pb.Tenant{})), request: getTenant,
 	}), {
 		method: "PUT", path: tenant + "/quota", id: "setQuota", summary: "Limit the bytes that a tenant may hold, or lift its limit.",
-		parameters: []*parameter{tenantParameter}, takes: newQuota{}, gives: ok(message(&pb.Tenant{})), request: setQuota,
+		parameters: []*parameter{tenantParameter, quotaKeyParameter}, takes: newQuota{}, gives: ok(message(&pb.Tenant{})), request: setQuota,
 	}, {
 		method: "GET", path: "/v1/tenants", id: "listTenants", summary: "List tenants.",
 		parameters: []*parameter{ownerParameter, limitParameter, cursorParameter}, gives: ok(message(&pb.ListTenantsResponse{})), request: listTenants,
@@ -108,7 +109,7 @@ func setQuota(in *input) *pb.Request {
 	// Only an explicit null lifts a quota. If the member is missing, this value stays and is refused.
 	body := newQuota{MaxBytes: new(int64(-1))}
 	in.decode(smallBody, &body)
-	request := &pb.SetQuotaRequest{Tenant: in.text(tenantParameter)}
+	request := &pb.SetQuotaRequest{Tenant: in.text(tenantParameter), IdempotencyKey: in.condition(quotaKeyParameter)}
 	if body.MaxBytes != nil {
 		request.MaxBytes = new(uint64(*body.MaxBytes))
 	}
