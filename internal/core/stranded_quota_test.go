@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // strandQuotas has East make some changes in a cut and die, and West take over.
@@ -188,9 +188,8 @@ func TestALostQuotaKeepsItsKeyThoughAnotherWasSetSince(t *testing.T) {
 	equal(c, "the quota after a repeat", c.must(west, keyedQuota("first", 1<<30)).GetTenant().GetMaxBytes(), 3<<30)
 }
 
-// The cut catches East's own epoch bump, which then looks like the one that follows the loss of West's disks.
-func TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
-	knownissue.Expect(t, 153, "the quota in east.*2147483648")
+// cutAtAnEpochBump restarts East, and cuts the link before West has the entry that raises East's epochs. It returns West's earlier disks.
+func cutAtAnEpochBump(t *testing.T) (*cluster, []*memfs.FS) {
 	c := newCluster(t, withOneLog, twoSites)
 	c.create("acme", east)
 	old := c.disks(west)
@@ -207,7 +206,13 @@ func TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
 		return raised
 	})
 	c.cut()
-	c.must(east, setQuota("acme", new(uint64(1<<30))))
+	return c, old
+}
+
+// East's own epoch bump looks like the one that follows the loss of West's disks. Whatever East answers, the later quota must stand.
+func TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
+	c, old := cutAtAnEpochBump(t)
+	inEast := c.do(east, setQuota("acme", new(uint64(1<<30)))).GetTenant().GetMaxBytes()
 	c.kill(east)
 	c.Run(5 * time.Second)
 	c.must(west, confirmDown(east))
@@ -218,7 +223,7 @@ func TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
 	c.heal()
 	c.start(east)
 	c.converge()
-	c.wantQuota("acme", 1<<30)
+	c.wantQuota("acme", inEast)
 	n := c.nodes[west][0]
 	n.kill()
 	clear(n.watermark[:])
@@ -226,4 +231,25 @@ func TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump(t *testing.T) {
 	c.Run(30 * time.Second)
 	c.converge()
 	c.wantQuota("acme", 2<<30)
+}
+
+func TestSettingsWaitForAnEpochBumpOnlyUntilTheHealOrATakeover(t *testing.T) {
+	for name, end := range map[string]func(*cluster){
+		"the heal": func(c *cluster) { c.heal(); c.converge() },
+		"a takeover": func(c *cluster) {
+			c.kill(west)
+			c.Run(5 * time.Second)
+			c.must(east, confirmDown(west))
+			c.Run(30 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := cutAtAnEpochBump(t)
+			c.expect(pb.Code_CODE_UNAVAILABLE, east, setQuota("acme", new(uint64(1<<30))))
+			c.must(east, put("acme", "a", "1", ""))
+			end(c)
+			c.must(east, setQuota("acme", new(uint64(1<<30))))
+			c.must(east, move(east, "acme"))
+		})
+	}
 }

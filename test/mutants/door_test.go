@@ -143,6 +143,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestALostQuotaReplacesOneThatItsTakeoverHadCutOff"},
 	},
 	{
+		"door: change a quota behind an epoch bump that the other region lacks",
+		[]edit{{"shard/lost_decisions.go", "a.Outbox.BumpedOffset > a.UndoFloor && !a.ForkOpen()", "a == nil"}},
+		catcher{"internal/core", "TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump"},
+	},
+	{
 		"door: take the retry of a stranded quota for a later change",
 		[]edit{{"shard/quota_history.go", "if !isRetry {", "if !isRetry || true {"}},
 		catcher{"internal/core", "TestTheRetryOfAStrandedQuotaDoesNotOutrankTheOneAfterIt"},

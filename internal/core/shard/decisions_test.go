@@ -43,3 +43,19 @@ func TestAReplacedQuotaKeepsItsKeyThroughASecondTakeover(t *testing.T) {
 		t.Errorf("a repeat was answered %v", got)
 	}
 }
+
+func TestAHomeIsNotDecidedUntilTheOtherRegionHasTheEpochBump(t *testing.T) {
+	east, west := peerShards(t)
+	east.do(&shardpb.Command{Body: &shardpb.Command_EpochBumps{EpochBumps: 1}})
+	decide := func() *pb.Error {
+		return east.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: &shardpb.Move{Order: 1, To: pb.East, Tenants: []string{"acme"}, DecidesHomes: true}}}).GetError()
+	}
+	if e := decide(); e.GetCode() != pb.Code_CODE_UNAVAILABLE {
+		t.Errorf("before that, the move was answered %v", e)
+	}
+	east.deliver(west, east.ShardState().Outbox.End)
+	east.age(east.ShardState().Outbox.End)
+	if e := decide(); e != nil {
+		t.Errorf("after that, the move was answered %v", e)
+	}
+}

@@ -107,6 +107,9 @@ func (w *handoverWriter) move(c *change, m *shardpb.Move) Result {
 	if m.DryRun || !changes && (m.Term == 0 || m.To == c.here) {
 		return done
 	}
+	if e := c.awaitsBump(); e != nil && m.To == c.here && len(homes) > 0 { // Any other move is done only once the other region has it, and the bump.
+		return refused(e)
+	}
 	order := &shardpb.OrderRecord{Order: m.Order, Tenants: done.Tenants, OnlyHomes: m.To == c.here}
 	if changes || m.Logged {
 		e := &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: handovers, Settings: homes, Order: toLog(m, order)}

@@ -196,6 +196,17 @@ func wasCutOff(d *shardpb.Decision, replica, group *ownership.ShardState) bool {
 	return group.Log(d.Origin).Extends(seen) && d.Term == seen.Head().Term && d.BumpedOffset != nil && *d.BumpedOffset <= seen.End
 }
 
+// awaitsBump refuses a decision that could not be put in order. Say a cut catches East's epoch bump, and East then decides. West takes over, decides
+// otherwise, and loses its disks. When one returns, East's bump lies just where the loss's would, so its decision would pass for the later.
+// After a takeover of its own a region need not wait, since its term orders what it decides.
+func (c *change) awaitsBump() *pb.Error {
+	if a := c.shardState; a.Outbox.BumpedOffset > a.UndoFloor && !a.ForkOpen() {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "quotas and homes cannot be changed until %s has confirmed the epochs that were raised after a restart; try again",
+			c.here.Other().Name())
+	}
+	return nil
+}
+
 // lostDecisions returns those among some items that are still to be made, those that have only their keys to give, and those that
 // are still to be kept for a tenant's creation.
 func (r *reading) lostDecisions(items []*shardpb.Item) (due, keyed, deferred []*shardpb.Item) {

@@ -153,6 +153,9 @@ func (cm *committer) setQuota(c *change, command *shardpb.SetQuota) Result {
 	// A repeat must not be made again: it would undo a quota that was set after its first attempt.
 	var offset uint64
 	if first := c.findIdempotencyRecord(name, quotaKey(e)); first == nil {
+		if refusal := c.awaitsBump(); refusal != nil {
+			return refused(refusal)
+		}
 		offset = cm.outbox.append(c, e)
 	} else if first.origin == c.here {
 		offset = first.offset
