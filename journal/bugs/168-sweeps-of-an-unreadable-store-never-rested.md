@@ -9,6 +9,6 @@ Nothing is taken for sound any sooner than before.
 
 **Test.** `TestCompactionRestsOnADiskThatTakesWritesAndRefusesReads` in `segments`.
 
-**Cost.** Damage that a scrub finds just after other damage may be listed a second later. A disk that goes on refusing reads is still swept about once a second, until it recovers or is replaced.
+**Cost.** Damage that a scrub finds just after other damage may be listed a second later. A disk that goes on refusing reads is still swept about once a second, until it recovers or is replaced. That was left as it is: in 600 such sweeps the store gained no file and lost nothing, and each wrote only about half of its 93 KB again.
 
 **Found by** the simulator, with seed 1052000979 of `3c7f658e`.
