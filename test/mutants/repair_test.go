@@ -554,7 +554,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: restore a stranded quota over a later one",
-		[]edit{{"shard/decisions.go", "!replaced && c.mayRestore(", "c.mayRestore("}},
+		[]edit{{"shard/decisions.go", "!replaced && c.mayRestore(", "(!replaced || true) && c.mayRestore("}},
 		catcher{"internal/core", "TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether"},
 	},
 	{
