@@ -86,25 +86,26 @@ class Order:
         self.basket.append({"id": str(uuid.uuid4()), "item": item})
         self.unsaved.append(self.basket[-1])
         while True:
-            order, condition = self.read()
-            self.unsaved = [line for line in self.unsaved if line not in order["lines"]]
+            order, condition, confirmed = self.read()
+            if confirmed:  # a region that has been taken over still shows the lines that were cut off
+                self.unsaved = [line for line in self.unsaved if line not in order["lines"]]
             if not self.unsaved:
                 return order
             if self.write(order, condition, self.unsaved[0]):
                 del self.unsaved[0]
 
     def read(self):
-        """Returns the order, and the condition under which it is still so."""
+        """Returns the order, the condition under which it is still so, and whether the region that showed it holds its lease."""
         try:
             after = {"Homeport-After": self.token} if self.token else {}
             order, headers = self.homeport.send("GET", self.path, headers=after)
-            return order, {"If-Match": headers["ETag"]}
+            return order, {"If-Match": headers["ETag"]}, "Homeport-Unconfirmed" not in headers
         except Refused as refusal:
             if refusal.code == "not_found":
-                return {"lines": []}, {"If-None-Match": "*"}
+                return {"lines": []}, {"If-None-Match": "*"}, True
             if refusal.code not in ("stranded", "lost"):
                 raise
-            self.token = refusal.token  # of what has survived; without one, the deposed region might show the lines that it has cut off
+            self.token = refusal.token  # of what has survived
         print("A failover cut off your last changes; making them again.")
         self.unsaved = list(self.basket)
         return self.read()

@@ -6,7 +6,7 @@
 
 **Fix.** It writes a line again only after a failover has cut a write off, and then once.
 
-**A hole in the first fix,** found by another tester: after `stranded` the example read with no token, so the deposed region could show it the stranded line, which it then took for saved. It goes on with the refusal's token (`examples/ordering/order_test.py`).
+**A hole in the first fix,** found by another tester: after `stranded` the example read with no token, so the deposed region could show it the stranded line, which it then took for saved. Going on with the refusal's token was not enough, as a third tester showed: that token is usually the deposed region's own. The example now takes no line for saved on a read that is unconfirmed (`examples/ordering/order_test.py`).
 
 **Test.** The end of `TestThePythonExampleCarriesABuyerThroughAFailover`, in `test/commands`.
 
