@@ -42,6 +42,7 @@ type problem struct {
 	Outcome string `json:"outcome,omitempty" enum:"not_applied,unknown" doc:"Of a write. not_applied: this attempt never will be. unknown: it may be; retry with the same Idempotency-Key."`
 	Epoch   uint64 `json:"epoch,omitempty" doc:"The current epoch, with stale_epoch. With not_found, that of the prefix that lacks the record; with stranded or lost, of the prefix that survives."`
 	Owner   string `json:"owner,omitempty" enum:"east,west" doc:"The current owner, with stale_epoch."`
+	Token   string `json:"token,omitempty" doc:"What Homeport-Token has. With lost, of a log: the mark to go on with."`
 
 	Provisional bool `json:"provisional,omitempty" doc:"With stranded, until the deposed region has rejoined: a rival takeover, or the loss of the survivor's disks, could still put the write back in force."`
 }
@@ -52,7 +53,7 @@ func refuse(w http.ResponseWriter, r *http.Request, refusal *pb.Error) {
 
 func refuseWith(w http.ResponseWriter, r *http.Request, status int, refusal *pb.Error) {
 	p := problem{Title: http.StatusText(status), Status: status, Code: refusal.Code.Name(), Detail: refusal.Detail,
-		Epoch: refusal.Epoch, Owner: refusal.Owner.Name(), Provisional: refusal.Provisional}
+		Epoch: refusal.Epoch, Owner: refusal.Owner.Name(), Token: refusal.Token, Provisional: refusal.Provisional}
 	switch {
 	case r.Method == http.MethodGet || r.Method == http.MethodHead:
 	case refusal.OutcomeUnknown:
