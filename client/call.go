@@ -32,6 +32,8 @@ type Call struct {
 	Token string
 	// Gone, once it is closed, ends the call soon, and no further attempt is made.
 	Gone <-chan struct{}
+	// Lapsed is for the client of a gateway, and is asked before each attempt at a change. Once it is true, the call has reached its Expiry.
+	Lapsed func() bool
 	// Done runs exactly once, perhaps before Send returns. It must not block.
 	Done func(Result)
 }
@@ -74,6 +76,7 @@ type call struct {
 	started, deadline time.Time
 	expiry            time.Time       // from then on no attempt starts; it is no later than the deadline
 	gone              <-chan struct{} // is closed once its caller has stopped waiting
+	lapsed            func() bool     // or nil
 
 	// When the latest attempt at a change expires, and the last of those that were given up (expiry.go).
 	attemptExpiry, straysUntil time.Time
@@ -112,7 +115,7 @@ func (c *Client) Send(spec Call) {
 	name := cmp.Or(c.pin, spec.Prefer, c.config.Local)
 	k := &call{
 		cluster: c.cluster, done: spec.Done, tenant: request.Tenant(), traits: traitsOf(request), once: spec.Once,
-		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone,
+		both: request.GetCommit().GetBoth(), hasToken: request.Token() != "", token: spec.Token, gone: spec.Gone, lapsed: spec.Lapsed,
 		started: now, deadline: now.Add(timeout), region: c.region(name),
 	}
 	if k.expiry = k.deadline; !spec.Expiry.IsZero() && spec.Expiry.Before(k.deadline) {
@@ -213,6 +216,10 @@ func (k *call) dispatch() {
 		k.fail(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the client was closed, or the call given up"))
 		return
 	}
+	if k.hasLapsed() {
+		k.fail(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the gateway was frozen while it held this request, and cannot tell whether it is still wanted; try again"))
+		return
+	}
 	if k.poll != nil && k.attempts > 0 {
 		k.shortenPoll()
 	}
@@ -245,6 +252,8 @@ func (k *call) elsewhere() *region {
 }
 
 func (k *call) over() bool { return k.abandoned() || k.cluster.ctx.Err() != nil }
+
+func (k *call) hasLapsed() bool { return k.traits.writes && k.lapsed != nil && k.lapsed() }
 
 func (k *call) abandoned() bool {
 	select {

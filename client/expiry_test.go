@@ -138,3 +138,19 @@ func TestAWriteThatWasHeldUpDiesWithItsDeadline(t *testing.T) {
 		t.Errorf("a write that had been given up overwrote a later one: %v, %v", read, err)
 	}
 }
+
+func TestNoAttemptStartsOnceACallHasLapsed(t *testing.T) {
+	t.Parallel()
+	east := stage(t, func(*pb.Request) *pb.Response { return saved("t", 1, 1) })
+	c := connect(t, east, nil)
+	var lapsed atomic.Bool
+	for _, a := range east {
+		a.play(func(r *pb.Request) *pb.Response {
+			lapsed.Store(true)
+			return refusing(pb.Code_CODE_UNAVAILABLE)(r)
+		})
+	}
+	if result := send(c, client.Call{Request: write(), Lapsed: lapsed.Load}); result.Attempts != 1 || result.Err.GetOutcomeUnknown() {
+		t.Errorf("%d attempts were made, and the call ended with %v", result.Attempts, result.Err)
+	}
+}

@@ -177,6 +177,9 @@ func (n *node) nextBatch() (frame []byte, wait time.Duration) {
 		var expiry int64
 		if k.traits.writes {
 			allowed := k.attemptTime(wall)
+			if k.hasLapsed() { // while it was queued. It leaves expired, and the node refuses it.
+				allowed = min(allowed, 0)
+			}
 			k.attemptExpiry, expiry = wall.Add(allowed), n.clock.at(now+allowed)
 		}
 		frame = appendRequest(frame, k.encoded, n.lastID, k.deadline.Sub(wall), expiry)

@@ -45,7 +45,7 @@ func newUpstream(nodes, bulkNodes *client.Client, region pb.Region, registry *pr
 }
 
 // Forward is part of api.Upstream.
-func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Request, reply func(*pb.Response)) {
+func (u *upstream) Forward(gone <-chan struct{}, frozen func() bool, actor string, requests []*pb.Request, reply func(*pb.Response)) {
 	from := u.named(actor)
 	for _, request := range requests {
 		id := request.Id
@@ -59,7 +59,7 @@ func (u *upstream) Forward(gone <-chan struct{}, actor string, requests []*pb.Re
 		if isBulk {
 			nodes = u.bulkNodes
 		}
-		nodes.Send(client.Call{Request: request, Token: from.token, Timeout: timeoutOf(request), Expiry: expiryOf(request), Gone: gone, Done: func(result client.Result) {
+		nodes.Send(client.Call{Request: request, Token: from.token, Timeout: timeoutOf(request), Expiry: expiryOf(request), Gone: gone, Lapsed: frozen, Done: func(result client.Result) {
 			response := u.responseOf(result)
 			response.Id = id
 			u.bulk.end(flow, response)
@@ -127,11 +127,11 @@ func (u *upstream) Behind() []uint32 { return nil }
 func (u *upstream) Soon(f func()) { go f() }
 
 func (u *upstream) Submit(actor string, requests []*pb.Request, reply func(*pb.Response)) {
-	u.Forward(nil, actor, requests, reply)
+	u.Forward(nil, nil, actor, requests, reply)
 }
 
 func (u *upstream) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.Response)) {
 	for request := range reads {
-		u.Forward(nil, actor, []*pb.Request{request}, reply)
+		u.Forward(nil, nil, actor, []*pb.Request{request}, reply)
 	}
 }

@@ -34,7 +34,7 @@ var (
 	errNoMemoryForItem = pb.Unknownf(pb.Code_CODE_OVERLOADED, "this node has no room for the item in its answer; read your answers, wait a second and repeat the request")
 	errNoTime          = pb.Errorf(pb.Code_CODE_OVERLOADED, "this node has more work for this tenant and token than it can do; wait a second and send less")
 	errGone            = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the call ended before its work began")
-	errFrozen          = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; open a new stream")
+	errFrozen          = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node was frozen, and cannot tell which requests are still wanted; try again, on a new stream or connection")
 )
 
 // now is read for every request, so it is Go's clock and not that of the leases, which costs a system call on some processors.
@@ -146,10 +146,12 @@ type lone struct {
 	admit  func() (pass, *pb.Error)
 	// consumed is called once the request's bytes are no longer the connection's to hold.
 	consumed func()
+	// unfrozenPeriod is the one in which a write's caller was last known to want it. A call of gRPC comes with its connection's.
+	unfrozenPeriod *unfrozenPeriod
 }
 
 // admitLone waits for memory if it has to.
-func (s *Server) admitLone(ctx context.Context, l lone) (pass, *pb.Error) {
+func (s *Server) admitLone(ctx context.Context, l *lone) (pass, *pb.Error) {
 	defer l.consumed()
 	p, refusal := l.admit()
 	if refusal == errNoMemory {
@@ -168,7 +170,11 @@ func (s *Server) admitLone(ctx context.Context, l lone) (pass, *pb.Error) {
 		clock.Sleep(ctx, hangUpWait)
 		l.from.begin(l.turn)
 	}
-	if refusal = s.keyring.Recheck(l.caller); l.from.isClosed() || p.writes && ctx.Err() != nil { // Its body may have taken half a minute to arrive.
+	if l.unfrozenPeriod == nil {
+		l.unfrozenPeriod = s.thaw.unfrozenPeriod.Load()
+	}
+	givenUp := p.writes && (ctx.Err() != nil || s.thaw.recent() && hasHungUp(l.from.socket))
+	if refusal = s.keyring.Recheck(l.caller); l.from.isClosed() || givenUp { // Its body may have taken half a minute to arrive.
 		refusal = errGone
 	}
 	if refusal != nil {
@@ -179,7 +185,7 @@ func (s *Server) admitLone(ctx context.Context, l lone) (pass, *pb.Error) {
 
 // call serves a lone request, and gives the response to deliver. It gives up the turn while it waits, and calls deliver in one.
 func (s *Server) call(ctx context.Context, l lone, deliver func(*pb.Response)) {
-	p, refusal := s.admitLone(ctx, l)
+	p, refusal := s.admitLone(ctx, &l)
 	if refusal != nil {
 		p.tally.count(refusal.Code)
 		deliver(refusal.Response())
@@ -219,6 +225,9 @@ func (s *Server) ask(ctx context.Context, l lone, p pass) (_ answer, answered bo
 		}
 		replies <- a
 	})
+	if p.writes {
+		b.unfrozenPeriod = l.unfrozenPeriod
+	}
 	b.submit(l.turn)
 	l.turn.End()
 	select {

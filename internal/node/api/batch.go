@@ -30,7 +30,7 @@ type batch struct {
 
 	copies  int          // of each answer that are made on its way out
 	deliver func(answer) // must not block
-	// unfrozenPeriod, if set, is the one in which the requests' stream began.
+	// unfrozenPeriod, if set, is the one in which the requests' stream began, or in which a lone write was last known to be wanted.
 	unfrozenPeriod *unfrozenPeriod
 	// recheck is set if nothing else will notice that the caller was revoked while a read waited.
 	recheck bool
@@ -95,7 +95,7 @@ func (b *batch) handOver(passes []pass) {
 		}
 	}
 	if config.Upstream != nil {
-		config.Upstream.Forward(b.gone, b.caller.Name, requests, b.answer)
+		config.Upstream.Forward(b.gone, b.frozen, b.caller.Name, requests, b.answer)
 	} else if len(requests) > 0 {
 		config.Backend.Submit(b.caller.Name, requests, b.answer)
 	}
@@ -115,7 +115,7 @@ func (b *batch) abandoned() bool {
 	}
 }
 
-// frozen reports whether the requests may have waited in a socket through a freeze.
+// frozen reports whether the requests may have waited through a freeze, in a socket or in a gateway's client.
 func (b *batch) frozen() bool { return b.unfrozenPeriod != nil && b.server.thaw.over(b.unfrozenPeriod) }
 
 // refuse answers a request that the backend has not seen.

@@ -31,6 +31,8 @@ type grpcCall struct {
 	from *grpcConnection
 	// claim leaves it to the handler to call served. It reports false if the call has ended without one.
 	claim func() bool
+	// unfrozenPeriod is the earliest in which it may have been sent.
+	unfrozenPeriod *unfrozenPeriod
 
 	// These are guarded by the connection's lock.
 	bytes  int // its own, and those of its answers that gRPC has yet to send
@@ -60,7 +62,10 @@ func (c *grpcConnection) noteReceived(h *frameHeader) error {
 		if h.stream() <= c.lastStream { // gRPC allows it after malformed headers, whose refusal would then end this call's charge.
 			return errStreamReused
 		}
-		c.lastStream, c.newest = h.stream(), &grpcCall{from: c, onWire: true}
+		c.lastStream, c.newest = h.stream(), &grpcCall{from: c, onWire: true, unfrozenPeriod: c.unfrozenPeriod}
+		if c.mayBeOld {
+			c.newest.unfrozenPeriod = endedPeriod
+		}
 		c.mu.Lock()
 		c.streams[h.stream()] = c.newest
 		c.calls++
@@ -70,6 +75,8 @@ func (c *grpcConnection) noteReceived(h *frameHeader) error {
 		c.headersEnded = c.newest != nil && h.has(http2.FlagHeadersEndHeaders)
 	case http2.FrameRSTStream:
 		c.endStream(h.stream(), true)
+	case http2.FrameSettings:
+		c.mayBeOld = c.mayBeOld && !h.has(http2.FlagSettingsAck)
 	default:
 	}
 	return nil

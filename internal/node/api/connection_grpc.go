@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/credentials"
@@ -74,6 +75,7 @@ func (c *securedConnection) Write(p []byte) (int, error) { return c.cork.WriteTh
 type grpcConnection struct {
 	*securedConnection
 	credentials.AuthInfo
+	unfrozenPeriod *unfrozenPeriod // in which it was opened
 
 	// These belong to gRPC's one reading goroutine.
 	reader       *bufio.Reader
@@ -83,6 +85,9 @@ type grpcConnection struct {
 	lastStream   uint32
 	newest       *grpcCall // until gRPC has judged its headers
 	headersEnded bool      // the last frame was the last of those
+	// mayBeOld is set on a connection that may have waited out a freeze before it was accepted, until the caller
+	// acknowledges gRPC's settings. Whatever follows that was sent after the thaw.
+	mayBeOld bool
 
 	// writing is held while gRPC writes, and guards where it is in its frames.
 	writing                sync.Mutex
@@ -92,6 +97,8 @@ type grpcConnection struct {
 	mu      sync.Mutex
 	calls   int                  // that are charged for
 	streams map[uint32]*grpcCall // those of them that have not ended on the wire
+	// stopWatch ends the wait for a freeze, which begins with the first call that is accepted.
+	stopWatch func() bool
 }
 
 // countingCredentials puts a grpcConnection above each handshake, or serves the connection itself if it speaks plain frames.
@@ -115,6 +122,7 @@ func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credential
 		return nil, nil, credentials.ErrConnDispatched
 	}
 	counted := &grpcConnection{securedConnection: secured, AuthInfo: info, frameLeft: len(http2.ClientPreface), streams: map[uint32]*grpcCall{}}
+	counted.unfrozenPeriod, counted.mayBeOld = c.server.thaw.unfrozenPeriod.Load(), c.server.thaw.recent()
 	counted.reader = bufio.NewReaderSize(readerFunc(counted.fill), readBufferBytes)
 	return counted, counted, nil
 }
@@ -131,6 +139,26 @@ func (c *grpcConnection) Write(p []byte) (int, error) {
 	n, err := c.securedConnection.Write(p)
 	c.noteSent(p[:n])
 	return n, err
+}
+
+// closeAfterFreeze has the caller open a new connection after a freeze, since this one then takes no writes.
+// Its streams and calls have a moment to be told why.
+func (c *grpcConnection) closeAfterFreeze() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stopWatch == nil && !c.raw.isClosed() {
+		c.stopWatch = context.AfterFunc(c.unfrozenPeriod, func() { time.AfterFunc(hangUpWait, func() { _ = c.raw.Close() }) })
+	}
+}
+
+func (c *grpcConnection) Close() error {
+	err := c.securedConnection.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.stopWatch != nil {
+		c.stopWatch()
+	}
+	return err
 }
 
 type readerFunc func([]byte) (int, error)

@@ -98,6 +98,7 @@ func (s *Server) tap(ctx context.Context, call *tap.Info) (context.Context, erro
 	if err != nil {
 		return nil, err
 	}
+	connectionOf(ctx).closeAfterFreeze()
 	bytes := grpcCallBytes
 	if call.FullMethodName == pb.Homeport_Exchange_FullMethodName {
 		bytes = grpcStreamBytes
@@ -176,7 +177,7 @@ func (s *Server) unary(field protoreflect.FieldDescriptor) grpc.MethodHandler {
 		encoded := protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), body)
 		body = nil // gRPC may keep the pointer for as long as the call waits
 		admit := func() (pass, *pb.Error) { return s.admitEncoded(caller, encoded) }
-		l := lone{caller: caller, from: from.raw, turn: turn, bytes: size, admit: admit, consumed: func() { encoded = nil }}
+		l := lone{caller: caller, from: from.raw, turn: turn, bytes: size, admit: admit, consumed: func() { encoded = nil }, unfrozenPeriod: call.unfrozenPeriod}
 		s.call(ctx, l, func(response *pb.Response) { answer, err = s.unaryAnswer(ctx, response) })
 		return answer, err
 	}

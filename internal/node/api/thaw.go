@@ -25,8 +25,9 @@ const _ = uint(hangUpWait/2 - lean.WatchDelay)
 // thaw notices that the process was frozen. Requests then wait in its sockets for any length of time,
 // and look new. One whose caller gave up long ago would be a queued write.
 //
-// A call of its own ends when its caller gives up, which shows within a moment. A stream stays open,
-// and nothing in it tells the old requests from the new. So no stream outlives a freeze.
+// A call over HTTP ends when its caller gives up, which the kernel shows at once. A stream stays open, and nothing in it
+// tells the old requests from the new. Nor does anything in a connection of gRPC, where the end of a call may lie behind
+// thousands of others. So neither outlives a freeze, and nor does a write that a gateway holds.
 type thaw struct {
 	alive, thawed  atomic.Int64
 	unfrozenPeriod atomic.Pointer[unfrozenPeriod]
@@ -42,6 +43,13 @@ func newUnfrozenPeriod() *unfrozenPeriod {
 	ctx, end := context.WithCancel(context.Background())
 	return &unfrozenPeriod{ctx, end}
 }
+
+// endedPeriod is for a call that may be from before the last freeze.
+var endedPeriod = func() *unfrozenPeriod {
+	p := newUnfrozenPeriod()
+	p.end()
+	return p
+}()
 
 func (t *thaw) start(ctx context.Context) {
 	t.unfrozenPeriod.Store(newUnfrozenPeriod())
