@@ -94,3 +94,26 @@ func TestARegionThatHasYetToRejoinForbidsNoTokenOfANewerTenant(t *testing.T) {
 		c.Run(20 * time.Millisecond)
 	}
 }
+
+func TestATenantWhoseCreationWasReplayedIsFound(t *testing.T) {
+	c := newCluster(t, withOneLog)
+	c.create("acme", east)
+	c.cut()
+	c.must(east, creation("first", east))
+	c.must(east, creation("second", east))
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.bringBack(east)
+	items := c.ledger(west)
+	equal(c, "the number of stranded creations", len(items), 2)
+
+	made := c.must(west, resolve(items[0].Id, false)).GetResolved().GetMade()
+	equal(c, "that the replay has a token", made.GetToken() != "", true)
+	c.expect(pb.Code_CODE_NOT_FOUND, east, get(items[0].Tenant, "a", made.GetToken()))
+
+	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
+	equal(c, "that the outcome is unknown", c.do(east, resolve(items[1].Id, false)).GetError().GetOutcomeUnknown(), true)
+	c.heal()
+	c.converge()
+	c.must(east, resolve(items[1].Id, false))
+}

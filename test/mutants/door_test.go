@@ -192,6 +192,11 @@ var doorMutants = []mutant{
 		[]edit{{"shard/namesakes.go", "rescued.GetRemadeBy() != 0", "rescued.GetRemadeBy() == anyWrite"}},
 		catcher{"internal/core", "TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce"},
 	},
+	{
+		"door: answer the replay of a creation before this region has the tenant",
+		[]edit{{"frontdoor/router/write.go", "o.Response.GetResolved().GetMade() != nil && o.Response.GetResolved().IsCreation()", "false"}},
+		catcher{"internal/core", "TestATenantWhoseCreationWasReplayedIsFound"},
+	},
 }
 
 func init() { mutants = append(mutants, doorMutants...) }

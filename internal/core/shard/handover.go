@@ -53,16 +53,23 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 	if r.Home != t.home && r.Home != t.firstHome {
 		return refused(pb.Errorf(pb.Code_CODE_CONFLICT, "tenant %q exists, with its home in %s; move it to change that", r.Tenant, t.home.Name()))
 	}
-	response := &pb.CreateTenantResponse{Tenant: c.shard.describeTenant(r.Tenant, t), Created: created}
-	if t.seq == 0 { // After that, the row names somebody's write.
-		response.Made = c.describeCommit(r.Tenant, &idempotencyRecord{origin: t.lastOrigin, offset: t.lastOffset, epoch: t.firstEpoch})
-		response.Made.Etag = ""
-	}
+	response := &pb.CreateTenantResponse{Tenant: c.shard.describeTenant(r.Tenant, t), Created: created, Made: c.describeCreation(r.Tenant)}
 	answer := Result{Response: &pb.Response{Body: &pb.Response_CreateTenant{CreateTenant: response}}}
 	if t.owner != c.here && t.lastOrigin == c.here {
 		answer.Offset = t.lastOffset // its owner cannot write it before it has heard of it
 	}
 	return answer
+}
+
+// describeCreation returns the token of a tenant's creation. It is nil after the first write, which the tenant's row then names.
+func (c *change) describeCreation(tenant string) *pb.CommitResponse {
+	t := c.current(tenant)
+	if !t.exists() || t.seq != 0 {
+		return nil
+	}
+	made := c.describeCommit(tenant, &idempotencyRecord{origin: t.lastOrigin, offset: t.lastOffset, epoch: t.firstEpoch})
+	made.Etag = ""
+	return made
 }
 
 // move hands tenants over in one entry. This region stops writing them as the entry is applied, and

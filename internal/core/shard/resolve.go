@@ -81,6 +81,9 @@ func (c *change) describeResolved(name []byte, brief bool) *pb.Response {
 
 // madeBy returns the answer of the replay or retry that has closed an item, or nil if its key has expired or cannot be read.
 func (c *change) madeBy(s source, item *shardpb.Item) *pb.CommitResponse {
+	if isCreation(item) && item.State != discarded {
+		return c.describeCreation(item.Write.Tenant)
+	}
 	if item.RemadeBy == 0 {
 		return nil
 	}

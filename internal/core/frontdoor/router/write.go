@@ -129,7 +129,10 @@ func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 		switch j.out = false; {
 		case request.GetCreateTenant() != nil && (o.Response.GetCreateTenant() != nil || o.Response.GetError().GetCode() == pb.Code_CODE_CONFLICT):
 			j.out = true
-			w.awaitTenant(j, s, o.Response.CloneVT())
+			w.awaitTenant(j, s, request.Tenant(), o.Response.CloneVT())
+		case o.Response.GetResolved().GetMade() != nil && o.Response.GetResolved().IsCreation():
+			j.out = true
+			w.awaitTenant(j, s, o.Response.GetResolved().Tenant, o.Response.CloneVT())
 		case o.Response != nil:
 			w.jobs.respond(j, o.Response)
 		case o.Queued:
@@ -148,12 +151,11 @@ func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 
 // awaitTenant holds back the other region's word that a tenant exists, until this region has it too. The creation crosses in the
 // log, which is slower than the answer, and the caller's next read here would be told for good that there is no such tenant.
-func (w *writer) awaitTenant(j *job, s *shard.Shard, response *pb.Response) {
+func (w *writer) awaitTenant(j *job, s *shard.Shard, tenant string, response *pb.Response) {
 	if j.answered() {
 		return
 	}
-	tenant := j.GetRequest().Tenant()
-	again := func() { w.m.After(retryPause, func() { w.awaitTenant(j, s, response) }) }
+	again := func() { w.m.After(retryPause, func() { w.awaitTenant(j, s, tenant, response) }) }
 	switch _, epoch, cached := s.Owner(tenant); {
 	case epoch != 0:
 		w.jobs.respond(j, response)
