@@ -335,6 +335,11 @@ what that cost, which test shows it and who found it.
 - [169. An ordered takeover did not happen](bugs/169-an-ordered-takeover-did-not-happen.md)
 - [170. Damage filed items that no loss explains](bugs/170-damage-filed-items-that-no-loss-explains.md)
 - [172. The quota route refused an idempotency key](bugs/172-the-quota-route-refused-a-key.md)
+- [177. A frozen node made calls of gRPC that had been given up](bugs/177-a-frozen-node-made-calls-that-had-been-given-up.md)
+- [178. A frozen gateway made writes that had been given up](bugs/178-a-frozen-gateway-made-writes-that-had-been-given-up.md)
+- [179. A tenant whose creation had been replayed was not found](bugs/179-a-replayed-creation-was-not-found.md)
+- [180. Two builds of one format applied a log differently](bugs/180-two-builds-of-one-format-applied-a-log-differently.md)
+- [181. An error lacked the token that it spoke of](bugs/181-an-error-lacked-the-token-that-it-spoke-of.md)
 
 ## Old words and new
 

@@ -31,8 +31,8 @@ const (
 // The formats are older than the levels, and so have higher numbers. Each level has its own, so that even a binary
 // which knows nothing of levels refuses a cluster that has left it behind.
 const (
-	firstWireFormat = 7
-	firstDiskFormat = 14
+	firstWireFormat = 8
+	firstDiskFormat = 15
 )
 
 // WireFormat is the version of the protocol between nodes at this level.

@@ -10,4 +10,6 @@
 
 **Cost.** A repeat after the upgrade is refused while a node is down.
 
+**What "up" means.** A second tester saw it succeed 1.5 s after two nodes of the other region were killed, since that region's last report counts for 3 s. Those nodes had been seen on the new release, so the result is that of a kill just after the command, which no check can rule out. This was left as it is.
+
 **Found by** an independent tester of the operator's tools, by reading.
