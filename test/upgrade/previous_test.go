@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "9f96f20e479a122ba7733130866a70cde0b64cc2"
+const previousRelease = "4758f5d88849a3a66de5ff8a58ebecc9a9a1ff9e"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
