@@ -499,9 +499,26 @@ func TestReassembledKeysThatHaveLostTheirPositionFileNoFalseDelete(t *testing.T)
 	equal(c, "that the files are kept", c.hasAlarm(east, "has kept the files of a replica"), true)
 }
 
-// Nothing is left that says that the keys were reassembled, either.
+// Only the keys themselves still say that they were reassembled.
 func TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete(t *testing.T) {
+	reassembledKeysFileNoFalseDelete(t, func(_ *cluster, n *node, before *memfs.FS) { spoilHeadsSince(before, n.disk) })
+}
+
+func TestReassembledKeysThatOnlyTheLogKnowsForSuchFileNoFalseDelete(t *testing.T) {
+	reassembledKeysFileNoFalseDelete(t, func(c *cluster, n *node, _ *memfs.FS) { c.spoilText(n, "reassembled") })
+}
+
+// Nothing is left that says so.
+func TestReassembledKeysThatHaveLostEveryTraceOfThatFileNoFalseDelete(t *testing.T) {
 	knownissue.Expect(t, 60, "the number of false deletes")
+	reassembledKeysFileNoFalseDelete(t, func(c *cluster, n *node, before *memfs.FS) {
+		spoilHeadsSince(before, n.disk)
+		c.spoilText(n, "reassembled")
+	})
+}
+
+// reassembledKeysFileNoFalseDelete destroys their state and their position, and then more. It gives spoil each disk as it was before the reassembly.
+func reassembledKeysFileNoFalseDelete(t *testing.T, spoil func(c *cluster, n *node, before *memfs.FS)) {
 	c := stockedWithBadIndexes(t)
 	var before []*memfs.FS
 	c.forgetsAfterTheSurrender(func(c *cluster) {
@@ -514,8 +531,31 @@ func TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDel
 	c.spoilState(c.nodes[east])
 	c.losesItsPosition(c.nodes[east]...)
 	for i, n := range c.nodes[east] {
+		spoil(c, n, before[i])
+	}
+	c.start(east)
+	c.givesUpOnAWord("acme")
+	equal(c, "the number of false deletes", len(slices.DeleteFunc(c.filedDeletes(), func(key string) bool { return key == "a" })), 0)
+}
+
+// Their last checkpoint is the reassembly itself, from before the marker was applied.
+func TestNewlyReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete(t *testing.T) {
+	c := stockedWithBadIndexes(t)
+	old := c.disks(west)
+	c.putEach("f")
+	c.must(east, put("acme", "a", "", ""))
+	c.pushOutOfTheRaftLog()
+	c.checkpoint()
+	c.losesAPageOfRecords(east, "small 150.")
+	before := c.disks(east)
+	c.start(east)
+	c.awaitSurrender()
+	c.spoilState(c.nodes[east])
+	c.losesItsPosition(c.nodes[east]...)
+	for i, n := range c.nodes[east] {
 		spoilHeadsSince(before[i], n.disk)
 	}
+	c.restartWith(west, old)
 	c.start(east)
 	c.givesUpOnAWord("acme")
 	equal(c, "the number of false deletes", len(slices.DeleteFunc(c.filedDeletes(), func(key string) bool { return key == "a" })), 0)

@@ -95,8 +95,14 @@ If the node that has reassembled a shard dies just after its marker, the shard w
 
 The extents are kept with the checkpoint's position, which is stored twice, since a second fault could take the shard's state. Keys that had lost the state and both copies gave only the deletes of whole tenants.
 The heads of the Raft log now say whether the keys were reassembled. If not, they are of one checkpoint, which had all up to the last write that any record shows, so they are listed as far as that (`listUndated`).
-The test is `TestADiskThatHasLostItsStateAndItsPositionGivesTheLedgerADeleteBesideAHole`. If the log has also lost every head since a reassembly, a record that lay in a hole is filed as deleted, which only a forced replay carries out.
-That is still open: `TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete` is expected to fail. No fix has been tried.
+The test is `TestADiskThatHasLostItsStateAndItsPositionGivesTheLedgerADeleteBesideAHole`.
+
+If the log had also lost every head since a reassembly, a record that lay in a hole was filed as deleted. The keys now say so themselves: by their list of holes until the marker is applied, and then by two keys with no value,
+one on each side of the records (`findsReassembled`). The tests are the two named `…ReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete`.
+
+**Still open:** if the pages of the index that have those keys are destroyed too, nothing says that the keys were reassembled, and the false deletes are filed. Only a forced replay carries them out.
+`TestReassembledKeysThatHaveLostEveryTraceOfThatFileNoFalseDelete` is expected to fail. We first filed no such delete unless the index showed one of the two keys to be absent, and also weighed distrusting a log that has a gap.
+Either would drop the real deletes of a disk that was never reassembled and has lost its first and last pages. That takes fewer faults, and loses data.
 
 Some trimmed deletes have no copy left, like any write whose disks are all lost. A loss is listed for each, and the files are kept, with an alarm.
 

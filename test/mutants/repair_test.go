@@ -353,9 +353,19 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAShardThatHasLostItsStateGivesTheLedgerADeleteFromBeforeItsLastRestart"},
 	},
 	{
+		"repair: let only the log say that keys were reassembled",
+		[]edit{{"shard/lost_deletes.go", " && !a.findsReassembled()", ""}},
+		catcher{"internal/core", "TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete"},
+	},
+	{
+		"repair: overlook the list of holes of keys that have lost their position",
+		[]edit{{"raft/replica/unfiled.go", " && !awaitsMarker(er.id, er.repairer.savedKeys())", ""}},
+		catcher{"internal/core", "TestNewlyReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete"},
+	},
+	{
 		"repair: take the holes of keys that have lost their extents for deletes",
 		[]edit{{"raft/replica/unfiled.go", " && !reassembled", " && (true || reassembled)"}},
-		catcher{"internal/core", "TestReassembledKeysThatHaveLostTheirPositionFileNoFalseDelete"},
+		catcher{"internal/core", "TestReassembledKeysThatOnlyTheLogKnowsForSuchFileNoFalseDelete"},
 	},
 	{
 		"repair: sort a rescued creation by its offset",

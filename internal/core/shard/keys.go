@@ -39,11 +39,13 @@ const (
 	tableIdempotencyRecords table = 'k' // generation, hash of tenant and idempotency key: idempotency record
 	tableEastLog            table = 'l' // offset: a run of Entry
 	tableWestLog            table = 'm' // likewise
+	tableReassembled        table = 'p' // one key, if this bank was reassembled: nothing
 	tableDeferred           table = 'q' // tenant, 0, Kind, identity: an Item with a setting that awaits the tenant's creation; or 0 and a hash: an Item with a kept list
 	tableRecords            table = 'r' // tenant, 0, key: record
 	tableSettings           table = 's' // tenant, 0, Kind: the Decision that is in force
 	tableTenants            table = 't' // tenant: row
 	tableUndo               table = 'u' // offset in the outbox: a run of Undo
+	tableReassembledSpare   table = 'v' // the same as tableReassembled
 	tableNamesakes          table = 'w' // hash of tenant and idempotency key: Namesakes
 	tableLedger             table = 'x' // itemName: Item
 	tableItemParts          table = 'y' // itemName, itemPart: that part of a large item

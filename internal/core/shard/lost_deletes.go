@@ -75,7 +75,7 @@ func (a *audit) auditKeys() {
 	}
 	a.strandByLedger()
 	a.listExtents()
-	if a.old.Undated {
+	if a.old.Undated && !a.findsReassembled() {
 		a.listUndated()
 	}
 	var tenants []namedRow

@@ -111,7 +111,23 @@ func (rc *recovery) endReplay(c *change, nonce uint64) {
 	if c.state.Replay.StateLost {
 		rc.banks.keepSpare(c)
 	}
+	for _, key := range c.reassembledKeys() {
+		c.set(key, nil)
+	}
 	c.holes, c.restated = nil, true
+}
+
+// reassembledKeys have no values to lose, and go only with their bank. They lie on either side of the records, so rarely in one page of the index.
+func (k keys) reassembledKeys() [][]byte {
+	return [][]byte{k.named(tableReassembled, "reassembled"), k.named(tableReassembledSpare, "reassembled")}
+}
+
+// findsReassembled is for keys that have lost their state. A record that reassembled keys lack may have lain in a hole, and is no delete.
+func (a *audit) findsReassembled() (found bool) {
+	for _, key := range a.reassembledKeys() {
+		a.scanPastPages(key, past(key), func(_, _ []byte, _ *engine.Damage) bool { found = true; return false }, func([]byte) {})
+	}
+	return found
 }
 
 // keepSpare is for a shard that has forgotten what its spare bank is. That may be an old one, with the last copy of what a

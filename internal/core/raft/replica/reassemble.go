@@ -91,6 +91,12 @@ func (g *Group) Holes() (*Holes, error) {
 	return holes, nil
 }
 
+// awaitsMarker reports whether a checkpoint's index shows a list of holes, even a damaged one. It blocks.
+func awaitsMarker(id GroupID, checkpoint segments.Reader) bool {
+	value, err := checkpoint.Get(id.holesKey(), nil)
+	return value != nil || engine.DamagedValue(err) != nil
+}
+
 // keepSkipped follows Load and Apply, and keeps the entries that are not yet counted as applied if the state machine skips some.
 func (rr *repairer) keepSkipped() {
 	l, marker := rr.log, rr.applied.Marker

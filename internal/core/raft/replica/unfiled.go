@@ -74,7 +74,7 @@ type OldKeys struct {
 	KeepFiles   func()
 	// Extents has one for all the keys, unless they were reassembled or their checkpoint cannot be told.
 	Extents []*replicapb.Extent
-	// Undated says that their checkpoint cannot be told, but that the log knows them to be of only one.
+	// Undated says that their checkpoint cannot be told, and that neither the log nor a list of holes says that they were reassembled.
 	Undated bool
 }
 
@@ -133,7 +133,7 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			keep, saved := false, savedIn(er.id, er.repairer.savedKeys())
 			old.Reassembled, old.KeepFiles = saved.GetMarker() != nil, func() { keep = true }
 			old.Extents = extentsOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})
-			old.Undated = saved == nil && len(old.Summary) > 0 && !reassembled
+			old.Undated = saved == nil && len(old.Summary) > 0 && !reassembled && !awaitsMarker(er.id, er.repairer.savedKeys())
 			for _, e := range entriesOf(fragments) {
 				order := e.GetIndex() << placeBits
 				yieldProposals(e, func(data []byte) bool {
