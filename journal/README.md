@@ -340,6 +340,7 @@ what that cost, which test shows it and who found it.
 - [179. A tenant whose creation had been replayed was not found](bugs/179-a-replayed-creation-was-not-found.md)
 - [180. Two builds of one format applied a log differently](bugs/180-two-builds-of-one-format-applied-a-log-differently.md)
 - [181. An error lacked the token that it spoke of](bugs/181-an-error-lacked-the-token-that-it-spoke-of.md)
+- [171. The pieces of a write stayed open once it was in force again](bugs/171-pieces-of-a-write-stayed-open.md)
 
 ## Old words and new
 

@@ -1,11 +1,11 @@
 package core_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // Both regions lose a write that has no idempotency key. One disk of West's brings it back, and then East's disks return together and give way.
@@ -86,15 +86,12 @@ func TestAWriteThatIsRescuedAndThenStrandedIsDiscardedOnce(t *testing.T) {
 			for _, item := range items {
 				equal(c, "the refusal of a replay", c.do(east, force(item.Id)).GetError().GetCode(), pb.Code_CODE_CONFLICT)
 			}
-			if first != "the rescued item" {
-				equal(c, "the open items", c.status(east).StrandedOpen, 0)
-			}
+			equal(c, "the open items", c.status(east).StrandedOpen, 0)
 		})
 	}
 }
 
 func TestTheDiscardOfARescuedWriteClosesItsStrandedItem(t *testing.T) {
-	knownissue.Expect(t, 154, "the open items")
 	c, strand := rescueAWrite(t)
 	for _, item := range strand() {
 		if item.OutcomeUnknown {
@@ -103,4 +100,16 @@ func TestTheDiscardOfARescuedWriteClosesItsStrandedItem(t *testing.T) {
 	}
 	c.converge()
 	equal(c, "the open items", c.status(east).StrandedOpen, 0)
+}
+
+func TestTheReplayOfARescuedWriteClosesItsStrandedItem(t *testing.T) {
+	c, strand := rescueAWrite(t)
+	items := strand()
+	if !items[0].OutcomeUnknown {
+		slices.Reverse(items)
+	}
+	c.must(east, force(items[0].Id))
+	c.converge()
+	equal(c, "the open items", c.status(east).StrandedOpen, 0)
+	equal(c, "the answer to a discard", c.must(east, resolve(items[1].Id, true)).GetResolved().GetState(), pb.StrandedState_STRANDED_STATE_SUPERSEDED)
 }

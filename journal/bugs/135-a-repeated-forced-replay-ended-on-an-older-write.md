@@ -17,6 +17,7 @@ Such items now go by their offsets in one log, and commands follow what has a pl
 
 A third tester lost two histories in turn. An older lost delete was then forced over a later put, since their offsets were compared. A lost delete now has the epoch bumps of its history, and a write past those is later (`lostBefore`).
 The same tester had an old command of a Raft log forced over a later entry from another disk. Such a command has only an upper bound for its place, so it is now left open beside any whole entry.
+It was still forced if a third disk had brought that entry's record as an `incomplete` item, and that was made first. Such an item is now ordered as its whole is (`TestAnOldCommandIsNotForcedOverThePieceOfALaterEntry`).
 
 **Test.** `in_order_test.go` in `internal/core/shard`, and `test/commands/testdata/replay-overtaken.txtar`.
 

@@ -1,7 +1,5 @@
 # 154. A write that was rescued and then stranded was made twice
 
-Still open in part.
-
 **How it showed.** Both regions lost a write that had no idempotency key. One disk brought it back, an operator forced it, and a client wrote the record. Then the other region's disks returned together and gave way. The write was filed again, as open, and to force it undid the client's write.
 
 **Cause.** Such a write is replayed under a key that is made up for it, and a rescued item and a takeover's make up different ones. Only in the other order was the second item left out.
@@ -15,7 +13,9 @@ The write is still listed twice, as one with a key is. To leave the second item 
 
 **Discards.** At first a discard of one item left the other to be replayed. Now a discard of either refuses the replay of both (`TestAWriteThatIsRescuedAndThenStrandedIsDiscardedOnce`).
 
-**What is still open.** If the rescued item is discarded after the takeover's was filed, that one is listed as open until it is discarded too. Only the takeover's item can find the other, short of a scan of the tenant's ledger at each discard.
-`TestTheDiscardOfARescuedWriteClosesItsStrandedItem` is expected to fail.
+**The item that stayed open.** Only the takeover's item could find the other. So a discard or a replay of the rescued one left it listed as open, and its discard then answered `discarded` though the write was in force.
+The rescued item's place in the log gives the key that is made up for the takeover's, so each now finds the other, and one entry closes both (`withOtherListings`).
+And any discard first asks whether its write has been made again, and answers `superseded` if so. The tests are the two named `…OfARescuedWriteClosesItsStrandedItem`, and `TestTheDiscardOfAWriteThatIsInForceSaysSo`.
+If damage has left the rescued item without its incarnation, the takeover's stays open until it is decided. It is still made once at most, and its discard is answered truly.
 
 **Found by** an independent tester of the promises, on real processes.

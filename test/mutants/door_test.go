@@ -183,6 +183,21 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent"},
 	},
 	{
+		"door: leave a stranded write open once its rescued item is closed",
+		[]edit{{"shard/namesakes.go", "other := c.otherListing(item); other != nil", "other := c.otherListing(item); other != nil && isRescued(other)"}},
+		catcher{"internal/core", "TestTheDiscardOfARescuedWriteClosesItsStrandedItem"},
+	},
+	{
+		"door: call a write discarded though it is in force",
+		[]edit{{"shard/namesakes.go", "v.made && !c.metHidden", "false"}},
+		catcher{"internal/core/shard", "TestTheDiscardOfAWriteThatIsInForceSaysSo"},
+	},
+	{
+		"door: leave the pieces of a write open once it is made again",
+		[]edit{{"shard/pieces.go", "if piece.State == open &&", "if false &&"}},
+		catcher{"internal/core/shard", "TestThePiecesOfAWriteAreClosedWhenItIsMadeAgain"},
+	},
+	{
 		"door: make a stranded write though its rescued item was discarded",
 		[]edit{{"shard/namesakes.go", "rescued.GetState() == discarded", "false"}},
 		catcher{"internal/core", "TestAWriteThatIsRescuedAndThenStrandedIsDiscardedOnce"},

@@ -68,6 +68,11 @@ var toolMutants = []mutant{
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{
+		"tools: force an old command over the piece of a later entry",
+		[]edit{{"shard/resolve.go", "cmp.Or(s.wholeOf(other), other)", "other"}},
+		catcher{"internal/core/shard", "TestAnOldCommandIsNotForcedOverThePieceOfALaterEntry"},
+	},
+	{
 		"tools: take the last place that a command may have had for its own",
 		[]edit{{"shard/resolve.go", "b.MayBeInForce && isPlaced(b) && !b.Write.Incomplete:", "false:"}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},

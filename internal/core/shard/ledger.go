@@ -282,7 +282,7 @@ func (rs *resolver) actOn(c *change, f *filing) {
 		return
 	}
 	if len(f.decided) > 0 {
-		rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: f.decided})
+		rs.close(c, f.decided...)
 	}
 	rs.fileDeletesAfter(c, f.writes)
 	for _, setting := range f.settings {

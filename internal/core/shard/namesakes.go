@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -30,8 +31,10 @@ func replayKey(item *shardpb.Item) string {
 	if isRescued(item) {
 		return rescuedKey(item.Write)
 	}
-	return "stranded:" + itemPosition(item).ETag()
+	return strandedKey(itemPosition(item))
 }
+
+func strandedKey(p ownership.Position) string { return "stranded:" + p.ETag() }
 
 func rescuedKey(w *shardpb.Entry) string {
 	return fmt.Sprintf("rescued:%d:%x", w.UnixMs, w.Fingerprint)
@@ -50,6 +53,48 @@ func (s *source) rescuedEarlier(item *shardpb.Item) *shardpb.Item {
 		}
 	}
 	return nil
+}
+
+// otherListing returns the other of those two items, given either or a stranded replay of it, or nil.
+func (s *source) otherListing(item *shardpb.Item) *shardpb.Item {
+	if item = s.original(item); !isRescued(item) {
+		return s.rescuedEarlier(item)
+	}
+	if item.Write.IdempotencyKey != "" || item.Write.Incomplete {
+		return nil
+	}
+	at := ownership.Position{Origin: item.Origin, Incarnation: item.LogIncarnation, Offset: item.LogOffset}
+	for _, other := range s.namesakesOf(item.Write.Tenant, strandedKey(at)) {
+		if rescued := s.rescuedEarlier(other); rescued != nil && bytes.Equal(nameOf(rescued), nameOf(item)) {
+			return other
+		}
+	}
+	return nil
+}
+
+// withOtherListings adds to some resolutions the open items that stand for the same writes, and are no namesakes of theirs.
+// A discard leaves a write's pieces open: an operator may want some of its records, or may have taken the whole for their duplicate.
+func (l *ledger) withOtherListings(c *change, resolutions []*shardpb.Resolution) []*shardpb.Resolution {
+	for i := 0; i < len(resolutions); i++ { // One that is added may have pieces in its turn.
+		r, item := resolutions[i], &shardpb.Item{}
+		if !c.load(c.item(r.Item), item) || c.err != nil || isCreation(item) {
+			continue
+		}
+		var names [][]byte
+		if other := c.otherListing(item); other != nil {
+			names = l.openRepeats(c, other.Write, replayKey(other), other)
+		}
+		state, actor := discarded, r.Actor
+		if r.State != discarded {
+			state, actor, names = superseded, "", append(names, c.openPieces(item)...)
+		}
+		for _, name := range names {
+			if !resolves(resolutions, name) {
+				resolutions = append(resolutions, &shardpb.Resolution{Item: name, State: state, Actor: actor, RemadeBy: r.RemadeBy, Replaced: r.Replaced})
+			}
+		}
+	}
+	return resolutions
 }
 
 func (l *ledger) findNamesakes(c *change, h keyHash) (names [][]byte) {
@@ -103,25 +148,26 @@ func (l *ledger) supersedeRepeats(c *change, e *shardpb.Entry) {
 	if isReplay(e) {
 		of = &shardpb.Item{}
 		c.load(c.item(e.Resolutions[0].Item), of)
-		if rescued := c.rescuedEarlier(c.original(of)); rescued.GetState() == open {
-			e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: nameOf(rescued), State: superseded, RemadeBy: e.Seq, Replaced: e.Replaced})
-		}
 	}
 	for _, name := range l.openRepeats(c, e, e.IdempotencyKey, of) {
 		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq, Replaced: e.Replaced})
 	}
+	e.Resolutions = l.withOtherListings(c, e.Resolutions)
 }
 
-// discard closes an open item, and with it every other that would make the same write.
+// discard closes an open item, and with it every other that would make the same write. If that has been made again, and the owner has
+// yet to notice, the item is superseded: to call it discarded would tell the operator that the write is not in force.
 func (rs *resolver) discard(c *change, item *shardpb.Item, actor string) {
-	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION}
+	c.metHidden = false
+	if v := c.judgeRetry(item, c); v.made && !c.metHidden {
+		rs.close(c, v.superseding(nameOf(item), actor))
+		return
+	}
+	var discards []*shardpb.Resolution
 	for _, name := range rs.ledger.openRepeats(c, item.Write, replayKey(item), item) {
-		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: discarded, Actor: actor})
+		discards = append(discards, &shardpb.Resolution{Item: name, State: discarded, Actor: actor})
 	}
-	if rescued := c.rescuedEarlier(c.original(item)); rescued.GetState() == open {
-		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: nameOf(rescued), State: discarded, Actor: actor})
-	}
-	rs.outbox.append(c, e)
+	rs.close(c, discards...)
 }
 
 // original returns the client's own write that a stranded replay descends from, or the item itself if it is no replay.

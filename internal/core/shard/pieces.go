@@ -120,6 +120,19 @@ func (s *source) wholeOf(piece *shardpb.Item) (whole *shardpb.Item) {
 	return whole
 }
 
+// openPieces names the open items that a rescued write is the whole of. It leaves out lost deletes, which may stand for a later write.
+func (s *source) openPieces(whole *shardpb.Item) (names [][]byte) {
+	if !isRescued(whole) || whole.Write.Incomplete {
+		return nil
+	}
+	s.sharingPlace(whole, func(piece *shardpb.Item) {
+		if piece.State == open && piece.Write.Incomplete && !isLostDelete(piece) && (!isRescued(piece) || s.isPieceOf(piece, whole)) {
+			names = append(names, nameOf(piece))
+		}
+	})
+	return names
+}
+
 // isPieceOf compares the operations too, since the place of a command is only a guess, as is that of a value which no index locates.
 func (s *source) isPieceOf(piece, whole *shardpb.Item) bool {
 	s.loadOps(whole)

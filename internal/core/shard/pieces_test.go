@@ -92,3 +92,102 @@ func TestARecordWithNoIncarnationIsNotFiledIfTheLogHasItsWriteThere(t *testing.T
 		}
 	}
 }
+
+// aWriteAndItsPieces returns the items that two disks bring of one write to a and b: one for each record, and the whole.
+func aWriteAndItsPieces(t *testing.T) (request *pb.CommitRequest, pieces []*shardpb.Item, whole *shardpb.Item) {
+	request = &pb.CommitRequest{Tenant: "acme", IdempotencyKey: "key", Ops: []*pb.Op{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("1")}}}
+	lost, _ := peerShards(t)
+	lost.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request.CloneVT()}})
+	salvage, _ := lost.ReadSalvage(pb.East, lost.ShardState().Outbox.End, nil, nil)
+	w, at := salvage.Entries[0], ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 100}
+	for i, op := range w.Ops {
+		piece := placedItem(at, &shardpb.Entry{Tenant: w.Tenant, Epoch: w.Epoch, Ops: []*pb.Op{op.CloneVT()}, Fingerprint: uint64(1 + i), Incomplete: true})
+		piece.Offset, pieces = piece.Write.Fingerprint, append(pieces, piece)
+	}
+	return request, pieces, placedItem(at, w)
+}
+
+func (l *lone) fileRescued(items ...*shardpb.Item) {
+	for _, item := range items {
+		item.FirstHome = pb.East
+	}
+	l.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: items}}})
+}
+
+func TestThePiecesOfAWriteAreClosedWhenItIsMadeAgain(t *testing.T) {
+	for _, how := range []string{"a replay", "a retry", "a retry before the whole is filed"} {
+		t.Run(how, func(t *testing.T) {
+			east, west := peerShards(t)
+			request, pieces, whole := aWriteAndItsPieces(t)
+			retry := &shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}}
+			if east.fileRescued(pieces...); how == "a retry before the whole is filed" {
+				east.do(retry)
+			}
+			east.fileRescued(whole)
+			switch how {
+			case "a replay":
+				east.resolve(&pb.ResolveRequest{Id: east.ledger()[2].Id, Force: true})
+			case "a retry":
+				east.do(retry)
+			}
+			east.deliver(west, east.ShardState().Outbox.End)
+			if here, there := east.State().StrandedOpen, west.State().StrandedOpen; here != 0 || there != 0 {
+				t.Fatalf("%d and %d items are open, though their write is in force", here, there)
+			}
+		})
+	}
+}
+
+func TestThePiecesOfAWriteAreOpenAgainIfItsRetryIsStranded(t *testing.T) {
+	east, west := peerShards(t)
+	request, pieces, whole := aWriteAndItsPieces(t)
+	east.fileRescued(append(pieces, whole)...)
+	east.deliver(west, east.ShardState().Outbox.End)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request.CloneVT()}})
+	west.takeOver()
+	east.rejoin(west)
+	if here, there := east.State().StrandedOpen, west.State().StrandedOpen; here != 4 || there != 4 {
+		t.Fatalf("%d and %d items are open, want the pieces, the whole and its retry", here, there)
+	}
+	if west.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}}); west.State().StrandedOpen != 0 {
+		t.Fatalf("after a second retry the ledger is %v", west.ledger())
+	}
+}
+
+// An operator may want some of the records, and the whole may be a command that nobody should force.
+func TestThePiecesOfAWriteOutliveTheDiscardOfTheWhole(t *testing.T) {
+	east, _ := peerShards(t)
+	_, pieces, whole := aWriteAndItsPieces(t)
+	east.fileRescued(append(pieces, whole)...)
+	if east.discard(east.ledger()[2]); east.State().StrandedOpen != 2 {
+		t.Fatalf("the ledger is %v", east.ledger())
+	}
+}
+
+// A third disk has an older command, whose place is only the last that it may have had.
+func TestAnOldCommandIsNotForcedOverThePieceOfALaterEntry(t *testing.T) {
+	east, _ := peerShards(t)
+	_, pieces, whole := aWriteAndItsPieces(t)
+	command := placedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 200}, &shardpb.Entry{Tenant: "acme", Ops: []*pb.Op{{Key: "a"}}, Fingerprint: 3})
+	command.MayBeInForce = true
+	east.fileRescued(append(pieces, whole, command)...)
+	for i, item := range east.ledger() {
+		if code := east.forceInOrder(item); (code == pb.Code_CODE_PRECONDITION_FAILED) != (i == 3) {
+			t.Fatalf("item %d was answered %v", i, code)
+		}
+	}
+}
+
+// Only the owner closes an item. West files one whose retry it has, and takes over before East has heard of the item.
+func TestTheDiscardOfAWriteThatIsInForceSaysSo(t *testing.T) {
+	east, west := peerShards(t)
+	request, _, whole := aWriteAndItsPieces(t)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}})
+	east.deliver(west, east.ShardState().Outbox.End)
+	west.fileRescued(whole)
+	west.takeOver()
+	item := west.ledger()[0]
+	if answer := west.do(resolveCommand(&pb.ResolveRequest{Id: item.Id, Discard: true})).GetResolved(); item.State != open || answer.GetState() != superseded {
+		t.Fatalf("the discard of %v was answered %v", item, answer)
+	}
+}

@@ -108,8 +108,8 @@ func NoSuchItem() *pb.Error {
 	return pb.Errorf(pb.Code_CODE_NOT_FOUND, "the ledger has no write with that id; GET /v1/stranded lists them")
 }
 
-func (rs *resolver) close(c *change, r *shardpb.Resolution) {
-	rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: []*shardpb.Resolution{r}})
+func (rs *resolver) close(c *change, resolutions ...*shardpb.Resolution) {
+	rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: rs.ledger.withOtherListings(c, resolutions)})
 }
 
 // replay makes a stranded write again, under its own idempotency key, so that the replay and the
@@ -195,7 +195,9 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 // which is closed. To force it now would end on the older write.
 func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, overtaken bool) {
 	w, first := item.Write, s.original(item)
-	isEarlier := func(other *shardpb.Item) bool { return comesNoLater(s.original(other), first) }
+	isEarlier := func(other *shardpb.Item) bool { // Once a write is listed whole, no command of it is filed to follow an older one.
+		return comesNoLater(s.original(cmp.Or(s.wholeOf(other), other)), first)
+	}
 	for i, op := range w.Ops {
 		// One write may have made several namesakes again. It stands where the first of them does.
 		if remade := s.remadeBy(w.Tenant, s.lastWrite(w.Tenant, op.Key, records[i], true)); len(remade) > 0 && !slices.ContainsFunc(remade, isEarlier) {
