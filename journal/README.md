@@ -341,6 +341,8 @@ what that cost, which test shows it and who found it.
 - [180. Two builds of one format applied a log differently](bugs/180-two-builds-of-one-format-applied-a-log-differently.md)
 - [181. An error lacked the token that it spoke of](bugs/181-an-error-lacked-the-token-that-it-spoke-of.md)
 - [171. The pieces of a write stayed open once it was in force again](bugs/171-pieces-of-a-write-stayed-open.md)
+- [175. A rejoin that was cut short dropped stranded quotas and homes](bugs/175-a-rejoin-that-was-cut-short-dropped-a-quota.md)
+- [176. A namesake's stranded creation cost a tenant its stranded quota and home](bugs/176-a-namesakes-creation-blocked-a-stranded-quota.md)
 
 ## Old words and new
 

@@ -183,6 +183,16 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent"},
 	},
 	{
+		"door: leave undone settings to a survivor that has died",
+		[]edit{{"shard/takeover.go", "rc.resolver.restoreUndoneSettings(c)", ""}},
+		catcher{"internal/core/shard", "TestAStrandedHomeIsMadeAgainThoughItsRejoinIsCutShort"},
+	},
+	{
+		"door: make the first of two stranded quotas again over the second",
+		[]edit{{"shard/undone_settings.go", "now.Serial > stranded.Serial", "false"}},
+		catcher{"internal/core/shard", "TestAStrandedQuotaIsMadeAgainThoughItsRejoinIsCutShort"},
+	},
+	{
 		"door: leave a stranded write open once its rescued item is closed",
 		[]edit{{"shard/namesakes.go", "other := c.otherListing(item); other != nil", "other := c.otherListing(item); other != nil && isRescued(other)"}},
 		catcher{"internal/core", "TestTheDiscardOfARescuedWriteClosesItsStrandedItem"},

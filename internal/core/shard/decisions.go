@@ -94,7 +94,7 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 	}
 	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true, Settings: stranded.Settings}
 	for _, h := range stranded.Handovers {
-		if t := c.current(h.Tenant); h.Owner == h.WasOwner && t.home != h.Home && c.mayRestore(h.Tenant, stranded.Term, (*shardpb.WatchPeriod).GetMoves) &&
+		if t := c.current(h.Tenant); h.Owner == h.WasOwner && t.home != h.Home && c.mayRestore(h.Tenant, stranded, (*shardpb.WatchPeriod).GetMoves) &&
 			!isSince(c.decisionOn(&shardpb.Setting{Tenant: h.Tenant, Kind: stranded.Kind}), stranded, h.Tenant) {
 			e.Handovers = append(e.Handovers, t.handOver(h.Tenant, h.Home, t.owner, t.epoch))
 		}
@@ -115,7 +115,7 @@ func (rs *resolver) restoreQuota(c *change, stranded *shardpb.Entry) {
 	if now.GetAgain() != nil || beneath != now {
 		changes = func(*shardpb.WatchPeriod) int64 { return 0 } // What the watch has counted is no longer in force, or is those retries.
 	}
-	if !replaced && c.mayRestore(tenant, stranded.Term, changes) {
+	if !replaced && c.mayRestore(tenant, stranded, changes) {
 		was := c.current(tenant).quota.maxBytes()
 		rs.outbox.append(c, &shardpb.Entry{Kind: stranded.Kind, Tenant: tenant, MaxBytes: stranded.MaxBytes, WasMaxBytes: was, Restored: true, Settings: stranded.Settings})
 	}
@@ -155,13 +155,17 @@ func decisionIn(e *shardpb.Entry, tenant string) *shardpb.Decision {
 	return nil
 }
 
-// mayRestore reports whether a tenant is surely the one that had a setting changed in some term, and has had no such change since.
-func (c *change) mayRestore(tenant string, term uint64, changes func(*shardpb.WatchPeriod) int64) bool {
-	t, w := c.current(tenant), c.watchOf(tenant)
-	since := slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term <= term })
-	return t.exists() && t.owner == c.here && len(since) > 0 && !slices.ContainsFunc(since, func(p *shardpb.WatchPeriod) bool { return changes(p) > 0 }) &&
-		!slices.ContainsFunc(w.Creations, func(name []byte) bool {
-			creation := &shardpb.Item{}
-			return !c.load(c.item(name), creation) || creation.State == discarded || creation.State == open && !judgeCreation(creation, t).made
-		})
+// mayRestore reports whether a tenant is surely the one that a stranded entry changed a setting of, and has had no such change since.
+// The decision names its tenant. If that is another, only forced creations can say that the two are one.
+func (c *change) mayRestore(tenant string, stranded *shardpb.Entry, changes func(*shardpb.WatchPeriod) int64) bool {
+	t, w, d := c.current(tenant), c.watchOf(tenant), decisionIn(stranded, tenant)
+	since := slices.DeleteFunc(w.Periods, func(p *shardpb.WatchPeriod) bool { return p.Term <= stranded.Term })
+	if !t.exists() || t.owner != c.here || len(since) == 0 || slices.ContainsFunc(since, func(p *shardpb.WatchPeriod) bool { return changes(p) > 0 }) ||
+		followsMadeAgain(c.decisionOn(&shardpb.Setting{Tenant: tenant, Kind: stranded.Kind}), d) {
+		return false
+	}
+	return t.identity() == (identity{d.GetFirstHome(), d.GetCreation()}) || !slices.ContainsFunc(w.Creations, func(name []byte) bool {
+		creation := &shardpb.Item{}
+		return !c.load(c.item(name), creation) || creation.State == discarded || creation.State == open && !judgeCreation(creation, t).made
+	})
 }

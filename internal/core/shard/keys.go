@@ -40,7 +40,7 @@ const (
 	tableEastLog            table = 'l' // offset: a run of Entry
 	tableWestLog            table = 'm' // likewise
 	tableReassembled        table = 'p' // one key, if this bank was reassembled: nothing
-	tableDeferred           table = 'q' // tenant, 0, Kind, identity: an Item with a setting that awaits the tenant's creation; or 0 and a hash: an Item with a kept list
+	tableDeferred           table = 'q' // tenant, 0, Kind, identity: an Item with a setting that was undone here or awaits the tenant's creation; or 0 and a hash: an Item with a kept list
 	tableRecords            table = 'r' // tenant, 0, key: record
 	tableSettings           table = 's' // tenant, 0, Kind: the Decision that is in force
 	tableTenants            table = 't' // tenant: row

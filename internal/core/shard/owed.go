@@ -467,6 +467,13 @@ func (a *audit) orderOf(item *shardpb.Item) uint64 {
 
 // withLogs makes an item of what is no write. It has the place of the inbox's last entry, so that the leader waits for what may yet arrive.
 func (a *audit) withLogs(e *shardpb.Entry) *shardpb.Item {
+	p := a.own.Position(a.own.Region.Other(), a.own.Inbox.End)
+	e.Term = uint64(p.Term)
+	return &shardpb.Item{Write: e, Origin: p.Origin, LogIncarnation: p.Incarnation, LogOffset: p.Offset, Known: bareLogs(a.own)}
+}
+
+// bareLogs keeps only what says which entries a shard has.
+func bareLogs(a *ownership.ShardState) *ownership.ShardState {
 	bare := func(l *ownership.Log) *ownership.Log {
 		b := &ownership.Log{End: l.End}
 		for _, s := range l.Spans {
@@ -477,12 +484,7 @@ func (a *audit) withLogs(e *shardpb.Entry) *shardpb.Item {
 		}
 		return b
 	}
-	p := a.own.Position(a.own.Region.Other(), a.own.Inbox.End)
-	e.Term = uint64(p.Term)
-	return &shardpb.Item{
-		Write: e, Origin: p.Origin, LogIncarnation: p.Incarnation, LogOffset: p.Offset,
-		Known: &ownership.ShardState{Region: a.own.Region, Outbox: bare(a.own.Outbox), Inbox: bare(a.own.Inbox)},
-	}
+	return &ownership.ShardState{Region: a.Region, Outbox: bare(a.Outbox), Inbox: bare(a.Inbox)}
 }
 
 // placedItem makes a rescued item of a write or a creation. Its name sorts by its offset. A place without an incarnation is in no log,

@@ -62,6 +62,7 @@ func (rc *recovery) undoStep(c *change, step *shardpb.Step) {
 			return
 		}
 		rc.effects.retract(c, e)
+		c.keepUndoneSettings(e)
 		e.Undo = kept
 		rc.ledger.file(c, stranding, a.Position(c.here, offset), e)
 		stranding.ToUndo--

@@ -201,6 +201,7 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 		}
 	}
 	rc.outbox.append(c, e)
+	rc.resolver.restoreUndoneSettings(c)
 }
 
 // WasReseeded reports whether this shard or its peer shard has ever taken over alone, to re-seed the other.

@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+)
+
+// The survivor makes a stranded quota or home again when it receives the entry (decisions.go). It may die before that:
+//
+//  1. East sets a quota in a cut. West takes over, and East undoes the entry.
+//  2. West dies while East is sending it the stranded entries, and East takes over.
+//  3. West receives the rest when it rejoins, and by then owns no tenant.
+//
+// So the deposed region keeps each setting that it undoes, as one that awaits its tenant is kept (lost_decisions.go), and makes it again itself.
+
+// keepUndoneSettings is for an entry of the outbox that has just been undone.
+func (c *change) keepUndoneSettings(e *shardpb.Entry) {
+	tenants := slices.Sorted(slices.Values(settingsOf(e)))
+	for _, s := range e.Settings {
+		if _, listed := slices.BinarySearch(tenants, s.Tenant); listed && s.Decision.FirstHome.Valid() {
+			c.keepDeferred([]*shardpb.Item{settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: bareLogs(c.shardState)}, s)})
+		}
+	}
+}
+
+// restoreUndoneSettings follows a takeover. If the other region is known to have every stranded entry, it has dealt with them.
+func (rs *resolver) restoreUndoneSettings(c *change) {
+	a := c.shardState
+	if !slices.ContainsFunc(a.Outbox.Strandings, func(s *ownership.Stranding) bool { return s.Last > a.UndoFloor }) {
+		return
+	}
+	var kept []*shardpb.Item
+	_, end := c.table(tableDeferred)
+	c.scan(c.named(tableDeferred, "\x01"), end, func(_, value []byte) bool { // It passes over the kept lists.
+		item := &shardpb.Item{}
+		c.check(item.UnmarshalVT(value))
+		kept = append(kept, item)
+		return c.err == nil
+	})
+	for _, setting := range kept {
+		if c.err == nil && c.isStillToMake(setting, c.current(setting.Write.Tenant), a) {
+			rs.handovers.setAgain(c, setting)
+		}
+	}
+}
+
+// followsMadeAgain reports whether the decision in force was made again, and is a later one of the same history as a stranded decision.
+// Say West had received only the first of East's two quotas, and made it again. That entry is stranded in its turn, and reaches East after East has made the second.
+func followsMadeAgain(now, stranded *shardpb.Decision) bool {
+	return now.GetAgain() != nil && stranded != nil && now.Term == stranded.Term && now.EpochBumps == stranded.EpochBumps && now.Serial > stranded.Serial
+}
