@@ -343,6 +343,7 @@ what that cost, which test shows it and who found it.
 - [171. The pieces of a write stayed open once it was in force again](bugs/171-pieces-of-a-write-stayed-open.md)
 - [175. A rejoin that was cut short dropped stranded quotas and homes](bugs/175-a-rejoin-that-was-cut-short-dropped-a-quota.md)
 - [176. A namesake's stranded creation cost a tenant its stranded quota and home](bugs/176-a-namesakes-creation-blocked-a-stranded-quota.md)
+- [182. Import replaced half of a surrogate pair](bugs/182-import-replaced-half-a-surrogate-pair.md)
 
 ## Old words and new
 

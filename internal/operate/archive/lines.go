@@ -9,7 +9,9 @@ import (
 	"io"
 	"iter"
 	"maps"
+	"regexp"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -127,6 +129,8 @@ func parseLine(text []byte) (*line, error) {
 	case err != nil:
 	case !utf8.Valid(text):
 		err = errors.New("it is not UTF-8") // encoding/json has quietly replaced the bad bytes of a "text"
+	case strings.ContainsRune(l.Key+l.Text, utf8.RuneError) && hasLoneSurrogate(text, l.Value):
+		err = errors.New("it escapes half of a surrogate pair, which is no character") // and which encoding/json has replaced too
 	case l.Tenant == "":
 		err = errors.New(`it has no "tenant"`)
 	case l.Key == "" && (l.Home == "" || l.Value != nil || l.Text != ""):
@@ -147,6 +151,22 @@ func parseLine(text []byte) (*line, error) {
 		return nil, refusal
 	}
 	return l, nil
+}
+
+// escapes matches each escape of JSON, and a surrogate pair as one. Its group is a surrogate that is in no pair.
+var escapes = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|(\\ud[89a-f]..)|\\.`)
+
+// hasLoneSurrogate looks at all of a line but its "value", which is kept as it was written.
+func hasLoneSurrogate(text, value []byte) bool {
+	count := func(in []byte) (lone int) {
+		for _, match := range escapes.FindAllSubmatchIndex(in, -1) {
+			if match[2] >= 0 {
+				lone++
+			}
+		}
+		return lone
+	}
+	return count(text) > count(value)
 }
 
 // zstdMagic begins every backup.

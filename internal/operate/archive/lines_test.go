@@ -14,3 +14,16 @@ func TestALineThatCannotBeObeyedInFullIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestHalfOfASurrogatePairIsNotReplaced(t *testing.T) {
+	for text, accepted := range map[string]bool{
+		`{"tenant": "acme", "key": "a", "text": "\"\ud800\""}`:                    false,
+		`{"tenant": "acme", "key": "a", "text": "\"\ud83d\ude00\uDE00\""}`:        false,
+		`{"tenant": "acme", "key": "a", "text": "\"\ufffd\ud83d\ude00\\ud800\""}`: true,
+		`{"tenant": "acme", "key": "a", "value": "\ud800"}`:                       true,
+	} {
+		if _, err := parseLine([]byte(text)); (err == nil) != accepted {
+			t.Errorf("%s gave %v", text, err)
+		}
+	}
+}
