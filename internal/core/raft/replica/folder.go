@@ -84,6 +84,9 @@ func (f *folder) claim(self identity, newest release.Level) error {
 		return fmt.Errorf("the data folder %s has format %d, which is too new for release %s (it reads %s). The cluster has finished an upgrade, "+
 			"and cannot go back: run release %s or the one after it", f.dir, owner.Format, release.Name, readable, owner.Release)
 	case owner.Format < self.Format:
+		if owner.Release == release.Name { // Builds from before that release have its name too.
+			owner.Release = ""
+		}
 		return fmt.Errorf("the data folder %s has format %d, which is too old for release %s (it reads %s). Run %s on it again, and upgrade one release at a time, "+
 			"finishing each upgrade; or, if no release reads it, run `homeport backup` there and `homeport restore` into a new cluster",
 			f.dir, owner.Format, release.Name, readable, cmp.Or(owner.Release, "the binary that wrote it"))
