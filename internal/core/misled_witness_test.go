@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // holdUpAsks holds up a second's messages from some nodes to the witness, and returns when the last of them will have arrived.
@@ -30,7 +29,6 @@ func (c *cluster) leaveWithTheWitness(first []*node) {
 
 // The word is true, and from before East was replaced. The asks that tell of it as new arrive after that.
 func TestALateAskDoesNotMakeAnOldVouchFreshAtTheWitness(t *testing.T) {
-	knownissue.Expect(t, 26, "that both clusters hold a lease")
 	c := newCluster(t, manualFailover)
 	c.create("acme", east)
 	founders, later := c.readdressFounders()
@@ -50,7 +48,6 @@ func TestALateAskDoesNotMakeAnOldVouchFreshAtTheWitness(t *testing.T) {
 
 // Only West's vote fences the first East, since the witness has not read of the second. Nobody gives a word.
 func TestASecondEastDoesNotReleaseTheVoteThatFencesTheFirst(t *testing.T) {
-	knownissue.Expect(t, 26, "that both clusters hold a lease")
 	c := newCluster(t)
 	c.create("acme", east)
 	founders, later := c.readdressFounders()

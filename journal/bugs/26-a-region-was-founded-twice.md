@@ -13,7 +13,7 @@ A new incarnation replaces the named one by itself only if the seats show that t
 - On empty disks it has all of them, since one may have been exchanged unseen. It need not sit there: it is enough that each of those machines has joined it, and holds no other directory.
 - A directory that waits to be confirmed does not trust its own record for that, because its disks may be from before a move. It also asks the witness for every seat that it has heard of. If there is none, or that has not been registered with both regions since it started, only `failover --confirm-down` lets a founding on empty disks in.
 
-Any other is a *stranger*. It waits until the named one has been taken over like any silent region, with the witness's vote or an operator's word. The witness reads which were replaced, and does not answer those.
+Any other is a *stranger*. It waits until the named one has been taken over like any silent region, with the witness's vote or an operator's word. The witness reads which were replaced, and does not serve those.
 A shard takes over for a re-seed only once its directory names the peer shard's founding, the witness has read that, and the leases of earlier foundings have run out.
 
 The other region cannot tell a loss of disks from a move that it has not heard of, so the region that moves must keep its seats true (`lease/seats.go`):
@@ -41,10 +41,15 @@ A word is true only when it is given. Yet a directory used to say just that it h
 On its old word West took it in its successor's place, or the witness went on serving it, and two regions wrote. An independent tester found both, on real processes. A directory now tells the word's age (`lease/word.go`, `old_word_test.go`), and it counts:
 
 - against the founding that West deals with, only if it is later than West's choice of that one, and than the present leadership of West's directory. A West that has restarted does not take an East with an older word, and no lease, for one that it has confirmed and forgotten;
-- at the witness, only if it is some 5 s later than the witness's reading of that choice or, for a move, than the start of West's wait (a late ask defeats this; see below);
+- at the witness, only if it is some 4 s later than the witness's reading of that choice or, for a move, than the start of West's wait;
 - for a region that has moved unseen and meets a new incarnation of the other, only if that one had it once they were in contact, or at most 2 s sooner.
 
 Otherwise it has to be repeated. If takeovers are automatic, West takes such an East over as it does any stranger, and the writes that West lacks go to the ledger. The models do not have the age of a word.
+
+An independent tester then misled the witness in two ways, on real processes, so that it served a first East that was replaced (`misled_witness_test.go`):
+
+- It dated a word from the ask's arrival, so one ask that was held up for 12 s made an old word fresh for good. It now dates a word by the ask's echo of its own clock, and gives a directory that it disowns a bare stamp to echo.
+- A survivor reinstates a second East without the witness having read of it, since its vote fences the first. But any East's ask could release that vote. The reinstated term now carries the survivor's account of East's foundings, and the witness reads that as it releases the vote.
 
 If two Easts do come to write, that ends when the first reaches West. West answers that it keeps to a rival, and the first East then takes no lease, its own or the witness's, and records that (`supplanted`). It writes until its lease runs out, which is 3.25 s by default.
 West keeps to the second even if that is silent, unless the first goes on by an operator's word or West may itself have forgotten it.
@@ -75,12 +80,6 @@ The same holds if *both* regions have moved and give each other their leases, an
 `TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved` is expected to fail too.
 
 The former machines need not start again. A first East that was *replaced* may still run, cut off. If West comes back on old or empty disks and reaches only that, it is the case above, with the second East as the survivor that a restarted witness has not heard.
-
-**Two more forms are open**, on current disks and with one witness that runs throughout. In each the witness serves a first East that was replaced, and votes for it, while West writes beside the second.
-The status may not warn of it. An independent tester found both, on real processes. The ideas are the tester's, and neither has been tried. `misled_witness_test.go` in `internal/core` shows both, and is expected to fail.
-
-- *A late ask makes an old word fresh.* `noteWord` (`witness/boot.go`) dates a word from the ask's arrival, less 5.25 s, and keeps the latest such date. So one ask that was held up for 12 or 15 s makes a true vouch from before the replacement count for every later ask. Idea: date the word by the ask's echo of the witness's stamp, as West does. Or judge each ask by its own age, and keep nothing from one without an echo.
-- *A successor releases the vote that fenced its predecessor.* This needs no word. A survivor re-seeds and reinstates a second East without the witness having read of it (`predecessorsOver`), since its vote fences the first. But `releaseVote` gives that vote up on the reinstated term in any East's ask, such as that of the second while it waits after a power loss. The witness then takes the first East for the one that was reinstated. Idea: a reinstatement tells the survivor's count of replacements, and releases the vote only at a witness that has read as many. Or it waits for `witnessTold`.
 
 **A true word lapses**, which stops writes until it is repeated. The same tester found that, on real processes. East has moved in a cut, lost power and been vouched for.
 A restarted witness finds it `disowned`, so never becomes active, and West stops too. And `DateWord` stretches an age by 5%, while West keeps only the latest date, so a word given D after West's leadership began stops counting after some 20 D: the heal then fences East.

@@ -68,6 +68,21 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestTheWitnessServesNoReplacedEastOnAnOldVouch"},
 	},
 	{
+		"identity: date a word by the arrival of the ask that tells of it",
+		[]edit{{"region/witness/witness.go", "w.boot.noteWord(region, ask)", "late := ask.CloneVT()\nlate.Echo = w.boot.stamp(w.m.Now())\nw.boot.noteWord(region, late)"}},
+		catcher{"internal/core", "TestALateAskDoesNotMakeAnOldVouchFreshAtTheWitness"},
+	},
+	{
+		"identity: release a vote without reading which foundings it fenced",
+		[]edit{{"region/witness/boot.go", "s.readFoundings(now, t.GetRemoteFounding(), t.GetReplacedFoundings(), t.GetReplacements())", ""}},
+		catcher{"internal/core", "TestASecondEastDoesNotReleaseTheVoteThatFencesTheFirst"},
+	},
+	{
+		"identity: serve the ask that tells of its own sender's replacement",
+		[]edit{{"region/witness/boot.go", " && !l.disowned(r, ask)", ""}},
+		catcher{"internal/core/region/witness", "TestAReinstatementReleasesTheVoteOnlyForTheFoundingThatItNames"},
+	},
+	{
 		"identity: note a move on a word from before the other region's wait",
 		[]edit{{"region/witness/boot.go", "hasWordSince(other.waitingSince, ask)", "hasWordSince(0, ask)"}},
 		catcher{"internal/core/region/witness", "TestOnlyAWordGivenDuringTheOtherRegionsWaitHasAMoveServed"},

@@ -115,6 +115,8 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		c.FailoverTerm.Unchecked = k.leaderless && c.GetFailoverTerm().GetSkipped() > 0
 		c.Attempt++
 		c.FailoverTerm.NextAttempt, c.FailoverTerm.Incarnation = c.GetAttempt(), c.GetIncarnation()
+		c.FailoverTerm.RemoteFounding = c.GetRemoteFounding()
+		c.FailoverTerm.ReplacedFoundings, c.FailoverTerm.Replacements = c.GetReplacedFoundings(), c.GetReplacements()
 		return &amendment{leaseRecord: c, what: "reinstated the other region"}
 	case k.mustRetake(now):
 		k.passShards(c.FailoverTerm)

@@ -29,6 +29,8 @@ type keeper struct {
 	// remoteHeard and witnessHeard are when the latest ask that each answered was made.
 	remoteHeard, witnessHeard machine.Instant
 	witness                   *leasepb.WitnessAnswer
+	// witnessStamp is that of the witness's latest answer, even if that only disowned this directory.
+	witnessStamp *leasepb.Stamp
 	// founding says that this leader found the directory empty, and that the region has had no lease since.
 	founding bool
 
@@ -126,7 +128,7 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 		RemoteEcho:  k.remoteStamp,
 		Deaf:        now.Sub(max(k.awake, k.remoteHeard, k.witnessHeard)) >= k.config.Length.Gap(),
 		VoteRequest: k.voteRequest(now),
-		Echo:        k.witness.GetStamp(),
+		Echo:        k.witnessStamp,
 		Length:      int64(k.config.Length),
 	}
 	if ask.GetVoteRequest() != leasepb.VoteRequest_VOTE_REQUEST_NONE && k.voteRequested == 0 {
@@ -216,6 +218,9 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	k.share.learn(a.GetFailoverTerm())
 	asked := machine.Instant(a.GetAsked().GetInstant())
 	if asked < k.began || asked < k.witnessHeard {
+		return
+	}
+	if k.witnessStamp = a.GetStamp(); a.GetDisowns() {
 		return
 	}
 	if a.GetStamp().GetBootId() != k.witness.GetStamp().GetBootId() {

@@ -78,16 +78,17 @@ func (l *boot) noteSurvivor(now machine.Instant, r pb.Region, ask *leasepb.Ask) 
 	}
 }
 
-// noteWord runs for every ask. It keeps the best date, since an age tells less as it grows. The ask is taken to have been under
-// way for as long as a lease can last: a grant is of no use to one that is older.
-func (s *side) noteWord(now machine.Instant, ask *leasepb.Ask) {
-	if ask.WordAge == nil {
+// noteWord runs for every ask. It keeps the best date, since an age tells less as it grows. An ask may have been under way
+// for any length of time, so only its echo of this boot's clock can date it. The word may also have waited before it was recorded.
+func (l *boot) noteWord(r pb.Region, ask *leasepb.Ask) {
+	s, echo := l.side(r), ask.GetEcho()
+	if ask.WordAge == nil || echo.GetBootId() != l.id {
 		return
 	}
 	if incarnation := ask.GetFounding().GetIncarnation(); incarnation != s.wordFor {
 		s.word, s.wordFor = 0, incarnation
 	}
-	s.word = max(s.word, lease.DateWord(now.Add(-lease.Longest.WaitOut()), ask.WordAge))
+	s.word = max(s.word, lease.DateWord(machine.Instant(echo.GetInstant()).Add(-lease.WordLasts), ask.WordAge))
 }
 
 // hasWordSince reports whether the asker goes on by a word that was given after an instant. See lease/word.go.
@@ -123,6 +124,10 @@ func (l *boot) side(r pb.Region) *side {
 		return &l.east
 	}
 	return &l.west
+}
+
+func (l *boot) stamp(now machine.Instant) *leasepb.Stamp {
+	return &leasepb.Stamp{BootId: l.id, Instant: int64(now)}
 }
 
 func (l *boot) active() bool { return l.east.registered && l.west.registered }
@@ -185,8 +190,8 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		}
 		s.heard = now
 	}
-	a := &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: &leasepb.Stamp{BootId: l.id, Instant: int64(now)}}
-	if l.believes(s, ask) {
+	a := &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: l.stamp(now)}
+	if l.believes(s, ask) && !l.disowned(r, ask) { // The ask's own failover term may just have told of its replacement.
 		l.read(now, r, leaseRecord)
 		if machine.Instant(ask.GetEcho().GetInstant()) >= s.waited {
 			s.waited = 0
@@ -226,10 +231,26 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 // releaseVote ends a survivor's vote once the other region tells of its reinstatement, since the survivor may no longer
 // reach the witness. Attempts compare only within one incarnation of a directory. The survivor granted its own
 // lease until it raised its attempt, and for how long is not known.
+//
+// The vote may be all that fences a founding which the survivor has replaced meanwhile. So it ends only on a failover term that
+// says which founding was reinstated, and which were replaced.
 func (l *boot) releaseVote(now machine.Instant, survivor pb.Region, t *leasepb.FailoverTerm) {
-	if s := l.side(survivor); t.GetSurvivor() == survivor && t.GetIncarnation() == s.incarnation && t.GetNextAttempt() > s.attempt {
+	s := l.side(survivor)
+	if t.GetSurvivor() == survivor && t.GetIncarnation() == s.incarnation && t.GetNextAttempt() > s.attempt && t.GetRemoteFounding() != nil {
+		s.readFoundings(now, t.GetRemoteFounding(), t.GetReplacedFoundings(), t.GetReplacements())
 		s.attempt, s.voted, s.outstanding = t.GetNextAttempt(), false, now.Add(lease.Longest.WaitOut())
 	}
+}
+
+// readFoundings takes in which founding of the other region this one deals with, unless a later choice is known.
+func (s *side) readFoundings(now machine.Instant, names *leasepb.Founding, disowns []uint64, replacements uint64) {
+	if replacements < s.replacements {
+		return
+	}
+	if names.GetIncarnation() != s.names.GetIncarnation() {
+		s.named = now
+	}
+	s.disowns, s.names, s.replacements = disowns, names, replacements
 }
 
 // read takes in a lease record: its registration, its attempt and its decision.
@@ -238,12 +259,7 @@ func (l *boot) read(now machine.Instant, r pb.Region, c *leasepb.LeaseRecord) {
 	if c.GetIncarnation() != s.incarnation {
 		s.incarnation, s.switched, s.replacements = c.GetIncarnation(), now, 0
 	}
-	if c.GetReplacements() >= s.replacements {
-		if c.GetRemoteFounding().GetIncarnation() != s.names.GetIncarnation() {
-			s.named = now
-		}
-		s.disowns, s.names, s.replacements = c.GetReplacedFoundings(), c.GetRemoteFounding(), c.GetReplacements()
-	}
+	s.readFoundings(now, c.GetRemoteFounding(), c.GetReplacedFoundings(), c.GetReplacements())
 	if s.replaces == nil {
 		s.replaces = new(c.GetWitness())
 	}

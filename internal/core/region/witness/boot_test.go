@@ -195,6 +195,31 @@ func TestItTellsOfNoVoteThatALateAskMayRelease(t *testing.T) {
 	}
 }
 
+// West has replaced East while its vote was held, and the witness hears of that only from the East that was replaced.
+func TestAReinstatementReleasesTheVoteOnlyForTheFoundingThatItNames(t *testing.T) {
+	c := newCourt()
+	l := c.register(1)
+	c.ask(l, pb.West, ordered)
+	reinstated := &leasepb.FailoverTerm{Term: 2, Survivor: pb.West, Reinstated: true, NextAttempt: 2, Incarnation: 7}
+	served := func(incarnation uint64) bool {
+		c.leaseRecords[pb.East].FailoverTerm, c.leaseRecords[pb.East].Incarnation = reinstated, incarnation
+		ask := c.write(l, pb.East, ordered)
+		ask.Founding = &leasepb.Founding{Incarnation: incarnation}
+		a := l.answer(c.now, pb.East, ask)
+		return a.GetGranted() || a.GetVoted()
+	}
+	if served(7) {
+		t.Fatal("a failover term that names no founding released the vote")
+	}
+	reinstated.RemoteFounding, reinstated.ReplacedFoundings, reinstated.Replacements = &leasepb.Founding{Incarnation: 8}, []uint64{7}, 1
+	if served(7) {
+		t.Fatal("it served the East that was replaced")
+	}
+	if !served(8) {
+		t.Fatal("it did not serve the East that was reinstated")
+	}
+}
+
 func FuzzAsk(f *testing.F) {
 	c := newCourt()
 	seed, err := c.write(c.register(1), pb.West, ordered).MarshalVT()

@@ -68,7 +68,7 @@ func TestOnlyAWordGivenDuringTheOtherRegionsWaitHasAMoveServed(t *testing.T) {
 	tell := func(wordAge time.Duration, seats ...string) *leasepb.WitnessAnswer {
 		ask := c.write(l, pb.East, 0)
 		ask.Seats, ask.Founding, ask.WordAge = seats, &leasepb.Founding{Incarnation: 7, Seats: seats}, new(int64(wordAge))
-		l.east.noteWord(c.now, ask)
+		l.noteWord(pb.East, ask)
 		return l.answer(c.now, pb.East, ask)
 	}
 	c.now = c.now.Add(time.Minute)

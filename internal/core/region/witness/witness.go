@@ -6,7 +6,7 @@
 //   - While it holds a vote for one region it grants nothing to the other, and casts no vote for it
 //     except to record an operator's word. So its grant proves that the asker has not been taken over.
 //   - A vote is released only when the region that asked for it has committed a later attempt.
-//   - It does not answer a founding of a region that the other region has replaced.
+//   - It serves no founding of a region that the other region has replaced, and gives up no vote without reading which those are.
 //   - What it tells a region that waits of the other's seats stays true until that region is confirmed, but for an operator's word that is given meanwhile.
 //   - A boot grants and votes only after both directories have registered it, and so after it has
 //     read every decision that an earlier boot's vote allowed.
@@ -70,8 +70,9 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	if ask == nil || !region.Valid() {
 		return
 	}
-	w.boot.side(region).noteWord(w.m.Now(), ask)
+	w.boot.noteWord(region, ask)
 	if w.boot.noteSurvivor(w.m.Now(), region, ask); w.boot.disowned(region, ask) {
+		w.reply(from, &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: w.boot.stamp(w.m.Now()), Disowns: true})
 		return
 	}
 	if w.boot.displaced(region, ask) {
@@ -86,6 +87,9 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	if w.ready.Swap(answer.GetActive()) != answer.GetActive() && answer.GetActive() {
 		w.m.Log().Info("registered with both directories")
 	}
-	reply := &leasepb.Envelope{Body: &leasepb.Envelope_WitnessAnswer{WitnessAnswer: answer}}
-	w.m.Send(from.Peer, machine.TopicGrant, codec.Encode(reply))
+	w.reply(from, answer)
+}
+
+func (w *Witness) reply(to machine.Sender, a *leasepb.WitnessAnswer) {
+	w.m.Send(to.Peer, machine.TopicGrant, codec.Encode(&leasepb.Envelope{Body: &leasepb.Envelope_WitnessAnswer{WitnessAnswer: a}}))
 }

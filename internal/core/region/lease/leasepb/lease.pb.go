@@ -98,6 +98,10 @@ type FailoverTerm struct {
 	// Set with reinstated: the attempt to which the survivor raised its lease record, and that record's incarnation.
 	NextAttempt uint64 `protobuf:"varint,40,opt,name=next_attempt,json=nextAttempt,proto3" json:"next_attempt,omitempty"`
 	Incarnation uint64 `protobuf:"varint,41,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Set with reinstated, as in that record: the founding that is reinstated, and those that it has replaced.
+	RemoteFounding    *Founding `protobuf:"bytes,50,opt,name=remote_founding,json=remoteFounding,proto3" json:"remote_founding,omitempty"`
+	ReplacedFoundings []uint64  `protobuf:"fixed64,51,rep,packed,name=replaced_foundings,json=replacedFoundings,proto3" json:"replaced_foundings,omitempty"`
+	Replacements      uint64    `protobuf:"varint,52,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	// The survivor had been down, and left out every term up to the date of its order.
 	Dated bool `protobuf:"varint,160,opt,name=dated,proto3" json:"dated,omitempty"`
 	// Set with reinstated: terms were left out, and some shard of the survivor had no leader to check that. See skip.go.
@@ -209,6 +213,27 @@ func (x *FailoverTerm) GetNextAttempt() uint64 {
 func (x *FailoverTerm) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *FailoverTerm) GetRemoteFounding() *Founding {
+	if x != nil {
+		return x.RemoteFounding
+	}
+	return nil
+}
+
+func (x *FailoverTerm) GetReplacedFoundings() []uint64 {
+	if x != nil {
+		return x.ReplacedFoundings
+	}
+	return nil
+}
+
+func (x *FailoverTerm) GetReplacements() uint64 {
+	if x != nil {
+		return x.Replacements
 	}
 	return 0
 }
@@ -1321,8 +1346,10 @@ type WitnessAnswer struct {
 	OtherWriterSeats []string `protobuf:"bytes,71,rep,name=other_writer_seats,json=otherWriterSeats,proto3" json:"other_writer_seats,omitempty"`
 	// And nanoseconds until every lease that the witness gave its own region is surely over, if the witness is active.
 	OwnOutstanding int64 `protobuf:"varint,72,opt,name=own_outstanding,json=ownOutstanding,proto3" json:"own_outstanding,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The other region deals with another founding than the asker's. The answer has only its stamps, by which a later word can be dated.
+	Disowns       bool `protobuf:"varint,73,opt,name=disowns,proto3" json:"disowns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessAnswer) Reset() {
@@ -1479,6 +1506,13 @@ func (x *WitnessAnswer) GetOwnOutstanding() int64 {
 		return x.OwnOutstanding
 	}
 	return 0
+}
+
+func (x *WitnessAnswer) GetDisowns() bool {
+	if x != nil {
+		return x.Disowns
+	}
+	return false
 }
 
 type ShareAsk struct {
@@ -2015,7 +2049,7 @@ var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescrip
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xaf\x03\n" +
+	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xc5\x04\n" +
 	"\fFailoverTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
 	"\bsurvivor\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\bsurvivor\x12\x16\n" +
@@ -2031,7 +2065,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vtakeover_id\x18\t \x01(\x06R\n" +
 	"takeoverId\x12!\n" +
 	"\fnext_attempt\x18( \x01(\x04R\vnextAttempt\x12 \n" +
-	"\vincarnation\x18) \x01(\x04R\vincarnation\x12\x15\n" +
+	"\vincarnation\x18) \x01(\x04R\vincarnation\x12A\n" +
+	"\x0fremote_founding\x182 \x01(\v2\x18.homeport.lease.FoundingR\x0eremoteFounding\x12-\n" +
+	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
+	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
 	"\tunchecked\x18* \x01(\bR\tunchecked\"\xc5\b\n" +
 	"\vLeaseRecord\x12A\n" +
@@ -2139,7 +2176,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\bword_age\x18I \x01(\x03H\x00R\awordAge\x88\x01\x01\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
 	"\rin_effect_for\x18\a \x01(\x03R\vinEffectForB\v\n" +
-	"\t_word_age\"\xb8\x05\n" +
+	"\t_word_age\"\xd2\x05\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2159,7 +2196,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x14namesake_outstanding\x185 \x01(\x03R\x13namesakeOutstanding\x12!\n" +
 	"\fwriter_seats\x18F \x03(\tR\vwriterSeats\x12,\n" +
 	"\x12other_writer_seats\x18G \x03(\tR\x10otherWriterSeats\x12'\n" +
-	"\x0fown_outstanding\x18H \x01(\x03R\x0eownOutstandingB\v\n" +
+	"\x0fown_outstanding\x18H \x01(\x03R\x0eownOutstanding\x12\x18\n" +
+	"\adisowns\x18I \x01(\bR\adisownsB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlog\"\xae\x02\n" +
 	"\bShareAsk\x12+\n" +
@@ -2259,48 +2297,49 @@ var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
 	15, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
-	1,  // 1: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
-	5,  // 2: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
-	4,  // 3: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
-	3,  // 4: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
-	3,  // 5: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
-	8,  // 6: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	9,  // 7: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	10, // 8: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	11, // 9: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	12, // 10: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	6,  // 11: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	6,  // 12: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	6,  // 13: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	6,  // 14: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 15: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 16: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	6,  // 17: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	3,  // 18: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
-	6,  // 19: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
-	6,  // 20: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 21: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	5,  // 22: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	3,  // 23: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
-	6,  // 24: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
-	4,  // 25: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
-	6,  // 26: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 27: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	6,  // 28: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	6,  // 29: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 30: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	4,  // 31: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
-	6,  // 32: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 33: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	13, // 34: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	4,  // 35: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
-	3,  // 36: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
-	3,  // 37: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	3,  // 1: homeport.lease.FailoverTerm.remote_founding:type_name -> homeport.lease.Founding
+	1,  // 2: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
+	5,  // 3: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
+	4,  // 4: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
+	3,  // 5: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
+	3,  // 6: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
+	8,  // 7: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	9,  // 8: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	10, // 9: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	11, // 10: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	12, // 11: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	6,  // 12: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	6,  // 13: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	6,  // 14: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	6,  // 15: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 16: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 17: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	6,  // 18: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	3,  // 19: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
+	6,  // 20: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
+	6,  // 21: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 22: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	5,  // 23: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	3,  // 24: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
+	6,  // 25: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
+	4,  // 26: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	6,  // 27: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 28: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	6,  // 29: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	6,  // 30: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 31: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	4,  // 32: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	6,  // 33: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 34: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	13, // 35: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	4,  // 36: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	3,  // 37: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
+	3,  // 38: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }

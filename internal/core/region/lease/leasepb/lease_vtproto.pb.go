@@ -37,8 +37,15 @@ func (m *FailoverTerm) CloneVT() *FailoverTerm {
 	r.TakeoverId = m.TakeoverId
 	r.NextAttempt = m.NextAttempt
 	r.Incarnation = m.Incarnation
+	r.RemoteFounding = m.RemoteFounding.CloneVT()
+	r.Replacements = m.Replacements
 	r.Dated = m.Dated
 	r.Unchecked = m.Unchecked
+	if rhs := m.ReplacedFoundings; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ReplacedFoundings = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -382,6 +389,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.Replacements = m.Replacements
 	r.NamesakeOutstanding = m.NamesakeOutstanding
 	r.OwnOutstanding = m.OwnOutstanding
+	r.Disowns = m.Disowns
 	if rhs := m.Replaces; rhs != nil {
 		tmpVal := *rhs
 		r.Replaces = &tmpVal
@@ -582,6 +590,36 @@ func (m *FailoverTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x80
+	}
+	if m.Replacements != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Replacements))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
+	if len(m.ReplacedFoundings) > 0 {
+		for iNdEx := len(m.ReplacedFoundings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReplacedFoundings[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedFoundings)*8))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.RemoteFounding != nil {
+		size, err := m.RemoteFounding.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.Unchecked {
 		i--
@@ -1818,6 +1856,18 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disowns {
+		i--
+		if m.Disowns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.OwnOutstanding != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnOutstanding))
 		i--
@@ -2573,6 +2623,16 @@ func (m *FailoverTerm) SizeVT() (n int) {
 	if m.Unchecked {
 		n += 3
 	}
+	if m.RemoteFounding != nil {
+		l = m.RemoteFounding.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ReplacedFoundings) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ReplacedFoundings)*8)) + len(m.ReplacedFoundings)*8
+	}
+	if m.Replacements != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Replacements))
+	}
 	if m.Dated {
 		n += 3
 	}
@@ -3101,6 +3161,9 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 	if m.OwnOutstanding != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OwnOutstanding))
 	}
+	if m.Disowns {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3555,6 +3618,113 @@ func (m *FailoverTerm) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unchecked = bool(v != 0)
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemoteFounding", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RemoteFounding == nil {
+				m.RemoteFounding = &Founding{}
+			}
+			if err := m.RemoteFounding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 51:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ReplacedFoundings = append(m.ReplacedFoundings, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ReplacedFoundings) == 0 {
+					m.ReplacedFoundings = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ReplacedFoundings = append(m.ReplacedFoundings, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedFoundings", wireType)
+			}
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Replacements", wireType)
+			}
+			m.Replacements = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Replacements |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 160:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Dated", wireType)
@@ -6589,6 +6759,26 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disowns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Disowns = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
