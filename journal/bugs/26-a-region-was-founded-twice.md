@@ -44,7 +44,11 @@ On its old word West took it in its successor's place, or the witness went on se
 - at the witness, only if it is some 4 s later than the witness's reading of that choice or, for a move, than the start of West's wait;
 - for a region that has moved unseen and meets a new incarnation of the other, only if that one had it once they were in contact, or at most 2 s sooner.
 
-Otherwise it has to be repeated. If takeovers are automatic, West takes such an East over as it does any stranger, and the writes that West lacks go to the ledger. The models do not have the age of a word.
+Otherwise it has to be repeated. If takeovers are automatic, West takes such an East over as it does any stranger, and the writes that West lacks go to the ledger.
+
+A true word then lapsed too soon, as a tester found on real processes. An age is stretched by 5% and is lost with the processes, so a long cut or a restart fenced East at the heal. A restarted witness disowned East, so never became active, and West stopped too.
+The witness now tells East which choice of West's it has found the word to be later than, and East's lease record keeps that (`word_overrules`, `lapsed_word_test.go`). The word counts against that choice, at West and at any boot of the witness, until West replaces a founding or loses power.
+Where it still lapses, East's status says to repeat it. A restarted witness cannot serve West meanwhile: the East that West knows may have taken over on the last boot's vote.
 
 An independent tester then misled the witness in two ways, on real processes, so that it served a first East that was replaced (`misled_witness_test.go`):
 
@@ -69,8 +73,9 @@ The first East writes alone meanwhile, under raised epochs, as after any takeove
 - Out of contact, a second dead machine of the directory is not replaced, and a second is not drained. Two changes of address then stop writes until a vouch. If the other region loses power or its disks before it has heard of them, both wait for one.
 - A region that starts on other machines than it last ran on waits until its last lease is over, and for as long as the witness hears the earlier machines write.
 - After an epoch bump, a shard that has been through a re-seed takes no writes until it has met its peer shard, unless the same leader has already met it in that founding.
+- That word must be repeated between two sites, after a long cut, a restart of its processes or a change of West's leader. With a witness it must if West has lost power since. If the witness then restarts too, both regions wait for it.
 - With a witness, a new cluster, one that has lost power in both regions, and a region that has lost power or its disks while the other has no lease, wait until it answers, or for `vouch region`. If it last saw a region on other machines, they wait until it is restarted. A new cluster starts 5.25 s after that, or after its directories have leaders if there are two sites: in 7.9 s on one machine, where it took 3.4 s.
-- The lease record, a founding, the ask and the answers have more fields.
+- The lease record, a failover term, a founding, the ask and the answers have more fields.
 
 **What is left.** East has moved, grants its own lease, and is out of everyone's reach. Its former machines and West start on disks from before the move, or on empty ones. Either there are two sites, or East is the survivor and the witness has been restarted and has not heard it since.
 Both then write until the first East reaches West. [No fix is possible](../findings/loose-ends-lease.md#what-a-region-cannot-know-of-a-second-founding) that leaves a power loss of both regions and a plain cut without an operator.
@@ -80,10 +85,6 @@ The same holds if *both* regions have moved and give each other their leases, an
 `TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved` is expected to fail too.
 
 The former machines need not start again. A first East that was *replaced* may still run, cut off. If West comes back on old or empty disks and reaches only that, it is the case above, with the second East as the survivor that a restarted witness has not heard.
-
-**A true word lapses**, which stops writes until it is repeated. The same tester found that, on real processes. East has moved in a cut, lost power and been vouched for.
-A restarted witness finds it `disowned`, so never becomes active, and West stops too. And `DateWord` stretches an age by 5%, while West keeps only the latest date, so a word given D after West's leadership began stops counting after some 20 D: the heal then fences East.
-So it does after a restart of East's processes (`unknownAge`), which has no test. No alarm says to repeat the word, and East's warns against it. No fix has been proposed or tried. `lapsed_word_test.go` is expected to fail.
 
 **What the operator is told.** Each side says what it cannot rule out. A region that has ever moved, and renews its own lease out of contact, has the alarm that it "once ran on other machines", and that those may be writing.
 After old disks, the second cluster has the alarm that the regions "restarted together", until its possible losses are cleared. One on empty disks has no alarm, since it is a new cluster for all that it can know.

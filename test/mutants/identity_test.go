@@ -83,6 +83,16 @@ var identityMutants = []mutant{
 		catcher{"internal/core/region/witness", "TestAReinstatementReleasesTheVoteOnlyForTheFoundingThatItNames"},
 	},
 	{
+		"identity: let a word that overruled one choice overrule the next",
+		[]edit{{"region/lease/word.go", "proto.Equal(f.GetWordOverrules(), choice)", "proto.Equal(choice, choice)"}},
+		catcher{"internal/core", "TestARestartedWitnessServesNoReplacedEastOnAWordThatOnceCounted"},
+	},
+	{
+		"identity: let a word overrule a directory that has restarted since",
+		[]edit{{"region/witness/boot.go", "hasWordSince(other.chosen, ask)", "hasWordSince(other.named, ask)"}},
+		catcher{"internal/core/region/witness", "TestAWordOverrulesOnlyAChoiceThatWasMadeBeforeIt"},
+	},
+	{
 		"identity: note a move on a word from before the other region's wait",
 		[]edit{{"region/witness/boot.go", "hasWordSince(other.waitingSince, ask)", "hasWordSince(0, ask)"}},
 		catcher{"internal/core/region/witness", "TestOnlyAWordGivenDuringTheOtherRegionsWaitHasAMoveServed"},

@@ -142,7 +142,10 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 		"if the disks of the shards that wait may be old, do not vouch for the region %s; if %s is down, see `homeport failover --confirm-down`", here, other)
 	raise(standing.Stranger, "%[2]s has been founded again, and %[1]s ignores that while the earlier machines may still be running; "+
 		"if it has only moved and lost power, see `homeport vouch`; otherwise start the earlier ones, or if they are down and no witness votes, see `homeport failover --confirm-down`", here, other)
-	raise(standing.Disowned, "%[2]s or the witness knows another directory of %[1]s than this one, so this one gets no lease; "+
+	raise(standing.Disowned && standing.Vouched, "%[2]s or the witness knows another directory of %[1]s than this one, and cannot tell that the vouch for this one is later, so it gets no lease. "+
+		"If %[1]s has only moved and lost power, and was neither founded again elsewhere nor taken over, repeat `homeport vouch region --region %[1]s`. "+
+		"Otherwise do not vouch, and keep the disks of both", here, other)
+	raise(standing.Disowned && !standing.Vouched, "%[2]s or the witness knows another directory of %[1]s than this one, so this one gets no lease; "+
 		"do not vouch for %[1]s unless that directory's machines are stopped for good. If both have held a lease, keep the disks of both", here, other)
 	raise(standing.AwaitsWitness, "%s has started on disks that may be old or empty, and %s has no lease, so both wait for the witness: it is silent, or last saw one of them on other machines. "+
 		"Start it. If it answers, stop the machines that are not to be kept for good, and restart it. If either region's disks are current and it was not taken over or replaced, see `homeport vouch region`", here, other)

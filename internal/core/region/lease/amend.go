@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -179,7 +181,7 @@ func (k *keeper) confirm(c *leasepb.LeaseRecord) {
 			c.ToldSeats = k.seats // a directory that waits tells of the seats that it has
 		}
 		c.AfterBlackout = k.remoteWaited && c.GetIncarnation() != 0
-		c.Incarnation = k.incarnation
+		c.Incarnation, c.WordOverrules = k.incarnation, nil
 		c.Voted, c.Vouched, c.Alone, c.Lingering = false, false, false, false
 	}
 }
@@ -219,6 +221,9 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	case k.isSurvivor() && !c.GetVoted() && k.elected():
 		c.Voted, c.Alone = true, false
 		return &amendment{leaseRecord: c, what: "the witness now holds this region's vote"}
+	case w.GetWordOverrules() != nil && !proto.Equal(w.GetWordOverrules(), c.GetWordOverrules()):
+		c.WordOverrules = w.GetWordOverrules()
+		return &amendment{leaseRecord: c}
 	case k.amendSeats(c):
 		return &amendment{leaseRecord: c}
 	case c.GetLingering() && now >= k.outstanding:

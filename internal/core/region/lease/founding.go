@@ -55,6 +55,8 @@ type foundings struct {
 	witnessTold bool
 	// disownedUntil is a little after the other region last answered that it deals with another founding than this.
 	disownedUntil machine.Instant
+	// witnessDisownedUntil is the same for the witness. Only the status goes by it.
+	witnessDisownedUntil machine.Instant
 	// namesakeUntil is when the lease of another founding of this region is over, as of the witness's latest word of one.
 	namesakeUntil machine.Instant
 	// supplantedAt is when the latest ask was made to which the other region answered that it keeps to a rival of this founding.
@@ -88,6 +90,9 @@ func (k *keeper) ownFounding(now machine.Instant) *leasepb.Founding {
 	f.Leased = !k.waiting() && now < k.share.expires
 	if f.Empty {
 		f.Vacated = k.vacated
+	}
+	if k.wordAge(now) != nil {
+		f.WordOverrules = k.leaseRecord.GetWordOverrules()
 	}
 	return f
 }
@@ -230,7 +235,7 @@ func (k *keeper) isStranger() bool {
 		return !witnessed && !k.confirmedDown()
 	}
 	mayBeForgotten := (k.waiting() || k.leaseRecord.GetEpochBumpOwed()) && (!k.answererOnWord || k.answerer.GetLeased())
-	mayBeSuccessor := !k.answererWaits && (k.answererWord > k.named || mayBeForgotten)
+	mayBeSuccessor := !k.answererWaits && (k.answererWord > k.named || Overrules(k.answerer, k.choice()) || mayBeForgotten)
 	return !displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) && !mayBeSuccessor
 }
 
@@ -299,7 +304,8 @@ func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb
 	if b.Stranger = k.strangerAnswers(now); b.Stranger {
 		b.Disowned = append(b.Disowned, k.answerer.GetIncarnation())
 	}
-	b.IsDisowned = now < k.disownedUntil && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout || k.namesakeWrites(now) || k.supplanted()
+	disowned := now < k.disownedUntil || now < k.witnessDisownedUntil && now >= k.share.expires
+	b.IsDisowned = disowned && now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout || k.namesakeWrites(now) || k.supplanted()
 	return b
 }
 

@@ -221,6 +221,7 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 		return
 	}
 	if k.witnessStamp = a.GetStamp(); a.GetDisowns() {
+		k.witnessDisownedUntil = asked.Add(contactTimeout)
 		return
 	}
 	if a.GetStamp().GetBootId() != k.witness.GetStamp().GetBootId() {

@@ -3,6 +3,9 @@ package lease
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -13,6 +16,9 @@ import (
 //  3. The first East reaches West, or the witness. If its word still counted, it would get a lease beside the second.
 //
 // So a directory tells how old its word is, and whoever hears of it counts it only if it is later than what it would overrule.
+//
+// An age tells less as it grows, and nothing after a restart of either side. So when the witness finds a word later than the other region's
+// choice of a founding, it says so, and the lease record keeps that. The word then counts against that one choice for as long as it stands.
 
 // unknownAge stands for the age of a word that no running node can date.
 const unknownAge = 100 * 365 * 24 * time.Hour
@@ -36,4 +42,15 @@ func DateWord(sent machine.Instant, age *int64) machine.Instant {
 		return 0
 	}
 	return max(0, sent.Add(-stretch(max(time.Duration(*age), 0))))
+}
+
+// Overrules reports whether a founding goes on by a word that the witness has found to be later than the choice.
+func Overrules(f *leasepb.Founding, choice *leasepb.Choice) bool {
+	return f.GetWordOverrules() != nil && proto.Equal(f.GetWordOverrules(), choice)
+}
+
+// choice returns this directory's present choice among the other region's foundings.
+func (k *keeper) choice() *leasepb.Choice {
+	c := k.leaseRecord
+	return &leasepb.Choice{Chooser: k.incarnation, Replacements: c.GetReplacements(), Chosen: c.GetRemoteFounding().GetIncarnation()}
 }

@@ -3,6 +3,8 @@ package witness
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
@@ -50,6 +52,9 @@ type side struct {
 	// names is the founding that it deals with instead, as this boot has known since named.
 	names *leasepb.Founding
 	named machine.Instant
+	// choice stands for that too, but is another after any restart or replacement. This boot has known it since chosen.
+	choice *leasepb.Choice
+	chosen machine.Instant
 	// word is no later than an operator's word for the incarnation wordFor of this region's directory, or zero.
 	word    machine.Instant
 	wordFor uint64
@@ -145,9 +150,13 @@ func (l *boot) believes(s *side, ask *leasepb.Ask) bool {
 // that it has forgotten with its disks is in no list, but it deals with another on other machines.
 func (l *boot) disowned(r pb.Region, ask *leasepb.Ask) bool {
 	other, f := l.side(r.Other()), ask.GetFounding()
-	forgotten := !ask.GetWaiting() && !l.side(r).hasWordSince(other.named, ask) && f.GetIncarnation() != other.names.GetIncarnation() &&
-		lease.HasQuorumBeyond(ask.GetSeats(), other.names.GetSeats())
+	forgotten := other.namesAnother(ask) && !l.side(r).hasWordSince(other.named, ask) && !lease.Overrules(f, other.choice)
 	return forgotten || slices.Contains(other.disowns, f.GetIncarnation())
+}
+
+// namesAnother reports whether this region deals with a founding that may be running beside the confirmed one that asks.
+func (s *side) namesAnother(ask *leasepb.Ask) bool {
+	return !ask.GetWaiting() && ask.GetFounding().GetIncarnation() != s.names.GetIncarnation() && lease.HasQuorumBeyond(ask.GetSeats(), s.names.GetSeats())
 }
 
 // hearMove notes an ask's seats, and returns them if it has. It notes no new ones while the other region waits, since that acts on
@@ -207,6 +216,9 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		a.Voted = s.voted // no late ask can release it now
 		a.Replacements, a.Seats = s.replacements, noted
 	}
+	if other.namesAnother(ask) && s.hasWordSince(other.chosen, ask) {
+		a.WordOverrules = other.choice
+	}
 	if a.Granted {
 		s.noteWriter(now, ask)
 	}
@@ -249,6 +261,9 @@ func (s *side) readFoundings(now machine.Instant, names *leasepb.Founding, disow
 	}
 	if names.GetIncarnation() != s.names.GetIncarnation() {
 		s.named = now
+	}
+	if c := (&leasepb.Choice{Chooser: s.incarnation, Replacements: replacements, Chosen: names.GetIncarnation()}); !proto.Equal(c, s.choice) {
+		s.choice, s.chosen = c, now
 	}
 	s.disowns, s.names, s.replacements = disowns, names, replacements
 }

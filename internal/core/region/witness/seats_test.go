@@ -98,3 +98,26 @@ func TestASurvivorThatIsNotServedStillCountsAsAWriter(t *testing.T) {
 		t.Fatalf("a directory on other machines was answered with %v", a)
 	}
 }
+
+// A West that has restarted may have forgotten a second East, though it names the same first one as before.
+func TestAWordOverrulesOnlyAChoiceThatWasMadeBeforeIt(t *testing.T) {
+	c := newCourt()
+	c.leaseRecords[pb.West].RemoteFounding = &leasepb.Founding{Incarnation: 6, Seats: []string{"a", "b", "c"}}
+	l := c.register(1)
+	c.now = c.now.Add(time.Minute)
+	given := c.now
+	overruled := func() uint64 {
+		ask := c.write(l, pb.East, 0)
+		ask.Seats, ask.Founding, ask.WordAge = []string{"d", "e", "f"}, &leasepb.Founding{Incarnation: 7}, new(int64(c.now.Sub(given)))
+		l.noteWord(pb.East, ask)
+		return l.answer(c.now, pb.East, ask).GetWordOverrules().GetChooser()
+	}
+	if got := overruled(); got != 7 {
+		t.Fatalf("the word overrules the choice of incarnation %d", got)
+	}
+	c.leaseRecords[pb.West].Incarnation = 8
+	c.ask(l, pb.West, 0)
+	if got := overruled(); got != 0 {
+		t.Fatalf("after West's restart, the word overrules the choice of incarnation %d", got)
+	}
+}

@@ -307,8 +307,10 @@ type LeaseRecord struct {
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	// The incarnation in which such a word last came, or one that let a waiting directory take over.
 	DisksVouchedFor uint64 `protobuf:"varint,211,opt,name=disks_vouched_for,json=disksVouchedFor,proto3" json:"disks_vouched_for,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A choice of the other region's that the witness has found to be earlier than an operator's word for this incarnation. See word.go.
+	WordOverrules *Choice `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -530,6 +532,13 @@ func (x *LeaseRecord) GetDisksVouchedFor() uint64 {
 	return 0
 }
 
+func (x *LeaseRecord) GetWordOverrules() *Choice {
+	if x != nil {
+		return x.WordOverrules
+	}
+	return nil
+}
+
 // Founding tells one directory of a region from any other that has the region's name.
 type Founding struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -541,7 +550,9 @@ type Founding struct {
 	// While it is empty: those seats of the founding before it at which it has members that hold no directory.
 	Vacated []string `protobuf:"bytes,4,rep,name=vacated,proto3" json:"vacated,omitempty"`
 	// It is confirmed, and held a lease as it said so.
-	Leased        bool `protobuf:"varint,71,opt,name=leased,proto3" json:"leased,omitempty"`
+	Leased bool `protobuf:"varint,71,opt,name=leased,proto3" json:"leased,omitempty"`
+	// As in its lease record, while it goes on by an operator's word.
+	WordOverrules *Choice `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -611,6 +622,76 @@ func (x *Founding) GetLeased() bool {
 	return false
 }
 
+func (x *Founding) GetWordOverrules() *Choice {
+	if x != nil {
+		return x.WordOverrules
+	}
+	return nil
+}
+
+// Choice names the period in which a directory deals with one founding of the other region. It never recurs.
+type Choice struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The incarnation of that directory, and the count of replacements in its lease record.
+	Chooser      uint64 `protobuf:"fixed64,1,opt,name=chooser,proto3" json:"chooser,omitempty"`
+	Replacements uint64 `protobuf:"varint,2,opt,name=replacements,proto3" json:"replacements,omitempty"`
+	// The incarnation of the founding.
+	Chosen        uint64 `protobuf:"fixed64,3,opt,name=chosen,proto3" json:"chosen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Choice) Reset() {
+	*x = Choice{}
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Choice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Choice) ProtoMessage() {}
+
+func (x *Choice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Choice.ProtoReflect.Descriptor instead.
+func (*Choice) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Choice) GetChooser() uint64 {
+	if x != nil {
+		return x.Chooser
+	}
+	return 0
+}
+
+func (x *Choice) GetReplacements() uint64 {
+	if x != nil {
+		return x.Replacements
+	}
+	return 0
+}
+
+func (x *Choice) GetChosen() uint64 {
+	if x != nil {
+		return x.Chosen
+	}
+	return 0
+}
+
 // Settings are those that bear on the right to write.
 type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -625,7 +706,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +718,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +731,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Settings) GetWitness() string {
@@ -689,7 +770,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +782,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +795,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reservation) GetProposed() uint64 {
@@ -749,7 +830,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +842,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +855,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stamp) GetBootId() uint64 {
@@ -813,7 +894,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +906,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +919,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -1011,7 +1092,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1104,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1117,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ask) GetStamp() *Stamp {
@@ -1161,7 +1242,7 @@ type RegionAnswer struct {
 
 func (x *RegionAnswer) Reset() {
 	*x = RegionAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1173,7 +1254,7 @@ func (x *RegionAnswer) String() string {
 func (*RegionAnswer) ProtoMessage() {}
 
 func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1186,7 +1267,7 @@ func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionAnswer.ProtoReflect.Descriptor instead.
 func (*RegionAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RegionAnswer) GetAsked() *Stamp {
@@ -1347,14 +1428,16 @@ type WitnessAnswer struct {
 	// And nanoseconds until every lease that the witness gave its own region is surely over, if the witness is active.
 	OwnOutstanding int64 `protobuf:"varint,72,opt,name=own_outstanding,json=ownOutstanding,proto3" json:"own_outstanding,omitempty"`
 	// The other region deals with another founding than the asker's. The answer has only its stamps, by which a later word can be dated.
-	Disowns       bool `protobuf:"varint,73,opt,name=disowns,proto3" json:"disowns,omitempty"`
+	Disowns bool `protobuf:"varint,73,opt,name=disowns,proto3" json:"disowns,omitempty"`
+	// The other region's choice of a founding on other machines, if the asker's word is later than that.
+	WordOverrules *Choice `protobuf:"bytes,74,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1449,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1462,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WitnessAnswer) GetAsked() *Stamp {
@@ -1515,6 +1598,13 @@ func (x *WitnessAnswer) GetDisowns() bool {
 	return false
 }
 
+func (x *WitnessAnswer) GetWordOverrules() *Choice {
+	if x != nil {
+		return x.WordOverrules
+	}
+	return nil
+}
+
 type ShareAsk struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Stamp        *Stamp                 `protobuf:"bytes,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
@@ -1533,7 +1623,7 @@ type ShareAsk struct {
 
 func (x *ShareAsk) Reset() {
 	*x = ShareAsk{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1635,7 @@ func (x *ShareAsk) String() string {
 func (*ShareAsk) ProtoMessage() {}
 
 func (x *ShareAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1648,7 @@ func (x *ShareAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareAsk.ProtoReflect.Descriptor instead.
 func (*ShareAsk) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ShareAsk) GetStamp() *Stamp {
@@ -1633,7 +1723,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1735,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1748,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Share) GetAsked() *Stamp {
@@ -1794,7 +1884,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1806,7 +1896,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1819,7 +1909,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bulletin) GetOldLeaseExpired() bool {
@@ -2003,7 +2093,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2015,7 +2105,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2028,7 +2118,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Parcel) GetAddress() string {
@@ -2070,7 +2160,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xc5\b\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\x84\t\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -2105,13 +2195,19 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x125\n" +
 	"\x17remote_namesake_may_run\x18Q \x01(\bR\x14remoteNamesakeMayRun\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12+\n" +
-	"\x11disks_vouched_for\x18\xd3\x01 \x01(\x04R\x0fdisksVouchedFor\"\x8a\x01\n" +
+	"\x11disks_vouched_for\x18\xd3\x01 \x01(\x04R\x0fdisksVouchedFor\x12=\n" +
+	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\"\xc9\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
 	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x18\n" +
 	"\avacated\x18\x04 \x03(\tR\avacated\x12\x16\n" +
-	"\x06leased\x18G \x01(\bR\x06leased\"k\n" +
+	"\x06leased\x18G \x01(\bR\x06leased\x12=\n" +
+	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\"^\n" +
+	"\x06Choice\x12\x18\n" +
+	"\achooser\x18\x01 \x01(\x06R\achooser\x12\"\n" +
+	"\freplacements\x18\x02 \x01(\x04R\freplacements\x12\x16\n" +
+	"\x06chosen\x18\x03 \x01(\x06R\x06chosen\"k\n" +
 	"\bSettings\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12'\n" +
 	"\x0fmanual_failover\x18\x02 \x01(\bR\x0emanualFailover\x12\x1c\n" +
@@ -2176,7 +2272,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\bword_age\x18I \x01(\x03H\x00R\awordAge\x88\x01\x01\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
 	"\rin_effect_for\x18\a \x01(\x03R\vinEffectForB\v\n" +
-	"\t_word_age\"\xd2\x05\n" +
+	"\t_word_age\"\x91\x06\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2197,7 +2293,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fwriter_seats\x18F \x03(\tR\vwriterSeats\x12,\n" +
 	"\x12other_writer_seats\x18G \x03(\tR\x10otherWriterSeats\x12'\n" +
 	"\x0fown_outstanding\x18H \x01(\x03R\x0eownOutstanding\x12\x18\n" +
-	"\adisowns\x18I \x01(\bR\adisownsB\v\n" +
+	"\adisowns\x18I \x01(\bR\adisowns\x12=\n" +
+	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrulesB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlog\"\xae\x02\n" +
 	"\bShareAsk\x12+\n" +
@@ -2276,70 +2373,74 @@ func file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(VoteRequest)(0),       // 0: homeport.lease.VoteRequest
 	(*FailoverTerm)(nil),   // 1: homeport.lease.FailoverTerm
 	(*LeaseRecord)(nil),    // 2: homeport.lease.LeaseRecord
 	(*Founding)(nil),       // 3: homeport.lease.Founding
-	(*Settings)(nil),       // 4: homeport.lease.Settings
-	(*Reservation)(nil),    // 5: homeport.lease.Reservation
-	(*Stamp)(nil),          // 6: homeport.lease.Stamp
-	(*Envelope)(nil),       // 7: homeport.lease.Envelope
-	(*Ask)(nil),            // 8: homeport.lease.Ask
-	(*RegionAnswer)(nil),   // 9: homeport.lease.RegionAnswer
-	(*WitnessAnswer)(nil),  // 10: homeport.lease.WitnessAnswer
-	(*ShareAsk)(nil),       // 11: homeport.lease.ShareAsk
-	(*Share)(nil),          // 12: homeport.lease.Share
-	(*Bulletin)(nil),       // 13: homeport.lease.Bulletin
-	(*Parcel)(nil),         // 14: homeport.lease.Parcel
-	(homeportv1.Region)(0), // 15: homeport.v1.Region
+	(*Choice)(nil),         // 4: homeport.lease.Choice
+	(*Settings)(nil),       // 5: homeport.lease.Settings
+	(*Reservation)(nil),    // 6: homeport.lease.Reservation
+	(*Stamp)(nil),          // 7: homeport.lease.Stamp
+	(*Envelope)(nil),       // 8: homeport.lease.Envelope
+	(*Ask)(nil),            // 9: homeport.lease.Ask
+	(*RegionAnswer)(nil),   // 10: homeport.lease.RegionAnswer
+	(*WitnessAnswer)(nil),  // 11: homeport.lease.WitnessAnswer
+	(*ShareAsk)(nil),       // 12: homeport.lease.ShareAsk
+	(*Share)(nil),          // 13: homeport.lease.Share
+	(*Bulletin)(nil),       // 14: homeport.lease.Bulletin
+	(*Parcel)(nil),         // 15: homeport.lease.Parcel
+	(homeportv1.Region)(0), // 16: homeport.v1.Region
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
-	15, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
+	16, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
 	3,  // 1: homeport.lease.FailoverTerm.remote_founding:type_name -> homeport.lease.Founding
 	1,  // 2: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
-	5,  // 3: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
-	4,  // 4: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
+	6,  // 3: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
+	5,  // 4: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
 	3,  // 5: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
 	3,  // 6: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
-	8,  // 7: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	9,  // 8: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	10, // 9: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	11, // 10: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	12, // 11: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	6,  // 12: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	6,  // 13: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	6,  // 14: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	6,  // 15: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 16: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 17: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	6,  // 18: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	3,  // 19: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
-	6,  // 20: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
-	6,  // 21: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 22: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	5,  // 23: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	3,  // 24: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
-	6,  // 25: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
-	4,  // 26: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
-	6,  // 27: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 28: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	6,  // 29: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	6,  // 30: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 31: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	4,  // 32: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
-	6,  // 33: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 34: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	13, // 35: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	4,  // 36: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
-	3,  // 37: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
-	3,  // 38: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	4,  // 7: homeport.lease.LeaseRecord.word_overrules:type_name -> homeport.lease.Choice
+	4,  // 8: homeport.lease.Founding.word_overrules:type_name -> homeport.lease.Choice
+	9,  // 9: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	10, // 10: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	11, // 11: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	12, // 12: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	13, // 13: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	7,  // 14: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	7,  // 15: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	7,  // 16: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	7,  // 17: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 18: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 19: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	7,  // 20: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	3,  // 21: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
+	7,  // 22: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
+	7,  // 23: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 24: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	6,  // 25: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	3,  // 26: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
+	7,  // 27: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
+	5,  // 28: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	7,  // 29: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 30: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	7,  // 31: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	4,  // 32: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
+	7,  // 33: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 34: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	5,  // 35: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	7,  // 36: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 37: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	14, // 38: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	5,  // 39: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	3,  // 40: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
+	3,  // 41: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }
@@ -2347,7 +2448,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 	if File_internal_core_region_lease_leasepb_lease_proto != nil {
 		return
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7].OneofWrappers = []any{
 		(*Envelope_Ask)(nil),
 		(*Envelope_RegionAnswer)(nil),
 		(*Envelope_WitnessAnswer)(nil),
@@ -2357,17 +2458,17 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		(*Envelope_Ping)(nil),
 		(*Envelope_Pong)(nil),
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_lease_proto_rawDesc), len(file_internal_core_region_lease_leasepb_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
