@@ -82,6 +82,8 @@ var risks = []finding{
 		func(r, _ *status) bool { return r.CopiesBehind > 0 }},
 	{"settings-differ", "But not all nodes have the settings that are in force in %[1]s.",
 		func(r, _ *status) bool { return hasAlarm(r, "the settings of ") }},
+	{"witness-gone", "But the witness, though it answers, does not serve %[1]s.",
+		func(r, _ *status) bool { return hasAlarm(r, "the witness answers, ") }},
 	{"witness-gone", "But %[1]s cannot reach the witness.",
 		func(r, _ *status) bool { return r.Witness == "down" }},
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // survivorThatWaits has one of the directory's processes die and another restart. It returns a node that has no seat.
@@ -26,9 +25,22 @@ func survivorThatWaits(t *testing.T) (c *cluster, asked *node) {
 }
 
 func TestASurvivorThatWaitsDoesNotCallARunningWitnessUnreachable(t *testing.T) {
-	knownissue.Expect(t, 166, "that the witness is called unreachable is true")
 	c, asked := survivorThatWaits(t)
 	equal(c, "that the witness is called unreachable", asked.hasAlarm(c, "the witness cannot be reached"), false)
+	c.witness.Kill()
+	c.Run(5 * time.Second)
+	equal(c, "that a dead witness is called unreachable", asked.hasAlarm(c, "the witness cannot be reached"), true)
+}
+
+func TestAWitnessThatOneRegionCannotRegisterIsNotCalledUnreachable(t *testing.T) {
+	c := newCluster(t)
+	c.kill(west)
+	c.eventually("East has taken over", func() bool { return len(c.takeovers(east)) > 0 })
+	c.witness.Kill()
+	c.bootWitnessAgain()
+	c.Run(10 * time.Second)
+	equal(c, "that the witness is called unreachable", c.hasAlarm(east, "the witness cannot be reached"), false)
+	equal(c, "that it is said to be of no use", c.hasAlarm(east, "the witness answers, but"), true)
 }
 
 func TestASurvivorThatIsVouchedForDoesNotSayThatItHasMoved(t *testing.T) {

@@ -10,6 +10,4 @@
 
 **Cost.** None.
 
-**What remains.** A directory's leader with no majority does not call the witness, and its status says that the witness cannot be reached.
-
 **Found by** an independent tester of the core, on real processes.

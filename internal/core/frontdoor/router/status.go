@@ -182,7 +182,9 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(status.TenantsInTransit > 0, "%d tenants were on their way to %s as the link failed, and may have no writer: %s. "+
 		"Mend the link, or see `homeport failover --from %[2]s --dry-run`", status.TenantsInTransit, other, namesInTransit(status))
 	_, led := r.directory.Leader() // only the directory's leader talks to the witness
-	raise(standing.Witness == "down" && led, "the witness cannot be reached, so there is no automatic failover")
+	raise(standing.Witness == "down" && led && !standing.WitnessAnswers, "the witness cannot be reached, so there is no automatic failover")
+	raise(standing.Witness == "down" && led && standing.WitnessAnswers, "the witness answers, but gives %s no lease or vote, so there is no automatic failover; "+
+		"it needs a majority of %[1]s's directory, and both regions to have registered it since it started. See the other alarms, here and in %s", here, other)
 	raise(status.ShardsSilent > 0, "%d of %d shards have no leader", status.ShardsSilent, status.ShardCount)
 	raise(status.ShardsStalled > 0, "%d of %d shards cannot commit writes, for want of a second replica that keeps up", status.ShardsStalled, status.ShardCount)
 	raise(shards["reseeding"] > 0, "%d shards are being re-seeded from %s", shards["reseeding"], other)

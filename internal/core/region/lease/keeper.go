@@ -268,6 +268,7 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		Waiting:          k.waiting(),
 		Vouched:          !k.waiting() && k.leaseRecord.GetVouched(),
 		WitnessUp:        k.witnessUp(now),
+		WitnessAnswers:   k.link.witnessAnswers(now),
 		RemoteUp:         k.remoteHeard != 0 && now.Sub(k.remoteHeard) < contactTimeout,
 		Absent:           !k.share.present(now),
 		LinkCut:          k.linkCut(now),

@@ -21,6 +21,12 @@ type link struct {
 	tried int
 	// leased is when the latest probe was sent whose answerer held a lease, and leasedElsewhere is when a neighbour last told of one.
 	leased, leasedElsewhere machine.Instant
+	// witnessPinged is when the latest ping that the witness answered was sent.
+	witnessPinged machine.Instant
+}
+
+func (l *link) witnessAnswers(now machine.Instant) bool {
+	return l.witnessPinged != 0 && now.Sub(l.witnessPinged) < contactTimeout
 }
 
 func (l *link) up(now machine.Instant) bool {

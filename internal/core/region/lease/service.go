@@ -120,7 +120,8 @@ func (s *Service) Standing() Standing {
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(),
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
 		DisksVouched: bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
-		DecidedAt: v.share.decision.in(failoverTerm.GetTerm()),
+		DecidedAt:      v.share.decision.in(failoverTerm.GetTerm()),
+		WitnessAnswers: v.link.witnessAnswers(s.m.Now()) || bulletin.GetWitnessAnswers() && s.m.Now().Sub(v.share.bulletinAsked) < contactTimeout,
 	}
 }
 
@@ -257,7 +258,9 @@ func (s *Service) receiveRemote(from machine.Sender, e *leasepb.Envelope) {
 		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: body.Ping}, HoldsLease: s.m.Now() < s.view.share.expires})
 	case *leasepb.Envelope_Pong:
 		if from.Site == machine.Witness {
-			s.witnessUnanswered = 0
+			if s.witnessUnanswered = 0; s.stamped(body.Pong) {
+				s.view.link.witnessPinged = max(s.view.link.witnessPinged, machine.Instant(body.Pong.GetInstant()))
+			}
 		} else if s.stamped(body.Pong) {
 			s.view.link.answered(from.Peer, machine.Instant(body.Pong.GetInstant()), e.GetHoldsLease())
 		}

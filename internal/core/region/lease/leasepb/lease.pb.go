@@ -1878,8 +1878,10 @@ type Bulletin struct {
 	DisksVouchedIn   uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	NamesakeMayRun   bool   `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
 	AgreedEpochBumps uint64 `protobuf:"varint,162,opt,name=agreed_epoch_bumps,json=agreedEpochBumps,proto3" json:"agreed_epoch_bumps,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The witness answers the leader's pings, whether or not it is of use.
+	WitnessAnswers bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
@@ -2078,6 +2080,13 @@ func (x *Bulletin) GetAgreedEpochBumps() uint64 {
 		return x.AgreedEpochBumps
 	}
 	return 0
+}
+
+func (x *Bulletin) GetWitnessAnswers() bool {
+	if x != nil {
+		return x.WitnessAnswers
+	}
+	return false
 }
 
 // Parcel goes from a node to one of the other region, by way of the witness. See mirror/parcel.go.
@@ -2320,7 +2329,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fdecided_term\x18\xb6\x02 \x01(\x04R\vdecidedTerm\x12\"\n" +
 	"\fdecision_age\x18\xb7\x02 \x01(\x03R\vdecisionAgeB\f\n" +
 	"\n" +
-	"_vouch_age\"\x8e\a\n" +
+	"_vouch_age\"\xb8\a\n" +
 	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
@@ -2350,7 +2359,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\thas_moved\x18H \x01(\bR\bhasMoved\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12-\n" +
-	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\":\n" +
+	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x12(\n" +
+	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +

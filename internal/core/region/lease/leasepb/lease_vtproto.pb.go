@@ -533,6 +533,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.DisksVouchedIn = m.DisksVouchedIn
 	r.NamesakeMayRun = m.NamesakeMayRun
 	r.AgreedEpochBumps = m.AgreedEpochBumps
+	r.WitnessAnswers = m.WitnessAnswers
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2382,6 +2383,18 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.WitnessAnswers {
+		i--
+		if m.WitnessAnswers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.AgreedEpochBumps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedEpochBumps))
 		i--
@@ -3467,6 +3480,9 @@ func (m *Bulletin) SizeVT() (n int) {
 	}
 	if m.AgreedEpochBumps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedEpochBumps))
+	}
+	if m.WitnessAnswers {
+		n += 3
 	}
 	if m.DisksVouchedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
@@ -8273,6 +8289,26 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 166:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessAnswers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WitnessAnswers = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
