@@ -79,3 +79,17 @@ func TestALeaderThatOwesALaterTermMovesOnToIt(t *testing.T) {
 	c.write(1)
 	c.wantRestarts(true, false)
 }
+
+// A voter has told only c of a suspected loss, and has been erased since. If the Restart waited until c led, which may be days,
+// it would void an operator's word from meanwhile.
+func TestAFollowerPassesOnARestartThatItOwes(t *testing.T) {
+	c := running(t, 3, 1)
+	follower := c.node("c").lists[0].group
+	follower.verifier.owe(suspectedLoss{term: follower.term() + 1, lossy: true})
+	c.await("a write", time.Second, func() bool { return c.leader(0).propose() == nil })
+	c.Run(5 * time.Second)
+	c.wantRestarts(true, true)
+	c.place(0, "c", "a", "b")
+	c.settle()
+	c.wantRestarts(true, true)
+}
