@@ -344,6 +344,8 @@ what that cost, which test shows it and who found it.
 - [175. A rejoin that was cut short dropped stranded quotas and homes](bugs/175-a-rejoin-that-was-cut-short-dropped-a-quota.md)
 - [176. A namesake's stranded creation cost a tenant its stranded quota and home](bugs/176-a-namesakes-creation-blocked-a-stranded-quota.md)
 - [182. Import replaced half of a surrogate pair](bugs/182-import-replaced-half-a-surrogate-pair.md)
+- [173. A Restart that came late voided a vouch](bugs/173-a-late-restart-voided-a-vouch.md)
+- [174. A replaced shard wrote on its successor's lease](bugs/174-a-replaced-shard-wrote-on-its-successors-lease.md)
 
 ## Old words and new
 

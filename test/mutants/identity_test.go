@@ -93,6 +93,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core/region/witness", "TestAWordOverrulesOnlyAChoiceThatWasMadeBeforeIt"},
 	},
 	{
+		"identity: let a shard of an earlier founding write on the next one's lease",
+		[]edit{{"shard/mirror/upkeep.go", " && s.restartSeen.Sub(s.metAt) < limits.PeerShardLostAfter", ""}},
+		catcher{"internal/core", "TestAShardThatOutlivedItsDirectoryDoesNotWriteOnTheNextOnesLease"},
+	},
+	{
 		"identity: note a move on a word from before the other region's wait",
 		[]edit{{"region/witness/boot.go", "hasWordSince(other.waitingSince, ask)", "hasWordSince(0, ask)"}},
 		catcher{"internal/core/region/witness", "TestOnlyAWordGivenDuringTheOtherRegionsWaitHasAMoveServed"},

@@ -108,6 +108,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return &amendment{leaseRecord: c, what: "learned of a later failover term"}
 	case c.GetEpochBumpOwed() && k.epochBumpAgreed() && k.forgottenLeasesOver(now):
 		k.countEpochBump(c)
+		c.RestartEpochBumps = c.GetFailoverTerm().GetEpochBumps()
 		return &amendment{leaseRecord: c, what: "agreed an epoch bump that a vouch had put off"}
 	case !c.GetEpochBumpOwed() && k.proposedEpochBumps > c.GetFailoverTerm().GetEpochBumps() && k.epochBumpAgreed():
 		k.countEpochBump(c)
@@ -152,6 +153,7 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment
 	}
 	k.confirm(c)
 	k.countEpochBump(c)
+	c.RestartEpochBumps = c.GetFailoverTerm().GetEpochBumps()
 	return &amendment{leaseRecord: c, what: "confirmed by the other region"}
 }
 

@@ -94,6 +94,7 @@ func (k *keeper) observe(now machine.Instant, c *leasepb.LeaseRecord, incarnatio
 	k.leaseRecord, k.incarnation = c, incarnation
 	k.share.learn(c.GetFailoverTerm())
 	k.share.learnShardsTerm(c.GetShardsTerm())
+	k.share.restartEpochBumps = max(k.share.restartEpochBumps, c.GetRestartEpochBumps())
 }
 
 // waiting reports whether the directory restarted on unproved disks, and may have forgotten anything.

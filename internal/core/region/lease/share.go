@@ -31,6 +31,8 @@ type share struct {
 	disksVouch, decision termEvent
 	// wantedEpochBumps is the highest count that any shard is known to have asked for. See EpochBumpSince.
 	wantedEpochBumps uint64
+	// restartEpochBumps is the count with which the directory's last restart on unproved disks ended. It never falls.
+	restartEpochBumps uint64
 	// proposal is the last that the region is known to have made.
 	proposal epochBumpProposal
 
@@ -81,7 +83,7 @@ func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share
 	offer := &leasepb.Share{
 		Asked: ask.GetStamp(), FailoverTerm: s.failoverTerm,
 		Remaining: int64(max(s.expires.Sub(now), 0)), ContinuousUptime: int64(max(s.continuousUptime.Sub(now), 0)),
-		OverlapShownFor: int64(max(s.overlapUntil.Sub(now), 0)),
+		OverlapShownFor: int64(max(s.overlapUntil.Sub(now), 0)), RestartEpochBumps: s.restartEpochBumps,
 	}
 	if s.proposal.count != 0 {
 		offer.ProposedEpochBumps, offer.ProposalAge = s.proposal.count, int64(now.Sub(s.proposal.at))
@@ -104,6 +106,7 @@ func (s *share) accept(offer *leasepb.Share) {
 		return
 	}
 	s.learn(offer.GetFailoverTerm())
+	s.restartEpochBumps = max(s.restartEpochBumps, offer.GetRestartEpochBumps())
 	asked := machine.Instant(offer.GetAsked().GetInstant())
 	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), Longest.lasts())))
 	s.extendUptime(asked, discount(min(time.Duration(offer.GetContinuousUptime()), uptimeLasts)))

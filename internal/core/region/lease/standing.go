@@ -19,6 +19,8 @@ type Standing struct {
 	// EpochBumps counts the times that a takeover may have been lost with a region's disks. A shard may write
 	// only once it has raised its tenants' epochs for every one of them.
 	EpochBumps uint64
+	// RestartEpochBumps is the count with which this region's directory last began anew. A shard that is below it may be of an earlier founding.
+	RestartEpochBumps uint64
 	// EpochBumpOwed says that one more is to be agreed, when the regions are next in contact.
 	EpochBumpOwed bool
 	// Skip is zero unless this region is the survivor by a takeover that left out terms.

@@ -63,7 +63,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	s.heard, s.peerShardRaftTerm, s.peerShardIncarnation, s.peerShardEnd = s.m.Now(), h.RaftTerm, peerShard.Incarnation, peerShard.Outbox.End
 	s.peerShardDamaged = h.CannotSeed || peerShard.Damaged && (a.Hollow || peerShard.LetDownBy(a))
 	if s.metFounding = 0; peerShard.Term == a.Term || peerShard.Phase >= ownership.Phase_PHASE_SURRENDERED {
-		s.metFounding = h.Founding
+		s.metFounding, s.metAt = h.Founding, sent.ours
 	}
 	if !h.IsReply || news {
 		from.greet(s.hello(true))

@@ -41,6 +41,11 @@ type upkeep struct {
 	peerLedAt machine.Instant
 	// metFounding is the founding of the other region whose peer shard was last found to be no rival, or zero.
 	metFounding uint64
+	// metAt is no later than the peer shard said so.
+	metAt machine.Instant
+	// restartEpochBumps is the standing's, which this leader first saw at restartSeen.
+	restartEpochBumps uint64
+	restartSeen       machine.Instant
 	// reseedHeldSince is since when a takeover for a re-seed has waited for an epoch bump, or zero.
 	reseedHeldSince machine.Instant
 }
@@ -78,6 +83,9 @@ func (k *lagProbes) noticeRestart(now machine.Instant) {
 }
 
 func (s *stream) tend(standing lease.Standing) {
+	if standing.RestartEpochBumps != s.restartEpochBumps {
+		s.restartEpochBumps, s.restartSeen = standing.RestartEpochBumps, s.m.Now()
+	}
 	if s.noteLeftOut(standing); s.tending || s.ended {
 		return
 	}
@@ -128,7 +136,7 @@ func (s *stream) takeoverAlarms() []string {
 			"if it is down, see `homeport failover`, and otherwise `homeport vouch region`", other)}
 	}
 	if s.awaitsFounding(standing) && !s.heardWithin(limits.PeerShardLostAfter) {
-		return []string{fmt.Sprintf("a directory restarted, and some shards that were once re-seeded take no writes until they have met their peer shards in %s; "+
+		return []string{fmt.Sprintf("a directory restarted, and some shards take no writes until they have met their peer shards in %s; "+
 			"start those or mend the link, or see `homeport vouch region` or `homeport failover`", other)}
 	}
 	if s.facts(standing).NeedsNewTerm() {
@@ -169,13 +177,18 @@ func (s *stream) routine(standing lease.Standing) {
 //
 // The directory cannot be confirmed in step 2 without an epoch bump, which also puts the first East's epochs above this shard's.
 // A later failover changes nothing, since one that the second East ordered fences no founding of East.
+//
+// Nor does a lease say which founding it is for. If the first East's machines reach the second's in step 2, they get a share of its lease.
+// So a shard from before its own directory's restart must meet its peer shard afresh, and so learn of any takeover.
 func (s *stream) awaitsFounding(standing lease.Standing) bool {
 	a := s.shard.ShardState()
-	if !a.Writable() || a.Outbox.EpochBumps >= standing.EpochBumps || !s.shard.WasReseeded() {
+	excused := standing.Deposed.Valid() || standing.Vouched // a takeover fences every founding, and a vouch says that nothing was forgotten
+	if !a.Writable() || a.Outbox.EpochBumps >= standing.EpochBumps || excused {
 		return false
 	}
-	excused := standing.Deposed.Valid() || standing.Vouched // a takeover fences every founding, and a vouch says that nothing was forgotten
-	return !excused && (s.metFounding == 0 || s.metFounding != standing.RemoteFounding)
+	metAfresh := s.metFounding != 0 && s.restartSeen.Sub(s.metAt) < limits.PeerShardLostAfter
+	return a.Outbox.EpochBumps < standing.RestartEpochBumps && !metAfresh ||
+		s.shard.WasReseeded() && (s.metFounding == 0 || s.metFounding != standing.RemoteFounding)
 }
 
 // holdReseedForEpochBump keeps the shard from taking over for a re-seed below an epoch bump that the peer shard may have used:

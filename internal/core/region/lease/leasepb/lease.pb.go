@@ -309,8 +309,10 @@ type LeaseRecord struct {
 	DisksVouchedFor uint64 `protobuf:"varint,211,opt,name=disks_vouched_for,json=disksVouchedFor,proto3" json:"disks_vouched_for,omitempty"`
 	// A choice of the other region's that the witness has found to be earlier than an operator's word for this incarnation. See word.go.
 	WordOverrules *Choice `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The count of epoch bumps with which this incarnation was confirmed, or that its vouch owed.
+	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -537,6 +539,13 @@ func (x *LeaseRecord) GetWordOverrules() *Choice {
 		return x.WordOverrules
 	}
 	return nil
+}
+
+func (x *LeaseRecord) GetRestartEpochBumps() uint64 {
+	if x != nil {
+		return x.RestartEpochBumps
+	}
+	return 0
 }
 
 // Founding tells one directory of a region from any other that has the region's name.
@@ -1715,10 +1724,12 @@ type Share struct {
 	DisksVouchedIn uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
 	DisksVouchAge  int64  `protobuf:"varint,211,opt,name=disks_vouch_age,json=disksVouchAge,proto3" json:"disks_vouch_age,omitempty"`
 	// Likewise for when the region decided on its takeover.
-	DecidedTerm   uint64 `protobuf:"varint,310,opt,name=decided_term,json=decidedTerm,proto3" json:"decided_term,omitempty"`
-	DecisionAge   int64  `protobuf:"varint,311,opt,name=decision_age,json=decisionAge,proto3" json:"decision_age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DecidedTerm uint64 `protobuf:"varint,310,opt,name=decided_term,json=decidedTerm,proto3" json:"decided_term,omitempty"`
+	DecisionAge int64  `protobuf:"varint,311,opt,name=decision_age,json=decisionAge,proto3" json:"decision_age,omitempty"`
+	// The highest that any lease record of the region is known to have had. It goes wherever the lease does.
+	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
@@ -1838,6 +1849,13 @@ func (x *Share) GetDecidedTerm() uint64 {
 func (x *Share) GetDecisionAge() int64 {
 	if x != nil {
 		return x.DecisionAge
+	}
+	return 0
+}
+
+func (x *Share) GetRestartEpochBumps() uint64 {
+	if x != nil {
+		return x.RestartEpochBumps
 	}
 	return 0
 }
@@ -2169,7 +2187,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\x84\t\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xb5\t\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -2205,7 +2223,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x17remote_namesake_may_run\x18Q \x01(\bR\x14remoteNamesakeMayRun\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12+\n" +
 	"\x11disks_vouched_for\x18\xd3\x01 \x01(\x04R\x0fdisksVouchedFor\x12=\n" +
-	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\"\xc9\x01\n" +
+	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12/\n" +
+	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\"\xc9\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
@@ -2313,7 +2332,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"shardsTerm\x12-\n" +
 	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xc8\x04\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xf9\x04\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
@@ -2327,7 +2346,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12'\n" +
 	"\x0fdisks_vouch_age\x18\xd3\x01 \x01(\x03R\rdisksVouchAge\x12\"\n" +
 	"\fdecided_term\x18\xb6\x02 \x01(\x04R\vdecidedTerm\x12\"\n" +
-	"\fdecision_age\x18\xb7\x02 \x01(\x03R\vdecisionAgeB\f\n" +
+	"\fdecision_age\x18\xb7\x02 \x01(\x03R\vdecisionAge\x12/\n" +
+	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumpsB\f\n" +
 	"\n" +
 	"_vouch_age\"\xb8\a\n" +
 	"\bBulletin\x12*\n" +

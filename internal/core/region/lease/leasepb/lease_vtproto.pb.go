@@ -86,6 +86,7 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 	r.DisksVouchedIn = m.DisksVouchedIn
 	r.DisksVouchedFor = m.DisksVouchedFor
 	r.WordOverrules = m.WordOverrules.CloneVT()
+	r.RestartEpochBumps = m.RestartEpochBumps
 	if rhs := m.ReplacedFoundings; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -490,6 +491,7 @@ func (m *Share) CloneVT() *Share {
 	r.DisksVouchAge = m.DisksVouchAge
 	r.DecidedTerm = m.DecidedTerm
 	r.DecisionAge = m.DecisionAge
+	r.RestartEpochBumps = m.RestartEpochBumps
 	if rhs := m.VouchAge; rhs != nil {
 		tmpVal := *rhs
 		r.VouchAge = &tmpVal
@@ -774,6 +776,13 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.RestartEpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartEpochBumps))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.RemoteNamesakeMayRun {
 		i--
@@ -2284,6 +2293,13 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.RestartEpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartEpochBumps))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.ProposalAge != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProposalAge))
 		i--
@@ -2860,6 +2876,9 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	if m.RemoteNamesakeMayRun {
 		n += 3
 	}
+	if m.RestartEpochBumps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestartEpochBumps))
+	}
 	if m.DisksVouchedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
 	}
@@ -3383,6 +3402,9 @@ func (m *Share) SizeVT() (n int) {
 	}
 	if m.ProposalAge != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProposalAge))
+	}
+	if m.RestartEpochBumps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestartEpochBumps))
 	}
 	if m.DisksVouchedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
@@ -4629,6 +4651,25 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RemoteNamesakeMayRun = bool(v != 0)
+		case 174:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartEpochBumps", wireType)
+			}
+			m.RestartEpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestartEpochBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
@@ -7600,6 +7641,25 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProposalAge |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 174:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartEpochBumps", wireType)
+			}
+			m.RestartEpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestartEpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
