@@ -7,12 +7,12 @@ The shard's former machines then reached the new ones, but not West. They acknow
 
 **Fix.** A share carries the count of epoch bumps with which its directory last began anew. A shard that is below it raises its epochs, and so writes, only once it has met its peer shard afresh (`awaitsFounding` in `mirror/upkeep.go`).
 To tie the share to a founding would not have been enough: such machines join the new directory before they give up their replicas.
+The date of a vouch passed between foundings in the same way, and could make an old word fresh. It now names the incarnation that it was for.
 
-**Tests.** `internal/core/borrowed_lease_test.go`.
+**Tests.** `internal/core/borrowed_lease_test.go`, and `lease/word_test.go`.
 
-**Cost.** After a region's directory has lost power, a shard that stayed up takes no writes until it has greeted its peer shard. If that is down or cut off just then, it waits for it, for `vouch region` or for a failover. The lease record and a share have a new field.
+**Cost.** After a region's directory has lost power, a shard that stayed up takes no writes until it has greeted its peer shard. If that is down or cut off just then, it waits for it, for `vouch region` or for a failover. The lease record and a share have new fields.
 
 **Not covered,** by reading only. The wait does not apply while the new founding goes on by a vouch, which is false if such machines run, or while it is the survivor of a takeover.
-The date of a vouch passes between foundings just as a share does.
 
 **Found by** a developer, while fixing bug 26.

@@ -98,6 +98,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAShardThatOutlivedItsDirectoryDoesNotWriteOnTheNextOnesLease"},
 	},
 	{
+		"identity: date a word by one for another founding",
+		[]edit{{"region/lease/share.go", "s.vouchedFor != incarnation", "false"}},
+		catcher{"internal/core/region/lease", "TestAWordForAnotherFoundingDoesNotMakeAnOldOneFresh"},
+	},
+	{
 		"identity: note a move on a word from before the other region's wait",
 		[]edit{{"region/witness/boot.go", "hasWordSince(other.waitingSince, ask)", "hasWordSince(0, ask)"}},
 		catcher{"internal/core/region/witness", "TestOnlyAWordGivenDuringTheOtherRegionsWaitHasAMoveServed"},

@@ -242,7 +242,7 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 // amended runs once an amendment proposed at that time is applied.
 func (k *keeper) amended(a *amendment, proposed, now machine.Instant) {
 	if a.vouch {
-		k.vouch, k.vouched, k.share.vouchedAt = false, now, proposed
+		k.vouch, k.vouched, k.share.vouchedAt, k.share.vouchedFor = false, now, proposed, a.leaseRecord.GetIncarnation()
 	}
 	if a.notesDisksVouch {
 		k.share.disksVouch.learn(termEvent{a.leaseRecord.GetDisksVouchedIn(), proposed})

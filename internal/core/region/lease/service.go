@@ -111,8 +111,9 @@ func (s *Service) Standing() Standing {
 	}
 	return Standing{
 		Term: failoverTerm.GetTerm(), Survivor: failoverTerm.GetSurvivor(), Reason: failoverTerm.GetReason(), Elected: failoverTerm.GetElected(), Deposed: failoverTerm.Deposed(),
-		OldLeaseExpired: bulletin.GetOldLeaseExpired(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(), VouchedAt: v.share.vouchedAt,
-		Absent: bulletin.GetAbsent(), EpochBumps: failoverTerm.GetEpochBumps(), EpochBumpOwed: bulletin.GetEpochBumpOwed(), Skip: skipOf(failoverTerm, v.share.region),
+		OldLeaseExpired: bulletin.GetOldLeaseExpired(), Waiting: bulletin.GetWaiting(), Vouched: bulletin.GetVouched(),
+		VouchedAt: v.share.dateOfVouch(bulletin.GetFounding().GetIncarnation()),
+		Absent:    bulletin.GetAbsent(), EpochBumps: failoverTerm.GetEpochBumps(), EpochBumpOwed: bulletin.GetEpochBumpOwed(), Skip: skipOf(failoverTerm, v.share.region),
 		LinkUp: v.link.up(s.m.Now()), RemoteDirectoryUp: bulletin.GetRemoteUp(), LinkCut: bulletin.GetLinkCut(), Witness: witness,
 		WitnessUnsettled: settings.GetUnsettled(), WordHeldUp: bulletin.GetWordHeldUp(), Stranger: bulletin.GetStranger(), Disowned: bulletin.GetIsDisowned(),
 		MovedUnseen: bulletin.GetMovedUnseen(), Overlapped: bulletin.GetOverlapped(), Unchecked: uncheckedOf(failoverTerm, v.share.region),

@@ -27,6 +27,8 @@ type share struct {
 	continuousUptime machine.Instant
 	// vouchedAt is no later than the last vouch for the region, or zero if none is known.
 	vouchedAt machine.Instant
+	// vouchedFor is the incarnation that it was for. A share may come from a node of another founding.
+	vouchedFor uint64
 	// disksVouch is before any shard took over in its term on an operator's word for its disks, and decision before any did at all.
 	disksVouch, decision termEvent
 	// wantedEpochBumps is the highest count that any shard is known to have asked for. See EpochBumpSince.
@@ -68,6 +70,14 @@ func (s *share) learn(r *leasepb.FailoverTerm) {
 	}
 }
 
+// dateOfVouch returns an instant no later than the last vouch for that incarnation, or zero.
+func (s *share) dateOfVouch(incarnation uint64) machine.Instant {
+	if s.vouchedFor != incarnation {
+		return 0
+	}
+	return s.vouchedAt
+}
+
 func (s *share) learnShardsTerm(term uint64) { s.shardsTerm = max(s.shardsTerm, term) }
 
 // extend takes a lease that counts from asked.
@@ -95,7 +105,7 @@ func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share
 		offer.DecidedTerm, offer.DecisionAge = s.decision.term, int64(now.Sub(s.decision.at))
 	}
 	if s.vouchedAt != 0 {
-		offer.VouchAge = new(int64(now.Sub(s.vouchedAt)))
+		offer.VouchAge, offer.VouchedFor = new(int64(now.Sub(s.vouchedAt))), s.vouchedFor
 	}
 	return offer
 }
@@ -116,8 +126,8 @@ func (s *share) accept(offer *leasepb.Share) {
 	}
 	s.decision.learn(termEvent{offer.GetDecidedTerm(), asked.Add(-stretch(max(time.Duration(offer.GetDecisionAge()), 0)))})
 	s.disksVouch.learn(termEvent{offer.GetDisksVouchedIn(), asked.Add(-stretch(max(time.Duration(offer.GetDisksVouchAge()), 0)))})
-	if offer.VouchAge != nil {
-		s.vouchedAt = max(s.vouchedAt, asked.Add(-stretch(max(time.Duration(offer.GetVouchAge()), 0))))
+	if at := DateWord(asked, offer.VouchAge); at > s.vouchedAt {
+		s.vouchedAt, s.vouchedFor = at, offer.GetVouchedFor()
 	}
 	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
 		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked

@@ -25,7 +25,7 @@ const unknownAge = 100 * 365 * 24 * time.Hour
 
 // wordAge returns the age of the word that this directory goes on by, or nil if there is none.
 func (k *keeper) wordAge(now machine.Instant) *int64 {
-	switch given := max(k.wordGiven, k.share.vouchedAt); {
+	switch given := max(k.wordGiven, k.share.dateOfVouch(k.incarnation)); {
 	case k.waiting() || !k.leaseRecord.GetVouched() && !k.leaseRecord.GetEpochBumpOwed():
 		return nil
 	case given == 0:

@@ -1715,6 +1715,8 @@ type Share struct {
 	ContinuousUptime int64 `protobuf:"varint,5,opt,name=continuous_uptime,json=continuousUptime,proto3" json:"continuous_uptime,omitempty"`
 	// Nanoseconds since an operator last vouched for the region, or more. Unset if the sender knows of no vouch.
 	VouchAge *int64 `protobuf:"varint,6,opt,name=vouch_age,json=vouchAge,proto3,oneof" json:"vouch_age,omitempty"`
+	// The incarnation of the directory that it was for.
+	VouchedFor uint64 `protobuf:"fixed64,175,opt,name=vouched_for,json=vouchedFor,proto3" json:"vouched_for,omitempty"`
 	// The last count of epoch bumps that the region is known to have proposed, or zero, and the nanoseconds since then, or more.
 	ProposedEpochBumps uint64 `protobuf:"varint,140,opt,name=proposed_epoch_bumps,json=proposedEpochBumps,proto3" json:"proposed_epoch_bumps,omitempty"`
 	ProposalAge        int64  `protobuf:"varint,141,opt,name=proposal_age,json=proposalAge,proto3" json:"proposal_age,omitempty"`
@@ -1800,6 +1802,13 @@ func (x *Share) GetContinuousUptime() int64 {
 func (x *Share) GetVouchAge() int64 {
 	if x != nil && x.VouchAge != nil {
 		return *x.VouchAge
+	}
+	return 0
+}
+
+func (x *Share) GetVouchedFor() uint64 {
+	if x != nil {
+		return x.VouchedFor
 	}
 	return 0
 }
@@ -2332,14 +2341,16 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"shardsTerm\x12-\n" +
 	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xf9\x04\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\x9b\x05\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
 	"\tremaining\x18\x03 \x01(\x03R\tremaining\x124\n" +
 	"\bbulletin\x18\x04 \x01(\v2\x18.homeport.lease.BulletinR\bbulletin\x12+\n" +
 	"\x11continuous_uptime\x18\x05 \x01(\x03R\x10continuousUptime\x12 \n" +
-	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01\x121\n" +
+	"\tvouch_age\x18\x06 \x01(\x03H\x00R\bvouchAge\x88\x01\x01\x12 \n" +
+	"\vvouched_for\x18\xaf\x01 \x01(\x06R\n" +
+	"vouchedFor\x121\n" +
 	"\x14proposed_epoch_bumps\x18\x8c\x01 \x01(\x04R\x12proposedEpochBumps\x12\"\n" +
 	"\fproposal_age\x18\x8d\x01 \x01(\x03R\vproposalAge\x12+\n" +
 	"\x11overlap_shown_for\x18\x98\x02 \x01(\x03R\x0foverlapShownFor\x12)\n" +

@@ -484,6 +484,7 @@ func (m *Share) CloneVT() *Share {
 	r.Remaining = m.Remaining
 	r.Bulletin = m.Bulletin.CloneVT()
 	r.ContinuousUptime = m.ContinuousUptime
+	r.VouchedFor = m.VouchedFor
 	r.ProposedEpochBumps = m.ProposedEpochBumps
 	r.ProposalAge = m.ProposalAge
 	r.OverlapShownFor = m.OverlapShownFor
@@ -2293,6 +2294,14 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.VouchedFor != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VouchedFor))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xf9
+	}
 	if m.RestartEpochBumps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestartEpochBumps))
 		i--
@@ -3405,6 +3414,9 @@ func (m *Share) SizeVT() (n int) {
 	}
 	if m.RestartEpochBumps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestartEpochBumps))
+	}
+	if m.VouchedFor != 0 {
+		n += 10
 	}
 	if m.DisksVouchedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
@@ -7664,6 +7676,16 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 175:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VouchedFor", wireType)
+			}
+			m.VouchedFor = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VouchedFor = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
