@@ -547,7 +547,6 @@ func TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite(t *testing.T) {
 }
 
 func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteOfTheOtherRegion(t *testing.T) {
-	knownissue.Expect(t, 126, "that East's later write is in force is false")
 	c := newCluster(t, twoSites)
 	c.returnToMachinesThatWereLeftRunning(c.shareAWriteOfEast)
 	c.wantTheWriteOfEastInForce()
@@ -566,18 +565,17 @@ func (c *cluster) wantTheWriteOfEastInForce() {
 }
 
 // The successors have the former machines' addresses, on a network of their own. East then returns to the first network.
-func TestFormerMachinesThatWereLeftRunningAtTheSameAddressesUndoNoLaterWrite(t *testing.T) {
-	knownissue.Expect(t, 126, "that East's later write is in force is false")
-	c := newCluster(t, twoSites)
+func (c *cluster) returnToTheNetworkOfMachinesThatWereLeftRunning(alsoLost, meanwhile func(*cluster)) {
 	c.create("acme", east)
 	c.create("zenith", west)
 	old := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}
 	c.must(east, put("acme", "lost", "1", ""))
 	c.must(west, put("zenith", "lost", "1", ""))
 	c.converge()
+	alsoLost(c)
 	c.kill(east)
 
-	later := &cluster{TB: t, World: sim.NewWorld(2), config: c.config, nodes: map[pb.Region][]*node{}}
+	later := &cluster{TB: c.TB, World: sim.NewWorld(2), config: c.config, nodes: map[pb.Region][]*node{}, calendar: c.calendar}
 	for region, disks := range old {
 		for i, n := range c.nodes[region] {
 			later.nodes[region] = append(later.nodes[region], &node{name: n.name, peer: n.peer, disk: disks[i]})
@@ -593,7 +591,119 @@ func TestFormerMachinesThatWereLeftRunningAtTheSameAddressesUndoNoLaterWrite(t *
 	later.kill(west)
 
 	c.Run(later.Now() - c.Now())
+	meanwhile(c)
 	c.restartWith(east, later.disks(east))
+	c.Run(30 * time.Second)
+	c.must(east, vouch("disks"))
+	c.must(east, confirmDown(west))
+	c.wantTheLaterWriteInForce()
+	c.wantTheWriteOfEastInForce()
+}
+
+func TestFormerMachinesThatWereLeftRunningAtTheSameAddressesUndoNoLaterWrite(t *testing.T) {
+	nothing := func(*cluster) {}
+	newCluster(t, twoSites).returnToTheNetworkOfMachinesThatWereLeftRunning(nothing, nothing)
+}
+
+func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteWhateverElseTheyDid(t *testing.T) {
+	nothing := func(*cluster) {}
+	takeOver := func(c *cluster) {
+		c.Run(10 * time.Second)
+		c.must(west, confirmDown(east))
+		c.awaitOwner("acme", west)
+		c.awaitOwner("zenith", west)
+	}
+	laterTerm := func(c *cluster) {
+		c.kill(east)
+		takeOver(c)
+		c.bringBack(east)
+	}
+	for name, story := range map[string]struct{ alsoLost, meanwhile func(*cluster) }{
+		"they had an epoch bump":                {bumpEpochs, nothing},
+		"they have trimmed":                     {trimLogs, nothing},
+		"they are in a later term":              {laterTerm, nothing},
+		"they take over":                        {nothing, takeOver},
+		"they had an epoch bump, and take over": {bumpEpochs, takeOver},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, twoSites, longRetention)
+			c.calendar = rightCalendar
+			c.returnToTheNetworkOfMachinesThatWereLeftRunning(story.alsoLost, story.meanwhile)
+			equal(c, "the lost writes in the ledger", len(c.itemsFor("lost")), 2)
+		})
+	}
+}
+
+func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem(t *testing.T) {
+	knownissue.Expect(t, 126, "is in force is false")
+	c := newCluster(t, twoSites)
+	c.calendar = rightCalendar
+	c.returnToTheNetworkOfMachinesThatWereLeftRunning(func(c *cluster) {
+		for range 3 {
+			bumpEpochs(c)
+		}
+	}, func(*cluster) {})
+}
+
+// West's machines are not former ones, though by the calendars the lost epoch bump came after all that they have had from East.
+func TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRemembers(t *testing.T) {
+	c := newCluster(t)
+	c.calendar = rightCalendar
+	c.restartWith(east, c.goOnFromOldDisks(east, func(c *cluster) {
+		bumpEpochs(c)
+		c.calendar = c.calendar.Add(-time.Hour)
+	}))
+	c.wantTheLaterWriteInForce()
+}
+
+// East lost power, and has taken over on a true word. It lacks an entry that West's former disks have, but that was lost before.
+func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks(t *testing.T) {
+	c := newCluster(t, twoSites)
+	former := c.goOnFromOldDisks(west, func(c *cluster) {
+		c.must(east, put("acme", "also", "1", ""))
+		c.converge()
+	})
+	c.shareAWriteOfEast()
+	c.kill(west)
+	c.restartWith(east, c.disks(east))
+	c.Run(10 * time.Second)
+	c.must(east, vouch("region"))
+	c.Run(10 * time.Second)
+	c.must(east, confirmDown(west))
+	c.awaitOwner("zenith", east)
+	c.restartWith(west, former)
+	c.wantTheLaterWriteInForce()
+	c.wantTheWriteOfEastInForce()
+}
+
+// Both regions go back to former machines, which have not rebooted, so the later history has no epoch bump.
+func TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.calendar = rightCalendar
+	c.create("acme", east)
+	c.create("zenith", west)
+	var moveBack []func()
+	for _, n := range slices.Concat(c.nodes[east], c.nodes[west]) {
+		n.crash()
+		disk, memory := n.synced(), n.watermark
+		moveBack = append(moveBack, func() { n.disk, n.watermark = disk, memory })
+	}
+	c.kill(west)
+	c.restartWith(east, c.disks(east))
+	c.start(west)
+	c.converge()
+	left := c.disks(east)
+	c.kill(east)
+	c.kill(west)
+	for _, move := range moveBack {
+		move()
+	}
+	c.start(east)
+	c.start(west)
+	c.converge()
+	c.insist(west, put("zenith", "x", "1", ""), "")
+	c.shareAWriteOfEast()
+	c.restartWith(east, left)
 	c.Run(30 * time.Second)
 	c.must(east, vouch("disks"))
 	c.must(east, confirmDown(west))

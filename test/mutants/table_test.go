@@ -870,12 +870,37 @@ var mutants = []mutant{
 	},
 	{
 		"put back: let the takeover of former machines stand",
-		[]edit{{"shard/ownership/reconcile.go", " || a.onFormerMachines(b)", ""}},
+		[]edit{{"shard/ownership/reconcile.go", " || a.onFormerMachines(b) || a.leftRunning(b)", ""}},
 		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWrite"},
 	},
 	{
+		"put back: take former machines that were left running for the later history",
+		[]edit{{"shard/ownership/reconcile.go", "left != a.leftRunning(b)", "false"}},
+		catcher{"internal/core", "TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteOfTheOtherRegion"},
+	},
+	{
+		"put back: let the takeover of machines that were left running stand",
+		[]edit{{"shard/ownership/reconcile.go", " || a.leftRunning(b))", ")"}},
+		catcher{"internal/core", "TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteWhateverElseTheyDid"},
+	},
+	{
+		"put back: let a calendar overrule the counts of a shard that has stayed up",
+		[]edit{{"shard/ownership/reconcile.go", " && theirs.EpochBumps >= mine.EpochBumps", ""}},
+		catcher{"internal/core", "TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRemembers"},
+	},
+	{
+		"put back: give way to an epoch bump though both regions have gone on since",
+		[]edit{{"shard/ownership/reconcile.go", " && !datedInOrder(theirs.BumpedUnixMs, a.MetUnixMs)", ""}},
+		catcher{"internal/core", "TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay"},
+	},
+	{
+		"put back: take former disks for proof that a vouch was false",
+		[]edit{{"shard/ownership/reconcile.go", "forgot && !peerPutBack", "forgot"}},
+		catcher{"internal/core", "TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks"},
+	},
+	{
 		"put back: give way to former disks that have trimmed",
-		[]edit{{"shard/ownership/reconcile.go", " && !peerPutBack", " && (true || !peerPutBack)"}},
+		[]edit{{"shard/ownership/reconcile.go", "(b) && !peerPutBack", "(b)"}},
 		catcher{"internal/core", "TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince"},
 	},
 	{
@@ -885,7 +910,7 @@ var mutants = []mutant{
 	},
 	{
 		"put back: go by counts of epoch bumps that were forgotten",
-		[]edit{{"shard/ownership/reconcile.go", "return apart(a.Inbox, b.Outbox) &&", "return false && apart(a.Inbox, b.Outbox) &&"}},
+		[]edit{{"shard/ownership/reconcile.go", "return a.Inbox.bumpedApartFrom(b.Outbox) &&", "return false &&"}},
 		catcher{"internal/core", "TestDisksThatArePutBackUndoNoLaterWriteThoughAnEpochBumpWasLostWithThem"},
 	},
 	{

@@ -41,6 +41,7 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 	c.restated = true
 	if r.Lossy {
 		rc.losses.noteRestartLoss(c, r.Nonce)
+		c.shardState.MetUnixMs = 0
 		c.shardState.NeedsEpochBump = c.shardState.NeedsEpochBump || !c.shardState.Hollow
 		c.shardState.EpochBumpsAtLoss = c.shardState.Outbox.EpochBumps
 	}
@@ -112,7 +113,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		rc.banks.dropStaged(c)
 	}
 	if verdict != ownership.CarryOn && verdict != ownership.Surrender {
-		a.PresumedCurrent, a.ProvedBefore = false, 0 // the peer shard has now been taken into account
+		a.PresumedCurrent, a.ProvedBefore, a.MetUnixMs = false, 0, c.unixMs // the peer shard has now been taken into account
 	}
 	switch verdict {
 	case ownership.CarryOn:
@@ -134,6 +135,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
+		a.MetUnixMs = 0 // or a late hello from before the surrender could end the re-seed
 		term := ownership.Term(max(a.Term, peerShard.Term)).NextRound(c.here)
 		rc.takeOver(c, term, reasonReseed, nil, rc.missedTerms(c, term)*epochsPerTerm)
 	}
@@ -166,7 +168,7 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	}
 	if t.OldRecords {
 		forgotten += epochsOfOldRecords
-		a.PresumedCurrent = false // the operator has given up whatever only the peer shard has
+		a.PresumedCurrent, a.MetUnixMs = false, 0 // the operator has given up whatever only the peer shard has
 	}
 	rc.takeOver(c, term, t.Reason, loss, forgotten)
 	// The new term stands in for an epoch bump, unless the shard may have written in this very term, and forgotten that.

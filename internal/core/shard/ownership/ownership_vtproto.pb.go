@@ -136,6 +136,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.MayHaveShown = m.MayHaveShown
 	r.Proved = m.Proved
 	r.ProvedBefore = m.ProvedBefore
+	r.MetUnixMs = m.MetUnixMs
 	r.IrreversibleAt = m.IrreversibleAt
 	r.Damaged = m.Damaged
 	r.TakeoverId = m.TakeoverId
@@ -602,6 +603,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.MetUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ProvedBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvedBefore))
 		i--
@@ -957,6 +965,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.ProvedBefore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvedBefore))
+	}
+	if m.MetUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetUnixMs))
 	}
 	if m.IrreversibleAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IrreversibleAt))
@@ -2037,6 +2048,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProvedBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetUnixMs", wireType)
+			}
+			m.MetUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3436,6 +3466,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ProvedBefore |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MetUnixMs", wireType)
+			}
+			m.MetUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MetUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -150,12 +150,13 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 // A peer shard that has rejoined this very takeover has not gone on without it: its raise has yet to arrive here.
 //
 // And it gives way if it was vouched for as current, and the peer shard shows that word false: these disks lack entries that both regions
-// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be. So it does if it is on former machines.
+// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be. Former disks show no such thing.
+// And it gives way if it is itself on former machines.
 func (a *ShardState) yieldsTo(b *ShardState) bool {
 	forgot := !a.Outbox.Extends(b.Inbox) || b.Outbox.Common(a.Inbox) < b.UndoFloor
 	missedBump := b.datedLater(a) || b.Outbox.EpochBumps > a.Outbox.EpochBumps && !a.datedLater(b)
-	putBack := (a.Waiting && missedBump || a.PresumedCurrent && forgot || a.onFormerMachines(b)) && !b.rejoined(a)
-	peerPutBack := !b.Outbox.Extends(a.Inbox) && a.bumpedLater(b)
+	peerPutBack := !b.Outbox.Extends(a.Inbox) && a.bumpedLater(b) || b.leftRunning(a)
+	putBack := (a.Waiting && missedBump || a.PresumedCurrent && forgot && !peerPutBack || a.onFormerMachines(b) || a.leftRunning(b)) && !b.rejoined(a)
 	onlyCopy := b.TrimmedPast(a) && !a.TrimmedPast(b) && !peerPutBack
 	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (onlyCopy || putBack)
 }
@@ -176,6 +177,9 @@ func (a *ShardState) supersedes(b *ShardState) bool {
 	if !forked || takingOver || !a.MayTakeOver() {
 		return false
 	}
+	if left := b.leftRunning(a); left != a.leftRunning(b) {
+		return left
+	}
 	current := a.knownCurrent() && !a.onFormerMachines(b)
 	if current == (b.knownCurrent() && !b.onFormerMachines(a)) {
 		return a.bumpedLater(b)
@@ -187,6 +191,21 @@ func (a *ShardState) supersedes(b *ShardState) bool {
 // The shard has had nothing from the other region after it, and that region has entries of its log from a history with a later epoch bump.
 func (a *ShardState) onFormerMachines(b *ShardState) bool {
 	return a.Inbox.End < a.ProvedBefore && !a.Outbox.Extends(b.Inbox) && b.bumpedLater(a)
+}
+
+// leftRunning reports whether the shard has stayed current only on machines that its region had left:
+//
+//  1. West's machines are cut off, and run on. Both regions go on elsewhere from old disks, under an epoch bump, and share writes.
+//  2. East returns to those machines, which have forgotten nothing.
+//
+// The peer shard then has an epoch bump of this log that was never here. So have disks that are put back, if their lost history had one.
+// But this shard has then met the other region since, and its inbox has a later bump, unless both regions went back to former machines.
+// The peer shard's count must be no lower, so that no calendar overrules a witness. This shard's outbox says nothing, since it raises
+// as soon as the directories meet.
+func (a *ShardState) leftRunning(b *ShardState) bool {
+	mine, theirs := a.Inbox, b.Inbox
+	bumpedSince := theirs.bumpedApartFrom(a.Outbox) && a.MetUnixMs != 0 && !datedInOrder(theirs.BumpedUnixMs, a.MetUnixMs)
+	return bumpedSince && theirs.EpochBumps >= mine.EpochBumps && (!mine.bumpedApartFrom(b.Outbox) || datedInOrder(mine.BumpedUnixMs, b.Outbox.BumpedUnixMs))
 }
 
 // bumpedLater reports whether a's history had the later epoch bump. That is the one with more, as long as some machine remembered
@@ -201,10 +220,16 @@ const firstUnixMs, lastUnixMs = 1_735_689_600_000, 2_524_608_000_000
 // datedLater reports whether each history has an epoch bump that the other lacks, and a's has the later date.
 // A calendar may be wrong, so this only ever chooses which history goes to the ledger.
 func (a *ShardState) datedLater(b *ShardState) bool {
-	apart := func(l, other *Log) bool { return l.BumpedOffset > l.Common(other) }
 	mine, theirs := a.Inbox.BumpedUnixMs, max(b.Outbox.BumpedUnixMs, b.Inbox.BumpedUnixMs)
-	return apart(a.Inbox, b.Outbox) && (apart(b.Inbox, a.Outbox) || apart(b.Outbox, a.Inbox)) && firstUnixMs <= theirs && theirs < mine && mine < lastUnixMs
+	return a.Inbox.bumpedApartFrom(b.Outbox) && (b.Inbox.bumpedApartFrom(a.Outbox) || b.Outbox.bumpedApartFrom(a.Inbox)) && datedInOrder(theirs, mine)
 }
+
+func datedInOrder(earlierUnixMs, laterUnixMs int64) bool {
+	return firstUnixMs <= earlierUnixMs && earlierUnixMs < laterUnixMs && laterUnixMs < lastUnixMs
+}
+
+// bumpedApartFrom reports whether another version of the log lacks this one's last epoch bump.
+func (l *Log) bumpedApartFrom(other *Log) bool { return l.BumpedOffset > l.Common(other) }
 
 // knownCurrent reports whether the shard has been on the same disks since its peer shard confirmed it, or since it took over.
 func (a *ShardState) knownCurrent() bool { return (!a.Waiting || a.Proved) && !a.PresumedCurrent }
