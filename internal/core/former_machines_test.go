@@ -118,6 +118,19 @@ func TestTwoFormerMachinesThatHearTheWitnessLateListALoss(t *testing.T) {
 	equal(c, "the losses", len(c.losses(east)), listed)
 }
 
+// The two have told the witness of their return, and end before they have a quorum. They must be disputed again.
+func TestTwoFormerMachinesThatRestartBeforeTheyListALossStillListIt(t *testing.T) {
+	c, start, first := writeOnTwoSuccessors(t)
+	c.Blocked = func(from, to machine.Peer) bool { return from.Site != machine.Witness && to.Site != machine.Witness }
+	start()
+	c.Run(5 * time.Second)
+	c.crash(east)
+	c.heal()
+	c.start(east)
+	equal(c, "that the epoch has risen", c.epochOfAWrite(east, "acme") > first.Epoch, true)
+	c.eventually("a possible loss is listed", func() bool { return len(c.losses(west)) > 0 })
+}
+
 // The vouch lets both nodes raise their disks' IDs. Each then meets the other anew, as if it had been started since the vouch.
 func TestOneVouchEndsTheWaitOfMachinesThatTheWitnessHasDisputed(t *testing.T) {
 	knownissue.Expect(t, 133, "the number of vouches that East needed is 2,")
@@ -151,7 +164,6 @@ func TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent(t *testing.T) {
 
 // Each of the two also has a replica of a shard whose other voters are down, and which can therefore list no loss.
 func TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrentThoughOtherShardsWereDown(t *testing.T) {
-	knownissue.Expect(t, 3, "without it")
 	c := newClusterOf(t, 5, manualFailover, func(c *core.Config) { c.Shards = 8 })
 	moved, tenant := nodesHolding(c, east, replica.DirectoryGroup)[:2], "a"
 	for !hasReplicaOf(moved[0], pb.ShardOf(tenant, 8)) || !hasReplicaOf(moved[1], pb.ShardOf(tenant, 8)) {

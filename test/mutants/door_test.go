@@ -179,8 +179,13 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: go on under a lower disk ID than that which the witness told of",
-		[]edit{{"raft/replica/witnessed.go", "h.outrank(diskIDOf(w.successor))", ""}},
-		catcher{"internal/core", "TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent"},
+		[]edit{{"raft/replica/witnessed.go", "h.outrank(w.reserved)", ""}},
+		catcher{"internal/core", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
+	},
+	{
+		"door: tell the witness of a return to a former machine only once every replica has listed its loss",
+		[]edit{{"raft/replica/witnessed.go", "told = w.reserved", ""}},
+		catcher{"internal/core", "TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrentThoughOtherShardsWereDown"},
 	},
 	{
 		"door: leave undone settings to a survivor that has died",

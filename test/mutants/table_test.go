@@ -1402,7 +1402,7 @@ var mutants = []mutant{
 	},
 	{
 		"pay no heed to the witness's word of a later disk",
-		[]edit{{"raft/replica/witnessed.go", "w.successor = w.latest", ""}},
+		[]edit{{"raft/replica/witnessed.go", "w.reserved = diskID{min", "_ = diskID{min"}},
 		catcher{"internal/core", "TestTwoFormerMachinesDoNotPassForCurrent"},
 	},
 	{

@@ -16,6 +16,9 @@ import (
 // proof, but with a Lossy Restart. The node then takes an ID above that disk's. So its next start raises no alarm, and a
 // start of that disk does, since it now lacks what this one acknowledges.
 //
+// That waits for every replica, and one shard may write long before another has a quorum. So the node at once gives the witness, and nobody
+// else, an ID above both disks'. Until it has taken such an ID itself, a start of either is disputed, and its peers can still outdate it.
+//
 // Only the first answer is heeded, since two foundings of a region may both run under the same names. The witness may be dead, so it is
 // awaited only for a moment. A replica that has gone on meanwhile compares logs again when the answer comes.
 const (
@@ -28,23 +31,29 @@ const (
 
 // witnessRecord is what a node knows of the witness's record of its disk.
 type witnessRecord struct {
-	// latest is the last answer. successor is the first, if that named a later disk than this one.
-	latest, successor *replicapb.Disk
-	toldAt            ticks
+	// latest is the last answer.
+	latest *replicapb.Disk
+	// reserved is just above the first answer, if that named a later disk than this one.
+	reserved diskID
+	toldAt   ticks
 }
 
 // tellWitness runs at the start, and then once a tick.
 func (h *Host) tellWitness() {
 	w, every := &h.disks.witness, retellEvery
-	if w.successor != nil && !h.actOnSuccessor() {
-		h.outrank(diskIDOf(w.successor))
+	if w.reserved != (diskID{}) && !h.actOnSuccessor() {
+		h.outrank(w.reserved)
 	}
-	if diskIDOf(w.latest).before(h.ownDisk()) {
+	told := h.ownDisk()
+	if told.before(w.reserved) {
+		told = w.reserved
+	}
+	if diskIDOf(w.latest).before(told) {
 		every = pollEvery
 	}
 	if h.config.Witness != "" && (w.toldAt == 0 || h.now >= w.toldAt+every) {
 		w.toldAt = h.now
-		claim := &replicapb.DiskClaim{Disk: h.disks.describe(h.name)}
+		claim := &replicapb.DiskClaim{Disk: &replicapb.Disk{Node: h.name, Generation: told.generation, Name: told.name}}
 		h.m.Send(machine.Peer{Site: machine.Witness, Address: h.config.Witness}, machine.TopicDisks, codec.Encode(claim))
 	}
 }
@@ -79,10 +88,10 @@ func (h *Host) hearWitness(_ machine.Sender, latest *replicapb.Disk) {
 	}
 	if h.ownDisk().before(diskIDOf(latest)) {
 		h.m.Log().Warn("the witness has heard this node on another disk since it last ran on this one")
-		w.successor = w.latest
+		w.reserved = diskID{min(latest.GetGeneration(), maxGeneration) + 1, h.ownDisk().name}
 	}
 	for _, g := range h.sorted {
-		g.verifier.disputed, g.verifier.nextPoll = w.successor != nil, 0
+		g.verifier.disputed, g.verifier.nextPoll = w.reserved != diskID{}, 0
 	}
 }
 
