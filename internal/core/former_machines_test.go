@@ -133,7 +133,6 @@ func TestTwoFormerMachinesThatRestartBeforeTheyListALossStillListIt(t *testing.T
 
 // The vouch lets both nodes raise their disks' IDs. Each then meets the other anew, as if it had been started since the vouch.
 func TestOneVouchEndsTheWaitOfMachinesThatTheWitnessHasDisputed(t *testing.T) {
-	knownissue.Expect(t, 133, "the number of vouches that East needed is 2,")
 	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
 	c.create("acme", east)
 	moved := c.nodes[east][:2]

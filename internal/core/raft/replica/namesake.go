@@ -197,11 +197,12 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 }
 
 // recordDisk notes a node's disk, if it is the latest, and stops hearing the process that runs on an earlier one.
+// An ID that was only raised (witnessed.go) is of the same disk. To drop its process would depose leaders, and make a vouch look too old.
 func (h *Host) recordDisk(node string, id diskID) {
 	if !h.disks.latest[node].before(id) {
 		return
 	}
-	if p := h.peers[raftID(node)]; p != nil {
+	if p := h.peers[raftID(node)]; p != nil && id.name != h.disks.latest[node].name {
 		p.reborn(0)
 	}
 	h.disks.set(node, id)
