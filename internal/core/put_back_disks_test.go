@@ -450,6 +450,14 @@ func TestDisksThatHadRejoinedALostTakeoverGiveWayToAnotherOfTheSameTerm(t *testi
 
 // Former machines that have not rebooted prove that they ran nothing since, which says nothing of the machines that followed them.
 func TestFormerMachinesThatNeverRebootedUndoNoLaterWrite(t *testing.T) {
+	returnToMachinesThatNeverRebooted(t, func(*cluster) {}, 0)
+}
+
+func TestFormerMachinesThatNeverRebootedUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem(t *testing.T) {
+	returnToMachinesThatNeverRebooted(t, func(c *cluster) { c.calendar = rightCalendar }, 3)
+}
+
+func returnToMachinesThatNeverRebooted(t *testing.T, prepare func(*cluster), lostBumps int) {
 	for name, meanwhile := range map[string]func(c *cluster, returning pb.Region){
 		"both start together": func(*cluster, pb.Region) {},
 		"they go on alone":    func(c *cluster, _ pb.Region) { c.Run(30 * time.Second) },
@@ -463,8 +471,12 @@ func TestFormerMachinesThatNeverRebootedUndoNoLaterWrite(t *testing.T) {
 		for _, returning := range []pb.Region{east, west} {
 			t.Run(name+"/"+returning.Name(), func(t *testing.T) {
 				c := newCluster(t, twoSites)
+				prepare(c)
 				var putBack []func()
 				c.goOnFromOldDisks(returning, func(c *cluster) {
+					for range lostBumps {
+						bumpEpochs(c)
+					}
 					c.must(east, put("acme", "also", "1", "")) // so that both logs fork
 					c.converge()
 					for _, n := range c.nodes[returning] {

@@ -44,14 +44,24 @@ So if a survivor took over on disks from before an epoch bump, a plain restart o
 however long it has served, and the earlier `both` writes are in force again. Without one, those go to the ledger instead. Nothing is lost, and it ends by itself.
 An independent tester found this on real processes, between two sites, in 3 of 3 runs.
 
+**Former machines that were left running.** They never restarted, so they counted as current, and won once the other region returned to them from a power loss. That region's later writes went to the ledger, though both regions had them.
+A shard now gives way, even after a takeover, if its peer shard has an epoch bump of its log that it never had (`leftRunning`). It does not if it has met the other region since the date of that bump, has a later bump or more of them,
+or has given up the other region's writes on `vouch disks`. The tests are `TestFormerMachinesThatWereLeftRunning…`.
+
+It costs a date in a shard's state, and a command to reconcile that is already in a Raft log is judged by the new rule. What such machines have written since goes to the ledger, however long they have served.
+And between two sites, to have stayed up no longer protects a region from wrong calendars: if the lost history had at least as many bumps, and both regions' calendars stayed behind its last one, the former disks win.
+That run looks like one in which machines were left running and the calendars were right, and we chose to be right in the latter.
+
+**A true vouch.** A survivor that had gone on by `vouch region` took any entry that it lacked for proof that the word was false, even one that only former disks had. It no longer does
+(`TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks`). A developer found this form, while fixing the last.
+
 **What is still open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
 `TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack` is expected to fail. No design closes this where both regions have restarted: the two histories begin from the same disks and neither has seen the other,
 so only calendars differ from the run in which they came in the other order. A region that has stayed up is no proof against a later term either, since it may be on machines that were replaced and left running.
 
-Former machines that never restart at all still count as current. Between two sites they can win once the other region returns to them from a power loss, whether their successors had the same addresses or others.
-A later write of their own region stays in force (`TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite`). One of the other region goes to the ledger, under a listed loss, though both regions had it.
-With the same addresses, that shard was seen to give way before any operator's word. `TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteOfTheOtherRegion` and `TestFormerMachinesThatWereLeftRunningAtTheSameAddressesUndoNoLaterWrite` are expected to fail.
-No fix has been tried, and no such story with a witness. Stopping the former machines avoids it.
+Between two sites, former machines that were left running still win if their history had more epoch bumps than the later one, and no machine remembered them.
+`TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem` is expected to fail. The two shards then have the same states as in a run with a witness in which the calendars went back,
+and there the shard that stayed up is the later. Dropping the test of the counts made that run undo `both` writes (`TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRemembers`). Stopping the former machines avoids it.
 
 **An attempt that failed.** Before trimmed writes were filed, any trimmed entry of the later history was at first enough to keep it. Its restarts and raises then outweighed the only copy of a quota (`TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether`).
 

@@ -866,12 +866,12 @@ var mutants = []mutant{
 	{
 		"put back: take a proved restart of former machines for the later history",
 		[]edit{{"shard/ownership/reconcile.go", " && !a.onFormerMachines(b)", ""}, {"shard/ownership/reconcile.go", " && !b.onFormerMachines(a)", ""}},
-		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWrite"},
+		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem"},
 	},
 	{
 		"put back: let the takeover of former machines stand",
-		[]edit{{"shard/ownership/reconcile.go", " || a.onFormerMachines(b) || a.leftRunning(b)", ""}},
-		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWrite"},
+		[]edit{{"shard/ownership/reconcile.go", " || a.onFormerMachines(b)", ""}},
+		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem"},
 	},
 	{
 		"put back: take former machines that were left running for the later history",
