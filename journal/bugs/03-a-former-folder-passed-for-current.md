@@ -44,6 +44,10 @@ The tests are `TestTwoFormerMachinesDoNotPassForCurrent` and the two after it. A
 At first the node then had the witness forget the later disk, and kept its own lower ID. An independent tester of that fix wrote on the former machines, and went to the later ones again. Those passed for successors, and the write was lost with no alarm.
 The node now takes an ID above the later disk's, once all its replicas have listed their loss, and keeps its proof (`TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrent`). To take it sooner would lose the alarm if the process ended in between.
 
+That left a gap. One shard could write while another had no quorum to list its loss, and the later machines then still passed for current.
+So the node at once gives the witness, and nobody else, an ID above both disks'. A start of either is then disputed, so no alarm is lost, and peers can still outdate the node. The tests are
+`TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrentThoughOtherShardsWereDown` and `TestTwoFormerMachinesThatRestartBeforeTheyListALossStillListIt`. A later machine lists a possible loss even if the former one only started, and wrote nothing.
+
 A proved replica waits up to 1 s for that answer, so a restart takes a round trip to the witness longer, or a second if the witness is dead. Each node sends it a few bytes every 2 s.
 A false witness can cause a needless possible loss at a start, and so can a second founding under the same names.
 
@@ -52,8 +56,9 @@ Every process is then, to the last byte, as after a restart of the three, and th
 The only way to tell the operator in every case would be to list a loss at every such restart, and in a cut to wait for a word.
 We did not do that: the watermark exists to spare just that alarm, which would soon be cleared unread. `TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted` is expected to fail. Rebooting a former machine before its node runs there again avoids it.
 
-Nor does the witness know that a node went back to a former machine while any of that node's replicas has yet to list its loss, as when another shard's voters are down. If two such nodes write, and then return to their later machines,
-those pass for current. `TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrentThoughOtherShardsWereDown` is expected to fail. No fix has been tried.
+Neither waiting nor refusing would do instead. No wait brings news, since only the later disks have any, and they may be gone. To refuse the later machines' writes until someone else had recorded them
+would leave a region with no end to its wait, if the third voter and the other region were dead for good. And the alarm would break promise D14 at every restart of a whole region with no witness, or together with its witness.
+A restarted witness could get its records back from the other region, if it had passed them on. That would close only some cases, and was not tried.
 
 **What the word must cover.** The former *process* must have stopped. If it still runs, and reaches the absent voter, those two are a majority that never stopped. The two that are vouched for see the same as if both were dead,
 so no design can keep one pair from writing without stopping the other. The runbook and the command now say so.

@@ -19,7 +19,8 @@ Disks from the moment when the shard formed list none. But they are confirmed on
 
 **What was rejected.** A receipt could tell the inbox key. But that key is drawn anew to [shut out the sender's earlier runs](27-a-shard-was-confirmed-by-a-peer-that-had-more-to-come.md), and one that still ran could then ask for it, and hand over a tenant that its successor writes.
 So a move still waits for the heal or a failover if the sender's shard restarts as a whole, and a cut begins after the receiver has drawn the new key and before the sender is confirmed.
-A receiver that restarts in the cut on disks that may be old gets no parcel either, even if it is vouched for. The status names the tenants. Between two sites [no design avoids the wait](../decisions/what-no-design-can-do.md).
+A receiver that restarts in the cut on disks that may be old gets no parcel either, even if it is vouched for. To open parcels under its old seal it would have to know that it had not since shut their sender out, which is just what old disks forget.
+A false vouch would then let a held parcel make a second writer, though no region had taken over. To give the sender a new seal takes the link, or a witness that is trusted with keys. The status names the tenants. Between two sites [no design avoids the wait](../decisions/what-no-design-can-do.md).
 
 **Tests.** `internal/core/parcel_test.go`, and two planted bugs. `TestAMoveThatACutCaughtOutlivesAPowerLossOfItsReceiver` is expected to fail.
 

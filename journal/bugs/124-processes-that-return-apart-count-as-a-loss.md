@@ -22,6 +22,7 @@ Nodes have one more question for each other.
 
 **What is still open.** With the link up, the shard goes on after 3 s, at the cost of a needless alarm and an epoch bump. A longer wait only moves the limit, and holds up every restart beside a machine that is really dead.
 `TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss` is expected to fail. A replica also waits no longer than `vouch-after`.
-The latecomer's proof could in principle withdraw the suspicion, but by then the others have begun a new history. That was not tried.
+The wait must have that end. Until the second process returns, the first sees just what a former machine sees beside a dead one, which may lack a write. It must then go on with no operator, and raise its epochs before it writes.
+The latecomer's proof could withdraw the alarm afterwards, but not the bump, and only if it could be shown to cover every restart in between. That was not tried: a wrong withdrawal would hide a real loss.
 
 **Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.
