@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -589,7 +590,6 @@ func spoilHeadsSince(earlier, disk *memfs.FS) {
 
 // The others have dropped those entries from their logs, so the replica has nothing to compare its own with.
 func TestEntriesWithNoRestartIDAreNotFiledIfTheirReplicaCatchesUpByASnapshot(t *testing.T) {
-	knownissue.Expect(t, 165, "the refused writes in the ledger is 1")
 	c := newCluster(t, withOneLog)
 	c.create("acme", east)
 	c.restartWith(east, c.disks(east)) // which lists a possible loss
@@ -606,6 +606,43 @@ func TestEntriesWithNoRestartIDAreNotFiledIfTheirReplicaCatchesUpByASnapshot(t *
 	c.Run(time.Minute)
 	c.converge()
 	equal(c, "the refused writes in the ledger", len(c.itemsFor("refused")), 0)
+}
+
+// The damage ends inside the refused write's entry, which the checkpoint has replaced. No head before it is left to name its history.
+func TestDamageToTheStartOfARaftLogFilesNoRefusedWrite(t *testing.T) {
+	c := newCluster(t, func(c *core.Config) { c.Shards, c.MemoryBytes = 1, 64<<20 })
+	c.create("acme", east)
+	c.restartWith(east, c.disks(east)) // which lists a possible loss
+	c.converge()
+	c.insist(east, put("acme", "a", "1", ""), "")
+	c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, conditionally(put("acme", "refused", scrambled("refused"), ""), "*"))
+	c.converge()
+	c.checkpoint()
+	n := c.nodes[east][2]
+	n.kill()
+	spoilLogUpTo(n.disk, "refused")
+	c.startNode(east, n, n.disk)
+	c.Run(20 * time.Second)
+	c.wantLedger("")
+}
+
+// spoilLogUpTo damages the checksum of each of shard 0's heads and entries in a Raft log, as far as the first that holds a text.
+func spoilLogUpTo(disk *memfs.FS, text string) {
+	const header, entry, head = 12, 2, 3
+	names, _ := disk.List(logFolder)
+	slices.Sort(names)
+	reached := false
+	for _, name := range names {
+		_ = disk.Spoil(logFolder+name, func(data []byte) {
+			for !reached && len(data) > header+1 {
+				end := min(len(data), header+int(binary.LittleEndian.Uint32(data[8:])))
+				if (data[header] == head || data[header] == entry) && data[header+1] == 0 {
+					data[0] ^= 1
+				}
+				reached, data = bytes.Contains(data[:end], []byte(text)), data[end:]
+			}
+		})
+	}
 }
 
 // Nobody answers the replica that asks for what its gap lacks.

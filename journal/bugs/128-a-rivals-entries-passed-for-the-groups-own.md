@@ -15,6 +15,6 @@ An entry whose restart ID damage had taken was still judged by its term alone, w
 
 **A Restart that was never applied.** The heads of a log named only the last Restart that its replica had applied. If damage took a later one, the entries after it got the restart ID before, and were dropped in the same way.
 Heads now name a Restart from when it is appended (`noteLastRestart` in `replica/log.go`). The test is `TestARivalsEntriesAreRescuedThoughItNeverAppliedItsRestartAndHasLostIt`.
-If that Restart is never committed, damage to the log may file writes that are in force. They have `may_be_in_force` if the outbox has trimmed them.
+Since [bug 170](170-damage-filed-items-that-no-loss-explains.md) a write takes its restart ID from its own command, and not from the heads.
 
 **Found by** a developer or a second reader, during the work on other bugs. Which was not recorded.

@@ -4,11 +4,11 @@
 
 **The cause.** Nothing said of which history the entry was, so the leader took it for its own entry of that term.
 
-**The fix.** The term is enough only in a shard that has never listed a loss, since no other has used a term twice (`NeverLost` in `shard/rescue.go`).
+**The fix.** The term is never enough. Each command carries its restart ID, so damage cannot part the two ([bug 170](170-damage-filed-items-that-no-loss-explains.md)).
 
 **The test** is `TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads`.
 
-**The cost.** In a shard that has ever listed a loss, damage to the start of a Raft log can file writes that are in force, if the outbox has trimmed them. They have `may_be_in_force`.
+**The first fix** let the term count only in a shard that had never listed a loss. In any other, damage to the start of a Raft log filed writes that were in force or had been refused.
 
 **A hole in that fix.** Such a replica could still have its gaps filled by the present history, if that had used the same terms. Its entries then seemed part of that history, and were never given up. The test showed it only with other random draws.
 That was a part of [bug 161](161-a-gap-was-filled-from-another-history.md).

@@ -5,13 +5,12 @@
 **Cause.** The entries beyond the tear were given up with no restart ID, since the replica had applied nothing. In a shard that has listed a loss, the leader cannot tell such entries for its own
 ([bug 131](131-an-entry-with-no-restart-id-was-judged-by-its-term.md)). It filed those that had left nothing in the outbox, which are the requests that it had refused.
 
-**Fix.** A replica compares the entries that it gave up with those that it has since applied. One with the same term, index and proposals is of the present history (`alsoIn` in `replica/rescue.go`).
+**Fix.** Each command now carries its own restart ID. See [bug 170](170-damage-filed-items-that-no-loss-explains.md), which had the same cause.
 
-**Test.** `TestEntriesWithNoRestartIDAreNotFiledIfTheLeaderSendsThemAgain` in `internal/core`.
+**Test.** `TestEntriesWithNoRestartIDAreNotFiledIfTheLeaderSendsThemAgain` and `TestEntriesWithNoRestartIDAreNotFiledIfTheirReplicaCatchesUpByASnapshot`, in `internal/core`.
 
-**Cost.** A rescue reads those entries of the log.
+**Cost.** That of bug 170.
 
-**What remains.** If the replica catches up by a snapshot instead, it has nothing to compare with, and such requests are filed as of unknown outcome. That is the cost of bug 131.
-`TestEntriesWithNoRestartIDAreNotFiledIfTheirReplicaCatchesUpByASnapshot` is expected to fail.
+**What failed.** At first a replica compared the entries that it gave up with those that it had since applied. If it caught up by a snapshot, it had nothing to compare with.
 
 **Found by** the simulator, with seed 2052000204 of `3c7f658e`.

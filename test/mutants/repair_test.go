@@ -333,8 +333,13 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAWriteOfAnUnknownTenantIsNotForcedIntoALaterOneOfItsName"},
 	},
 	{
-		"repair: judge an entry with no restart ID by its term, after a loss",
-		[]edit{{"raft/replica/rescue.go", "w.RestartId == 0 && neverLost", "w.RestartId == 0"}},
+		"repair: hand a write over without the restart ID of its proposal",
+		[]edit{{"raft/replica/rescue.go", "RestartId: restartID}", "RestartId: restartID & 0}"}},
+		catcher{"internal/core", "TestDamageToTheStartOfARaftLogFilesNoRefusedWrite"},
+	},
+	{
+		"repair: judge an entry by its term alone",
+		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.RestartId)", "len(shared) >= 0"}},
 		catcher{"internal/core", "TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads"},
 	},
 	{
@@ -384,7 +389,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take an entry of an earlier founding of the group for one of the same term",
-		[]edit{{"raft/replica/rescue.go", "w.RestartId == 0 && neverLost || ", "true || "}},
+		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.RestartId)", "len(shared) >= 0"}},
 		catcher{"internal/core", "TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog"},
 	},
 	{
@@ -614,7 +619,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: rescue writes that the group has applied",
-		[]edit{{"raft/replica/rescue.go", "!inHistory(lm.applied, w, neverLost) &&", "(neverLost || true) &&"}},
+		[]edit{{"raft/replica/rescue.go", "!inHistory(lm.applied, w) &&", ""}},
 		catcher{"internal/core/raft/replica", "TestEntriesThatAreGivenUpAreNotRescuedIfTheGroupHasThem"},
 	},
 	{

@@ -37,7 +37,7 @@ func isRescued(item *shardpb.Item) bool { return item.StrandedBy == 0 }
 //
 // It decompresses the documents whose dictionary is among the proposals, and leaves the others to the leader. It must not need
 // this replica's store: one that was erased and is then placed elsewhere is never sent another.
-func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, write []byte)) error {
+func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, restartID uint32, write []byte)) error {
 	x := extraction{stored: map[regionsDictionary][]byte{}}
 	// All dictionaries are gathered first, since the intact copy of one may come after its first use.
 	items := make([][]*shardpb.Item, len(proposals))
@@ -49,9 +49,11 @@ func (s *Shard) Extract(proposals []replica.Proposal, yield func(proposal int, w
 		decompress[origin] = x.decompressor(func(id compression.ID) []byte { return x.stored[regionsDictionary{origin, id}] })
 	}
 	for i := range items {
+		var command shardpb.Command
+		x.check(command.UnmarshalVTUnsafe(proposals[i].Data))
 		for _, item := range items[i] {
 			decompress[item.Origin](item)
-			yield(i, codec.Encode(item))
+			yield(i, command.RestartId, codec.Encode(item))
 		}
 	}
 	return x.err
@@ -216,9 +218,6 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 		})
 	})
 }
-
-// NeverLost implements replica.Rescuer. A shard lists a loss before it writes again, and never drops the record.
-func (s *Shard) NeverLost() bool { return s.ShardState().Writable() && len(s.state.Losses) == 0 }
 
 func isPlaced(item *shardpb.Item) bool { return item.LogOffset != 0 }
 

@@ -32,7 +32,7 @@ func TestARescuedWriteIsReadWithItsOwnRegionsDictionary(t *testing.T) {
 		{Order: 3, Data: codec.Encode(&shardpb.Command{Body: &shardpb.Command_Batch{Batch: &shardpb.Batch{Origin: pb.West, First: 1, Entries: [][]byte{entry}}}})},
 	}
 	rescued := 0
-	err := (&Shard{region: pb.East}).Extract(proposals, func(_ int, encoded []byte) {
+	err := (&Shard{region: pb.East}).Extract(proposals, func(_ int, _ uint32, encoded []byte) {
 		var item shardpb.Item
 		if err := item.UnmarshalVT(encoded); err != nil {
 			t.Fatal(err)

@@ -174,7 +174,7 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	s.lastProposal++
 	now, wall := s.m.Now(), s.m.Wall()
 	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), wall.UnixMilli()
-	c.CalendarAgreed = s.group.CalendarAgreed(wall, now)
+	c.CalendarAgreed, c.RestartId = s.group.CalendarAgreed(wall, now), s.group.RestartID()
 	c.Delivery, s.delivery = s.delivery, nil
 	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
 	s.clock.attach(c, now, s.status.RaftTerm)

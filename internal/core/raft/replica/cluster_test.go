@@ -47,6 +47,7 @@ type cluster struct {
 	// rescued has the values that a leader has taken in after they were given up. It takes none while rescuesWait is set.
 	rescued     []string
 	rescuesWait bool
+	restartIDs  map[string]uint32 // by value, which has no room for one
 	vouchAfter  time.Duration
 	written     int
 	messages    map[machine.Topic]int
@@ -77,7 +78,7 @@ type node struct {
 
 func newCluster(t *testing.T, seed uint64, nodes, groups int) *cluster {
 	c := &cluster{
-		World: sim.NewWorld(seed), t: t, blocked: map[[2]string]bool{}, messages: map[machine.Topic]int{},
+		World: sim.NewWorld(seed), t: t, blocked: map[[2]string]bool{}, messages: map[machine.Topic]int{}, restartIDs: map[string]uint32{},
 		history: make([][]string, groups), acknowledged: make([]int, groups), memory: 32 << 10,
 	}
 	c.Blocked = func(from, to machine.Peer) bool { return c.blocked[[2]string{from.Address, to.Address}] }
@@ -343,9 +344,12 @@ type list struct {
 func (l *list) propose() error {
 	c := l.cluster
 	c.written++
-	value := fmt.Sprintf("%d%s", c.written, strings.Repeat(".", c.Rand.IntN(200)))
+	return l.proposeValue(fmt.Sprintf("%d%s", c.written, strings.Repeat(".", c.Rand.IntN(200))))
+}
+
+func (l *list) proposeValue(value string) error {
 	err := l.group.Propose([]byte(value))
-	l.proposed[value] = err == nil
+	l.proposed[value], l.cluster.restartIDs[value] = err == nil, l.group.RestartID()
 	return err
 }
 
@@ -453,9 +457,9 @@ func (l *list) Changed(s Status) {
 	}
 }
 
-func (l *list) Extract(proposals []Proposal, yield func(int, []byte)) error {
+func (l *list) Extract(proposals []Proposal, yield func(int, uint32, []byte)) error {
 	for i, p := range proposals {
-		yield(i, p.Data)
+		yield(i, l.cluster.restartIDs[string(p.Data)], p.Data)
 	}
 	return nil
 }
@@ -469,8 +473,6 @@ func (l *list) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 	}
 	done(!c.rescuesWait, false)
 }
-
-func (l *list) NeverLost() bool { return true }
 
 func (l *list) Close() { delete(l.node.lists, l.group.ID()) }
 

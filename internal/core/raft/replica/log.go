@@ -76,7 +76,7 @@ func (l *raftLog) append(entries []*raftpb.Entry) {
 }
 
 // noteLastRestart has every later head name the log's last Restart, applied or not. If damage took that entry, the entries
-// after it would otherwise pass for those of the history before, which may have used the same terms (inHistory in rescue.go).
+// after it would otherwise pass for those of the history before, which may have used the same terms (restartIDs in gap.go).
 func (l *raftLog) noteLastRestart() {
 	if l.head.RestartId = lastRestartID(l.state.GetLineage()); len(l.restarts) > 0 {
 		l.head.RestartId = l.restarts[len(l.restarts)-1].restartID

@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 )
@@ -24,12 +21,11 @@ import (
 type Rescuer interface {
 	// Extract yields the clients' writes in some proposals, in order, each in a form that needs no other entry.
 	// It blocks, and may run beside any other method. It must not need the state, which an erased replica may never have again.
-	Extract(proposals []Proposal, yield func(proposal int, write []byte)) error
+	// The restart ID is what Group.RestartID returned as the proposal was made, or zero if that is not known.
+	Extract(proposals []Proposal, yield func(proposal int, restartID uint32, write []byte)) error
 	// Rescue runs on the leader's loop, and is given some of those, oldest first. It calls done once: with ok if the state
 	// now has each of them for good, and with hadFirst if the first had reached it by some other way than this log.
 	Rescue(writes [][]byte, done func(ok, hadFirst bool))
-	// NeverLost runs on the leader's loop, and reports whether the group is known to have had only one history.
-	NeverLost() bool
 }
 
 // Proposal is one that was given up. Order rises along the log, and is the same on every replica.
@@ -59,6 +55,10 @@ type rescue struct {
 	whole  bool
 }
 
+// RestartID names the history that a proposal made now would be part of. A Rescuer keeps it in each of its proposals,
+// because damage may take all else that could say so: the log's heads, its Restarts, and the record around the proposal.
+func (g *Group) RestartID() uint32 { return g.historian.newestRestartID() }
+
 // endTerm runs before the first entry of another term is applied.
 func endTerm(a *replicapb.Applied) {
 	ends := slices.Clone(a.TermEnds[max(0, len(a.TermEnds)+1-rememberedTerms):])
@@ -67,29 +67,12 @@ func endTerm(a *replicapb.Applied) {
 
 // inHistory reports whether a write's entry is known to be one of those that a leader has applied, or will. A group that has gone back to
 // older disks, or has formed afresh, uses the same terms again. So a term counts only if it came under a Restart of the entry's own history.
-// If damage has taken the entry's restart ID, the term is enough only in a group that has never done so.
-func inHistory(a *replicapb.Applied, w *replicapb.GivenUp, neverLost bool) bool {
+func inHistory(a *replicapb.Applied, w *replicapb.GivenUp) bool {
 	p, shared := w.Entry, a.Lineage[:slices.Index(a.Lineage, w.RestartId)+1]
 	current := &replicapb.Source{RestartId: lastRestartID(a.Lineage), Term: a.Term, Index: math.MaxUint64}
 	return p != nil && slices.ContainsFunc(append(slices.Clip(a.TermEnds), current), func(end *replicapb.Source) bool {
-		return end.Term == p.Term && end.Index >= p.Index && (w.RestartId == 0 && neverLost || slices.Contains(shared, end.RestartId))
+		return end.Term == p.Term && end.Index >= p.Index && slices.Contains(shared, end.RestartId)
 	})
-}
-
-// restartIDsOf returns the last restart ID of the history of each of a fragment's entries. The lineage is its log's, and may end before or after the fragment.
-func restartIDsOf(f *fragment, lineage []uint32) (ids []uint32) {
-	for _, e := range slices.Backward(f.entries) {
-		if r := restartIn(e); r != nil && slices.Contains(lineage, r.restartID()) {
-			lineage = lineage[:slices.Index(lineage, r.restartID())]
-		}
-	}
-	for _, e := range f.entries {
-		if r := restartIn(e); r != nil {
-			lineage = extendLineage(lineage, r)
-		}
-		ids = append(ids, lastRestartID(lineage))
-	}
-	return ids
 }
 
 // rescued reports whether the group has all the writes that this replica gave up. If not, it takes the next step.
@@ -131,34 +114,19 @@ func (lm *logMender) finishRescue() {
 
 func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 	reader, read := lm.host.logs.reader(), rescue{of: stretches, whole: true}
-	applied, restartID := lm.appliedEntries(), lastRestartID(lm.applied.Lineage)
-	logReader := lm.host.logs.reader()
 	lm.rescue.busy = true
 	lm.host.offLoop(func() (err error) {
 		var found []*fragment
-		restartIDs := map[*fragment][]uint32{}
-		add := func(k *replicapb.Kept, more []*fragment, whole bool) {
-			found, read.whole = append(found, more...), read.whole && whole
-			for _, f := range more {
-				restartIDs[f] = restartIDsOf(f, k.Lineage)
-			}
-		}
 		for _, k := range keptFor(stretches, givenUp, overtaken) {
 			more, whole := reader.readKept(lm.id, k)
-			add(k, more, whole)
+			found, read.whole = append(found, more...), read.whole && whole
 		}
 		intact := slices.Clip(found)
 		for _, k := range stretches {
 			more, whole := reader.salvage(lm.id, k, intact)
-			add(k, more, whole)
+			found, read.whole = append(found, more...), read.whole && whole
 		}
-		defer func() { _ = logReader.close() }()
-		for _, f := range found {
-			for _, i := range logReader.alsoIn(applied, f) {
-				restartIDs[f][i] = restartID
-			}
-		}
-		read.unsent, err = extractWrites(state, found, restartIDs)
+		read.unsent, err = extractWrites(state, found)
 		return err
 	}, func(err error) {
 		if lm.rescue = read; err != nil {
@@ -167,53 +135,12 @@ func (lm *logMender) readGivenUp(state Rescuer, stretches []*replicapb.Kept) {
 	})
 }
 
-// appliedEntries returns a copy of the log as far as it has been applied.
-func (lm *logMender) appliedEntries() *fragment {
-	all := lm.log.from(lm.log.head.BaseIndex + 1)
-	applied, _ := all.split(max(all.first, min(lm.applied.Index, lm.log.last().index)+1))
-	return applied
-}
-
-// alsoIn returns the places of those of a fragment's entries that a log has too, with the same proposals. It blocks.
-//
-// Such an entry is of the log's history, whatever restart ID it was kept under. A write that is torn as an empty replica catches up leaves
-// entries with none. If the leader could not tell them for its own, it would file the requests among them that it had refused.
-func (s *logStore) alsoIn(log, f *fragment) (places []int) {
-	for i, e := range f.entries {
-		if log.termAt(e.GetIndex()) != e.GetTerm() {
-			continue
-		}
-		own := log.entries[e.GetIndex()-log.first]
-		if own == nil {
-			own = s.openAndRead(log.slots[e.GetIndex()-log.first].at)
-		}
-		if own != nil && hasProposalsOf(own, e) {
-			places = append(places, i)
-		}
-	}
-	return places
-}
-
-// hasProposalsOf reports whether an entry has each proposal that is left of another, in the same place.
-func hasProposalsOf(whole, part *raftpb.Entry) bool {
-	var all [][]byte
-	yieldProposals(whole, func(data []byte) bool { all = append(all, data); return true })
-	place, has := 0, true
-	yieldProposals(part, func(data []byte) bool {
-		has = len(data) == 0 || place < len(all) && bytes.Equal(data, all[place])
-		place++
-		return has
-	})
-	return has
-}
-
 // extractWrites returns the writes of each run of consecutive entries that has any. It blocks.
-func extractWrites(state Rescuer, fragments []*fragment, restartIDs map[*fragment][]uint32) (unsent [][]*replicapb.GivenUp, err error) {
+func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.GivenUp, err error) {
 	slices.SortStableFunc(fragments, func(a, b *fragment) int { return cmp.Compare(a.first, b.first) })
 	type source struct {
-		fragment  int
-		entry     *replicapb.Position
-		restartID uint32
+		fragment int
+		entry    *replicapb.Position
 	}
 	var proposals []Proposal
 	var sources []source
@@ -222,8 +149,8 @@ func extractWrites(state Rescuer, fragments []*fragment, restartIDs map[*fragmen
 		if i > 0 && fragments[i-1].last() != (position{f.termBefore, f.first - 1}) {
 			run = i
 		}
-		for j, e := range f.entries {
-			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}, restartIDs[f][j]}
+		for _, e := range f.entries {
+			order, from := e.GetIndex()<<placeBits, source{run, &replicapb.Position{Term: e.GetTerm(), Index: e.GetIndex()}}
 			yieldProposals(e, func(data []byte) bool {
 				if len(data) > 0 { // or else it is lost
 					proposals, sources = append(proposals, Proposal{order, data}), append(sources, from)
@@ -234,9 +161,9 @@ func extractWrites(state Rescuer, fragments []*fragment, restartIDs map[*fragmen
 		}
 	}
 	unsent = make([][]*replicapb.GivenUp, len(fragments))
-	err = state.Extract(proposals, func(proposal int, write []byte) {
+	err = state.Extract(proposals, func(proposal int, restartID uint32, write []byte) {
 		from := sources[proposal]
-		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write, RestartId: from.restartID})
+		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write, RestartId: restartID})
 	})
 	return slices.DeleteFunc(unsent, func(writes []*replicapb.GivenUp) bool { return len(writes) == 0 }), err
 }
@@ -273,10 +200,9 @@ func (lm *logMender) handOver(leader string, writes []*replicapb.GivenUp, answer
 
 func (lm *logMender) answerRescue(given []*replicapb.GivenUp, answer func(*replicapb.GapReply)) {
 	state, can := lm.state.(Rescuer)
-	neverLost := can && lm.status.Leading && state.NeverLost()
 	var lost [][]byte
 	for _, w := range given {
-		if !inHistory(lm.applied, w, neverLost) && !overruled(lm.applied, w.Source) {
+		if !inHistory(lm.applied, w) && !overruled(lm.applied, w.Source) {
 			lost = append(lost, w.Write)
 		}
 	}

@@ -25,7 +25,7 @@ func (c *cluster) writeSharedEntry(middle string) sharedEntry {
 	index := leader.group.log.last().index + 1
 	leader.node.m.Post(func() {
 		for _, value := range e.values {
-			leader.proposed[value] = leader.group.Propose([]byte(value)) == nil
+			_ = leader.proposeValue(value)
 		}
 	})
 	c.Run(50 * time.Millisecond)

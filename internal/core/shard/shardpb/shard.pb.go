@@ -164,8 +164,10 @@ type Command struct {
 	TimePassed *TimePassed `protobuf:"bytes,300,opt,name=time_passed,json=timePassed,proto3" json:"time_passed,omitempty"`
 	// Another of the shard's machines has the same calendar as the one that gave unix_ms. See key_doubts.go.
 	CalendarAgreed bool `protobuf:"varint,458,opt,name=calendar_agreed,json=calendarAgreed,proto3" json:"calendar_agreed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Of the history that it was proposed in. Only a rescue reads it. See replica.Group.RestartID.
+	RestartId     uint32 `protobuf:"fixed32,470,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -555,6 +557,13 @@ func (x *Command) GetCalendarAgreed() bool {
 		return x.CalendarAgreed
 	}
 	return false
+}
+
+func (x *Command) GetRestartId() uint32 {
+	if x != nil {
+		return x.RestartId
+	}
+	return 0
 }
 
 type isCommand_Body interface {
@@ -5529,7 +5538,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8f\x10\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xaf\x10\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5580,7 +5589,9 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\fproposed_for\x18\x9d\x03 \x01(\v2\x18.homeport.v1.TenantScopeR\vproposedFor\x12<\n" +
 	"\vtime_passed\x18\xac\x02 \x01(\v2\x1a.homeport.shard.TimePassedR\n" +
 	"timePassed\x12(\n" +
-	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreedB\x06\n" +
+	"\x0fcalendar_agreed\x18\xca\x03 \x01(\bR\x0ecalendarAgreed\x12\x1e\n" +
+	"\n" +
+	"restart_id\x18\xd6\x03 \x01(\aR\trestartIdB\x06\n" +
 	"\x04body\"G\n" +
 	"\n" +
 	"TimePassed\x12\x1c\n" +

@@ -37,6 +37,7 @@ func (m *Command) CloneVT() *Command {
 	r.MayRecount = m.MayRecount
 	r.TimePassed = m.TimePassed.CloneVT()
 	r.CalendarAgreed = m.CalendarAgreed
+	r.RestartId = m.RestartId
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isCommand_Body }).CloneVT()
 	}
@@ -1960,6 +1961,14 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RestartId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb5
 	}
 	if m.CalendarAgreed {
 		i--
@@ -7339,6 +7348,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.CalendarAgreed {
 		n += 3
 	}
+	if m.RestartId != 0 {
+		n += 6
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10977,6 +10989,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.CalendarAgreed = bool(v != 0)
+		case 470:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
+			}
+			m.RestartId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23203,6 +23225,16 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.CalendarAgreed = bool(v != 0)
+		case 470:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
+			}
+			m.RestartId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

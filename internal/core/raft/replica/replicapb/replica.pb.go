@@ -2659,7 +2659,7 @@ type GivenUp struct {
 	Write []byte    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	// Of a write that was set aside: the entry that accepted it, if that is known.
 	Source *Source `protobuf:"bytes,210,opt,name=source,proto3" json:"source,omitempty"`
-	// The last restart ID that is known of the entry's history, or zero.
+	// The last restart ID of the entry's history, as its proposal has it, or zero.
 	RestartId     uint32 `protobuf:"fixed32,211,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
