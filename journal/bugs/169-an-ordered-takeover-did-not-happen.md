@@ -1,13 +1,17 @@
 # 169. An ordered takeover did not happen
 
-**How it showed.** Still open. In seed 53000341 of `24f85233`, after rival takeovers, a false `confirm_down`, wrong calendars and lost disks, a takeover did not happen within 90 s: no node had outwaited the old lease. The run ended before its history was judged.
+**How it showed.** In seed 53000341 of `24f85233`, East died and West's processes restarted, on current disks. West then waited for an operator instead of taking over. Nothing was lost.
 
-**Cause.** It has not been traced.
+**Cause.** A West node had earlier run on a disk that was since lost, and whose ID came from a calendar that was ahead. Its word to the witness was held up until the node was running on another disk, under a lower ID.
+A process heeds only the witness's first answer, so the false record stayed. The node's next start took it for a later disk ([bug 3](03-a-former-folder-passed-for-current.md)), and a region that suspects a loss does not take over alone.
 
-**Fix.** None has been tried.
+**Fix.** A claim names the witness's last answer, and replaces the record only if that is still the record (`JudgeClaim` in `replica/witnessed.go`). A process that has ended cannot have seen the record of one that came after it.
 
-**Test.** `TestAnOrderedTakeoverHappensAfterRivalsAndLostDisks`, in `test/simulation`, is expected to fail.
+**Test.** `TestALateWordOfALostDiskDoesNotStopATakeover`, in `internal/core`.
 
-**Cost.** None yet.
+**Cost.** The witness records a new disk one round trip later, and only if the node can hear it. A held-up claim is still taken if it arrives before the running process's own, or first after a restart of the witness.
+The witness cannot tell that from a true successor's, so the node may list a needless possible loss at its next start.
+
+**What was rejected.** A running node could raise its ID above any that the witness names. To do so silently could hide a true successor, and to list a loss would let a second founding stop the first.
 
 **Found by** the simulator's random runs.

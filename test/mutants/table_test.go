@@ -1401,6 +1401,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAWriteOfALaterTermIsNotCalledLostBecauseItsOffsetIsTaken"},
 	},
 	{
+		"let the witness record a disk whose claim was held up",
+		[]edit{{"raft/replica/witnessed.go", "recorded != nil && diskIDOf(claim.GetSeen()) != diskIDOf(recorded) || ", ""}},
+		catcher{"internal/core", "TestALateWordOfALostDiskDoesNotStopATakeover"},
+	},
+	{
 		"pay no heed to the witness's word of a later disk",
 		[]edit{{"raft/replica/witnessed.go", "w.reserved = diskID{min", "_ = diskID{min"}},
 		catcher{"internal/core", "TestTwoFormerMachinesDoNotPassForCurrent"},

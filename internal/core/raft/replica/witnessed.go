@@ -53,7 +53,7 @@ func (h *Host) tellWitness() {
 	}
 	if h.config.Witness != "" && (w.toldAt == 0 || h.now >= w.toldAt+every) {
 		w.toldAt = h.now
-		claim := &replicapb.DiskClaim{Disk: &replicapb.Disk{Node: h.name, Generation: told.generation, Name: told.name}}
+		claim := &replicapb.DiskClaim{Disk: &replicapb.Disk{Node: h.name, Generation: told.generation, Name: told.name}, Seen: w.latest}
 		h.m.Send(machine.Peer{Site: machine.Witness, Address: h.config.Witness}, machine.TopicDisks, codec.Encode(claim))
 	}
 }
@@ -83,6 +83,9 @@ func (h *Host) actOnSuccessor() (pending bool) {
 func (h *Host) hearWitness(_ machine.Sender, latest *replicapb.Disk) {
 	w := &h.disks.witness
 	first := w.latest == nil
+	if diskIDOf(latest) != diskIDOf(w.latest) && diskIDOf(latest).before(h.ownDisk()) {
+		w.toldAt = 0 // The claim was not taken, and now can be.
+	}
 	if w.latest = latest.CloneVT(); !first || h.closed {
 		return
 	}
@@ -105,8 +108,11 @@ func (vf *verifier) awaitsWitness() bool {
 }
 
 // JudgeClaim is the witness's part. It returns what to record of a node, given what was recorded.
+//
+// Only a process that has seen the record may replace it. A claim that was held up may be from a disk that is long gone, and whose ID
+// came from a calendar that was ahead. The node's next start would take that for a successor, and in a cut would wait for an operator.
 func JudgeClaim(recorded *replicapb.Disk, claim *replicapb.DiskClaim) *replicapb.Disk {
-	if diskIDOf(claim.GetDisk()).before(diskIDOf(recorded)) {
+	if recorded != nil && diskIDOf(claim.GetSeen()) != diskIDOf(recorded) || diskIDOf(claim.GetDisk()).before(diskIDOf(recorded)) {
 		return recorded
 	}
 	return &replicapb.Disk{Generation: claim.GetDisk().GetGeneration(), Name: claim.GetDisk().GetName()}

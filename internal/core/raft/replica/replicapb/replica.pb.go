@@ -1299,8 +1299,10 @@ func (x *Disk) GetHeard() bool {
 
 // DiskClaim is what a node tells the witness, which answers with the latest Disk that it knows under that name. See witnessed.go.
 type DiskClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Disk          *Disk                  `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Disk  *Disk                  `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The witness's last answer to this process, if any.
+	Seen          *Disk `protobuf:"bytes,470,opt,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1338,6 +1340,13 @@ func (*DiskClaim) Descriptor() ([]byte, []int) {
 func (x *DiskClaim) GetDisk() *Disk {
 	if x != nil {
 		return x.Disk
+	}
+	return nil
+}
+
+func (x *DiskClaim) GetSeen() *Disk {
+	if x != nil {
+		return x.Seen
 	}
 	return nil
 }
@@ -3011,9 +3020,10 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\x06R\x04name\x12\x14\n" +
-	"\x05heard\x18\x04 \x01(\bR\x05heard\"7\n" +
+	"\x05heard\x18\x04 \x01(\bR\x05heard\"d\n" +
 	"\tDiskClaim\x12*\n" +
-	"\x04disk\x18\x01 \x01(\v2\x16.homeport.replica.DiskR\x04disk\"S\n" +
+	"\x04disk\x18\x01 \x01(\v2\x16.homeport.replica.DiskR\x04disk\x12+\n" +
+	"\x04seen\x18\xd6\x03 \x01(\v2\x16.homeport.replica.DiskR\x04seen\"S\n" +
 	"\x05Disks\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12.\n" +
 	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\xd0\x01\n" +
@@ -3226,28 +3236,29 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	12, // 17: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
 	11, // 18: homeport.replica.NodeHeartbeat.room:type_name -> homeport.replica.Room
 	12, // 19: homeport.replica.DiskClaim.disk:type_name -> homeport.replica.Disk
-	12, // 20: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
-	20, // 21: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	21, // 22: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	22, // 23: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	8,  // 24: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 25: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	27, // 26: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 27: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	27, // 28: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	26, // 29: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	24, // 30: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	26, // 31: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 32: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	25, // 33: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	30, // 34: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	5,  // 35: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	4,  // 36: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	12, // 20: homeport.replica.DiskClaim.seen:type_name -> homeport.replica.Disk
+	12, // 21: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
+	20, // 22: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	21, // 23: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	22, // 24: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	8,  // 25: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 26: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	27, // 27: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 28: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	27, // 29: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	26, // 30: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	24, // 31: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	26, // 32: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 33: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	25, // 34: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	30, // 35: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	5,  // 36: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	4,  // 37: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }
