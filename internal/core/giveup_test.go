@@ -378,14 +378,26 @@ func rivalReturns(t *testing.T, spoil func(*memfs.FS)) {
 	c.converge()
 	c.cut()
 	c.must(east, put("acme", "x", scrambled("x"), ""))
+	term := func() uint64 { return c.nodes[east][0].core.Vitals().Replicas[0].Status.RaftTerm }
+	rivalTerm := term()
 	c.spoilManifestsAndFooters()
 	rival := c.disks(east)[0]
 	spoil(rival)
-	c.restartWith(east, old)
-	c.heal()
-	c.converge()
-	for i := range 20 {
-		c.insist(east, put("acme", "later", fmt.Sprint(i), ""), "")
+	// How many elections a start takes is chance, and the story needs the rival's term to be used again.
+	for try := 0; try == 0 || term() != rivalTerm; try++ {
+		if try == 30 {
+			t.Fatalf("the shard never wrote in term %d again", rivalTerm)
+		}
+		var copies []*memfs.FS
+		for _, disk := range old {
+			copies = append(copies, disk.CrashClone(memfs.Crash{}))
+		}
+		c.restartWith(east, copies)
+		c.heal()
+		c.converge()
+		for i := range 20 {
+			c.insist(east, put("acme", "later", fmt.Sprint(i), ""), "")
+		}
 	}
 	c.putBack(c.nodes[east][0], rival)
 	c.Run(time.Minute)
