@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories each replica in East has lost both copies of another page of its index, and the shard mends itself.
@@ -104,6 +105,29 @@ func TestAReplicaAdvancesToAnothersCheckpointBeforeTheyMerge(t *testing.T) {
 // The second replica was away and then applied many writes at a time, so it has cut the outbox and the undo into longer runs than the first.
 // A rejoin goes back through all of them, and rewrites them.
 func TestAMergedShardCanUndoItsWrites(t *testing.T) {
+	rejoinsWithLostPages(t, func(c *cluster) {
+		c.sever()
+		c.start(east)
+		c.Run(20 * time.Second)
+		c.eventually("the replicas are merged", c.undamaged)
+		c.heal()
+	})
+}
+
+// The undo reaches a replica's lost page before the merge. Whether that replica has saved a checkpoint just before is chance, hence the several starts.
+func TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded(t *testing.T) {
+	knownissue.Expect(t, 184, "the shard was re-seeded")
+	for i := range 5 {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			rejoinsWithLostPages(t, func(c *cluster) {
+				c.Run(time.Duration(i) * 130 * time.Millisecond)
+				c.start(east)
+			})
+		})
+	}
+}
+
+func rejoinsWithLostPages(t *testing.T, start func(*cluster)) {
 	c := stocked(t)
 	c.cut()
 	first, second := c.nodes[east][0], c.nodes[east][1]
@@ -119,7 +143,7 @@ func TestAMergedShardCanUndoItsWrites(t *testing.T) {
 	c.spoilShardZero(c.nodes[east][2], func(_ string, data []byte) { clear(data) })
 	c.heal()
 	c.awaitOwner("acme", west)
-	c.start(east)
+	start(c)
 	c.converge()
 	c.eventually("no damage is left", c.undamaged)
 	equal(c, "the number of stranded writes", c.status(west).StrandedOpen, smallWrites)
