@@ -6,8 +6,11 @@
 
 **Fix.** No wait is long enough, so a connection of gRPC that was open in a freeze takes no more writes, and is closed (`unfrozenPeriod` in `node/api`). One that is accepted just after a freeze may have waited too. It takes none until its caller has acknowledged the server's settings.
 
-**Test.** The first two of `internal/node/api/thaw_test.go`.
+**A hole in the first fix,** found by another tester: over HTTP too, a hang-up does not arrive while pipelined requests fill the socket. A connection that may have been open in a freeze is now closed if a write on it has bytes waiting behind it.
+By reading, such a caller also hides its hang-up from a gateway that holds its write, for up to 10 s. That is a hang-up which the network has not delivered.
 
-**Cost.** After a freeze of a second, callers of gRPC connect again, and calls that were under way are `unavailable`. For 2 s, so is a write from a client that does not wait for the server's settings.
+**Test.** All but the last of `internal/node/api/thaw_test.go`.
+
+**Cost.** After a freeze of a second, callers of gRPC connect again, and calls that were under way are `unavailable`. For 2 s, so is a write from a client that does not wait for the server's settings. A caller that pipelines writes over HTTP may have to connect again too.
 
 **Found by** an independent tester of the clients, on real processes.

@@ -170,11 +170,14 @@ func (s *Server) admitLone(ctx context.Context, l *lone) (pass, *pb.Error) {
 		clock.Sleep(ctx, hangUpWait)
 		l.from.begin(l.turn)
 	}
-	if l.unfrozenPeriod == nil {
+	if p.writes && l.unfrozenPeriod == nil {
 		l.unfrozenPeriod = s.thaw.unfrozenPeriod.Load()
+		// A caller's hang-up lies behind all that it has sent, and does not arrive while further requests fill the socket.
+		if s.thaw.mayPredate(l.from.opened) && (hasHungUp(l.from.socket) || unread(l.from.socket) > 0) {
+			_ = l.from.Close()
+		}
 	}
-	givenUp := p.writes && (ctx.Err() != nil || s.thaw.recent() && hasHungUp(l.from.socket))
-	if refusal = s.keyring.Recheck(l.caller); l.from.isClosed() || givenUp { // Its body may have taken half a minute to arrive.
+	if refusal = s.keyring.Recheck(l.caller); l.from.isClosed() || p.writes && ctx.Err() != nil { // Its body may have taken half a minute to arrive.
 		refusal = errGone
 	}
 	if refusal != nil {

@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
 )
 
@@ -23,6 +24,7 @@ type connection struct {
 	socket syscall.RawConn
 	table  *connections
 	number uint64 // rises with each connection
+	opened machine.Instant
 	turn   *gate.Turn
 	closed chan struct{}
 	// handled is set while an HTTP handler has the turn. net/http then keeps a read open to see whether the caller leaves.

@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/api/gate"
+	"tidewell.dev/homeport/internal/system/clock"
 )
 
 // connections bounds the memory that is held for callers outside their admitted requests: buffers, headers, messages
@@ -70,7 +71,7 @@ func newConnections(g *gate.Gate, usage *quota.Usage, limit int) *connections {
 }
 
 func (t *connections) open(accepted net.Conn) *connection {
-	c := &connection{Conn: accepted, socket: socketOf(accepted), table: t, closed: make(chan struct{})}
+	c := &connection{Conn: accepted, socket: socketOf(accepted), table: t, opened: clock.Now(), closed: make(chan struct{})}
 	c.turn = c.newTurn()
 	boundUnsent(c.socket)
 	t.mu.Lock()

@@ -25,7 +25,7 @@ const _ = uint(hangUpWait/2 - lean.WatchDelay)
 // thaw notices that the process was frozen. Requests then wait in its sockets for any length of time,
 // and look new. One whose caller gave up long ago would be a queued write.
 //
-// A call over HTTP ends when its caller gives up, which the kernel shows at once. A stream stays open, and nothing in it
+// A call over HTTP ends when its caller gives up, which the kernel shows at once if nothing was sent behind it. A stream stays open, and nothing in it
 // tells the old requests from the new. Nor does anything in a connection of gRPC, where the end of a call may lie behind
 // thousands of others. So neither outlives a freeze, and nor does a write that a gateway holds.
 type thaw struct {
@@ -76,7 +76,9 @@ func (t *thaw) frozen(now machine.Instant) bool {
 func (t *thaw) over(s *unfrozenPeriod) bool { return t.frozen(clock.Now()) || s.Err() != nil }
 
 // recent reports whether a freeze has only just ended. A call must then wait for hangUpWait to see whether its caller has hung up.
-func (t *thaw) recent() bool {
-	now := clock.Now()
-	return t.frozen(now) || now.Sub(machine.Instant(t.thawed.Load())) < thawLasts
+func (t *thaw) recent() bool { return t.mayPredate(clock.Now()) }
+
+// mayPredate reports whether what was accepted at an instant may have been waiting through the last freeze.
+func (t *thaw) mayPredate(accepted machine.Instant) bool {
+	return t.frozen(clock.Now()) || accepted.Sub(machine.Instant(t.thawed.Load())) < thawLasts
 }

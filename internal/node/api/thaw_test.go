@@ -2,6 +2,7 @@ package api
 
 import (
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +25,8 @@ func countingCommits(commits *atomic.Int32) *script {
 		return &pb.Response{Body: &pb.Response_Commit{Commit: &pb.CommitResponse{}}}
 	})
 }
+
+const smallPut = "PUT /v1/tenants/acme/records/k HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer " + tenantToken + "\r\nContent-Length: 1\r\n\r\n1"
 
 func smallCommit() *pb.CommitRequest {
 	return &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k", Value: []byte("1")}}}
@@ -71,6 +74,20 @@ func TestAConnectionThatWasAcceptedAfterAFreezeMustFirstShowThatItIsAlive(t *tes
 	}
 }
 
+func TestNoWriteIsTakenAfterAFreezeIfOthersHideItsCallersHangUp(t *testing.T) {
+	var commits atomic.Int32
+	s, _ := start(t, countingCommits(&commits))
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	conn := must(net.Dial("tcp", listener.Addr().String()))
+	defer conn.Close()
+	must(conn.Write([]byte(strings.Repeat(smallPut, 200))))
+	freeze(s)
+	go s.ServeHTTPOn(listener)
+	if _, _ = conn.Read(make([]byte, 1)); commits.Load() != 0 {
+		t.Error("a write was made whose caller may have hung up")
+	}
+}
+
 // holdingUpstream keeps each request, and gives out what it was told of freezes.
 type holdingUpstream struct {
 	scriptedUpstream
@@ -89,7 +106,7 @@ func TestAWriteThatAGatewayHoldsLapsesInAFreeze(t *testing.T) {
 	go s.ServeHTTPOn(listener)
 	conn := must(net.Dial("tcp", listener.Addr().String()))
 	defer conn.Close()
-	must(conn.Write([]byte("PUT /v1/tenants/acme/records/k HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer " + tenantToken + "\r\nContent-Length: 1\r\n\r\n1")))
+	must(conn.Write([]byte(smallPut)))
 	frozen := <-upstream.held
 	if freeze(s); !frozen() {
 		t.Error("the write may still be sent")
