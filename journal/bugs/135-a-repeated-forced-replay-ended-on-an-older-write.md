@@ -19,9 +19,13 @@ A third tester lost two histories in turn. An older lost delete was then forced 
 The same tester had an old command of a Raft log forced over a later entry from another disk. Such a command has only an upper bound for its place, so it is now left open beside any whole entry.
 It was still forced if a third disk had brought that entry's record as an `incomplete` item, and that was made first. Such an item is now ordered as its whole is (`TestAnOldCommandIsNotForcedOverThePieceOfALaterEntry`).
 
+**A fourth tester found three more holes,** so the guesses were taken out. Offsets were still compared across two lost histories. An imported tenant's epoch passed for epoch bumps. And a delete that its client had retried had no tombstone by the time a disk brought back the put before it.
+`comesNoLater` now knows four things: the order of stranded writes, of two known epochs, of offsets in one incarnation of a log, and of two commands of one region whose clocks agree with their order. Any other pair is not ordered, and `lostBefore` is gone.
+For an absent record the shard reads the ledger's own deletes of it (`remadeDeletes`), unless a takeover's tombstones are complete. So a replay no longer leaves tombstones without a takeover. The replay waits if an item that it would be compared with is missing.
+
 **Test.** `in_order_test.go` in `internal/core/shard`, and `test/commands/testdata/replay-overtaken.txtar`.
 
-**Cost.** A request has one more field. An item that was overtaken must be discarded, or forced alone. If a client has written the record since the later replay, force overwrites that, as it always does.
-It also overwrites the replay of an item that was closed, with all its tenant's others, before this one reached the ledger. By then that is a write like any other, and the item shows it as `current`. The first fix's help text claimed otherwise.
+**Cost.** A request has one more field. An item that was overtaken must be discarded, or forced alone. So must one that is later but cannot be shown to be, such as a lost delete after a restart, or a command of a Raft log after an entry. The run then exits with an error, and the record holds the other write until the operator decides. If a client has written the record since the later replay, force overwrites that, as it always does.
+It also overwrites the replay of a put that was closed, with all its tenant's others, before this one reached the ledger. By then that is a write like any other, and the item shows it as `current`. The first fix's help text claimed otherwise.
 
 **Found by** an independent tester of the operator's tools, on real processes.

@@ -53,9 +53,9 @@ var toolMutants = []mutant{
 		catcher{"internal/core/shard", "TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten"},
 	},
 	{
-		"tools: keep no tombstone of a replay without a takeover",
-		[]edit{{"shard/watch.go", "len(e.Resolutions) > 0 || period != nil", "period != nil"}},
-		catcher{"internal/core/shard", "TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten"},
+		"tools: look for a later delete only among the tombstones",
+		[]edit{{"shard/resolve.go", "records[i] == nil && !deletesKnown &&", "false &&"}},
+		catcher{"internal/core/shard", "TestAReplayInOrderDoesNotUndoARetriedDelete"},
 	},
 	{
 		"tools: believe that filed writes cross the link in two seconds",
@@ -64,7 +64,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: order a lost delete by its offset in a log that was used again",
-		[]edit{{"shard/resolve.go", "writtenEpoch(b)/epochsPerBump > a.Write.EpochBumps", "false"}},
+		[]edit{{"shard/resolve.go", " && atA.incarnation == atB.incarnation", ""}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{
@@ -74,7 +74,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: take the last place that a command may have had for its own",
-		[]edit{{"shard/resolve.go", "b.MayBeInForce && isPlaced(b) && !b.Write.Incomplete:", "false:"}},
+		[]edit{{"shard/resolve.go", "(!isPlaced(item) || !item.Write.Incomplete)", "!isPlaced(item)"}},
 		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{

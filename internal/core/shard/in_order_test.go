@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -102,6 +103,41 @@ func TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten(t *testing.T) {
 	}
 }
 
+// A client puts a record and deletes it. Both are lost, and it repeats the delete. No takeover's watch is left when a disk brings them back.
+func TestAReplayInOrderDoesNotUndoARetriedDelete(t *testing.T) {
+	for name, c := range map[string]struct {
+		putAt uint64
+		want  pb.Code
+	}{"the put came first": {53, pb.Code_CODE_PRECONDITION_FAILED}, "the put came last": {55, 0}} {
+		t.Run(name, func(t *testing.T) {
+			east, _ := peerShards(t)
+			east.put("a", "1")
+			last := func() *shardpb.Entry {
+				salvage, _ := east.ReadSalvage(pb.East, east.ShardState().Outbox.End, nil, nil)
+				return salvage.Entries[0]
+			}
+			w := last()
+			east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: &pb.CommitRequest{Tenant: w.Tenant, Ops: []*pb.Op{{Key: "a"}}, IdempotencyKey: "k"}}})
+			retry := last()
+			lost := func(offset uint64, e *shardpb.Entry) *shardpb.Item {
+				e.Tenant, e.Epoch = w.Tenant, 1
+				item := placedItem(ownership.Position{Origin: pb.East, Incarnation: 9, Offset: offset}, e)
+				item.FirstHome = pb.East
+				return item
+			}
+			items := []*shardpb.Item{lost(c.putAt, &shardpb.Entry{Ops: w.Ops, Fingerprint: 7}), lost(54, &shardpb.Entry{Ops: retry.Ops, IdempotencyKey: "k", Fingerprint: retry.Fingerprint})}
+			east.do(&shardpb.Command{Body: &shardpb.Command_Rescue{Rescue: &shardpb.Rescue{Items: items}}})
+			left := slices.DeleteFunc(east.ledger(), func(item *pb.StrandedWrite) bool { return item.State != open })
+			if len(left) != 1 {
+				t.Fatalf("%d items are open, want only the put", len(left))
+			}
+			if code := east.forceInOrder(left[0]); code != c.want {
+				t.Fatalf("the put was answered %v", code)
+			}
+		})
+	}
+}
+
 // A lost delete and a command of a Raft log do not say which epoch they were written under. That of their filing may be any later one, or none.
 func TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling(t *testing.T) {
 	filed := func(epoch uint64, item *shardpb.Item) *shardpb.Item {
@@ -119,24 +155,39 @@ func TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling(t *testing.T) {
 	}
 	lostDelete := placed(pb.East, 7, 50, 0)
 	lostDelete.Write.Ops, lostDelete.Write.Incomplete = []*pb.Op{{Key: "a"}}, true
+	at := func(unixMs int64, item *shardpb.Item) *shardpb.Item {
+		item.Write.UnixMs = unixMs
+		return item
+	}
 	laterHistorys := filed(4*epochsPerBump+1, placed(pb.East, 9, 3, 2*epochsPerBump+1))
 	trimmedCommand := placed(pb.East, 7, 50, 0)
 	trimmedCommand.MayBeInForce = true
+	record := placed(pb.East, 7, 40, 1)
+	record.Write.Incomplete = true
 	lateDelete := filed(4*epochsPerBump+1, lostDelete.CloneVT())
 	for name, c := range map[string]struct {
 		first, second *shardpb.Item
 		known         bool
 	}{
-		"a put, and its lost delete":                   {placed(pb.East, 6, 40, 1), lostDelete, true},
-		"a lost delete, and a put after it":            {lostDelete, placed(pb.East, 8, 60, 1), true},
-		"a lost delete, and a put since its filing":    {lostDelete, placed(pb.East, 9, 3, 100), true},
-		"a stranded put, and its lost delete":          {stranded(7, 40, 1), lostDelete, true},
-		"a record, and a command filed with no tenant": {placed(pb.East, 6, 40, 1), command(0, 1000), true},
-		"two commands": {command(100, 1000), command(100, 1001), true},
-		"a lost delete, and a put of a later history that was lost too": {lateDelete, laterHistorys, true},
-		"a put, and a command from some place up to a later one":        {placed(pb.East, 7, 40, 1), trimmedCommand, false},
-		"a lost delete, and a put in the other log":                     {lostDelete, placed(pb.West, 8, 60, 2), false},
-		"a lost delete, and a put stranded after the loss":              {lostDelete, stranded(9, 3, 99), false},
+		"a put, and its lost delete":          {placed(pb.East, 7, 40, 1), lostDelete, true},
+		"a lost delete, and a put after it":   {lostDelete, placed(pb.East, 7, 60, 1), true},
+		"a stranded put, and its lost delete": {stranded(7, 40, 1), lostDelete, true},
+		"two commands":                        {command(100, 1000), command(100, 1001), true},
+		"two puts of one incarnation":         {placed(pb.East, 7, 40, 1), placed(pb.East, 7, 60, 1), true},
+		"two puts of different epochs":        {placed(pb.East, 7, 40, 1), laterHistorys, true},
+
+		"two puts of one epoch, which may be of two histories":                       {placed(pb.East, 6, 40, 1), placed(pb.East, 7, 60, 1), false},
+		"two commands of two histories":                                              {at(1, command(100, 1001)), at(2, command(100, 1000)), false},
+		"a put at a lower offset of another incarnation, and a lost delete":          {placed(pb.East, 6, 40, 1), lostDelete, false},
+		"a put at a higher offset of a lost history, and the next one's lost delete": {placed(pb.East, 6, 60, 1), lostDelete, false},
+		"a put to an imported tenant, and a lost delete in the other log":            {placed(pb.West, 6, 60, epochsPerBump+1), lateDelete, false},
+		"a lost delete, and a put under the epoch of its filing":                     {lostDelete, placed(pb.East, 9, 3, 100), false},
+		"a lost delete, and a put of a later history that was lost too":              {lateDelete, laterHistorys, false},
+		"a record, and a command filed with no tenant":                               {placed(pb.East, 6, 40, 1), command(0, 1000), false},
+		"a put, and a command from some place up to a later one":                     {placed(pb.East, 7, 40, 1), trimmedCommand, false},
+		"a record, and such a command":                                               {record, trimmedCommand, false},
+		"a lost delete, and a put in the other log":                                  {lostDelete, placed(pb.West, 8, 60, 2), false},
+		"a lost delete, and a put stranded after the loss":                           {lostDelete, stranded(9, 3, 99), false},
 	} {
 		if comesNoLater(c.first, c.second) != c.known || comesNoLater(c.second, c.first) {
 			t.Errorf("%s: the first may be overwritten: %v, and the second: %v", name, comesNoLater(c.first, c.second), comesNoLater(c.second, c.first))

@@ -416,7 +416,6 @@ func lostDelete(now *ownership.ShardState, name string, put ownership.Position, 
 		Tenant: tenant, Ops: []*pb.Op{{Key: key}}, Fingerprint: xxh3.HashString("delete " + put.ETag() + key), Incomplete: true,
 	})
 	item.Write.Incarnation, item.Offset = item.LogOffset, item.Write.Fingerprint
-	item.Write.EpochBumps = max(known.Outbox.EpochBumps, known.Inbox.EpochBumps) // see lostBefore
 	return item
 }
 

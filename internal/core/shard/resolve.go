@@ -173,8 +173,11 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 		}
 	}
 	if r.Request.InOrder {
+		c.metHidden = false
 		if key, overtaken := c.overtaken(item, before); overtaken {
-			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write, or one that may be, which was made again first; compare the two, and then discard this one or force it alone", key)
+			return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "record %q holds a later stranded write or delete, or one that may be, which was made again first; compare the two, and then discard this one or force it alone", key)
+		} else if c.metHidden {
+			return errRestsOnHidden()
 		}
 	}
 	added, e := rs.committer.withinQuota(c, w.Tenant, w.Ops, before)
@@ -189,7 +192,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	return nil
 }
 
-// overtaken names a record of an item that a later item has written, given its operations' stored records.
+// overtaken names a record of an item whose state may be that of a later item, given its operations' stored records.
 //
 // Say a=1 and a=2 are forced in order, and a quota refuses a=1, or a takeover strands its replay. It is then open behind a=2,
 // which is closed. To force it now would end on the older write.
@@ -198,44 +201,52 @@ func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, ov
 	isEarlier := func(other *shardpb.Item) bool { // Once a write is listed whole, no command of it is filed to follow an older one.
 		return comesNoLater(s.original(cmp.Or(s.wholeOf(other), other)), first)
 	}
+	// One write may have made several namesakes again. It stands where the first of them does.
+	mayBeLater := func(remade []*shardpb.Item) bool { return len(remade) > 0 && !slices.ContainsFunc(remade, isEarlier) }
+	// Only a takeover keeps tombstones, and a rescued item may arrive long after they have gone.
+	deletesKnown := !isRescued(first) && s.judging(first, s.watchOf(w.Tenant)).deletesKnown
 	for i, op := range w.Ops {
-		// One write may have made several namesakes again. It stands where the first of them does.
-		if remade := s.remadeBy(w.Tenant, s.lastWrite(w.Tenant, op.Key, records[i], true)); len(remade) > 0 && !slices.ContainsFunc(remade, isEarlier) {
+		if records[i] == nil && !deletesKnown && slices.ContainsFunc(s.remadeDeletes(w.Tenant, op.Key), mayBeLater) ||
+			mayBeLater(s.remadeBy(w.Tenant, s.lastWrite(w.Tenant, op.Key, records[i], deletesKnown))) {
 			return op.Key, true
 		}
 	}
 	return "", false
 }
 
-// comesNoLater reports whether a is known to have been written no later than b. The ledger's own order does not say so
-// of a rescued item, which is listed under the epoch of its filing. A lost delete has only a place in a log, and a command not even that.
+// remadeDeletes returns the items that delete a record and have been made again, grouped by the write that did so.
+func (s *source) remadeDeletes(tenant, key string) (groups [][]*shardpb.Item) {
+	groupOf := map[uint64]int{}
+	s.deletesOf(tenant, key, func(item *shardpb.Item) {
+		if item.State != replayed && item.State != superseded {
+			return
+		}
+		if _, found := groupOf[item.RemadeBy]; !found {
+			groupOf[item.RemadeBy], groups = len(groups), append(groups, nil)
+		}
+		groups[groupOf[item.RemadeBy]] = append(groups[groupOf[item.RemadeBy]], item)
+	})
+	return groups
+}
+
+// comesNoLater reports whether a is known to have been written no later than b. If neither is known to come first, an operator must
+// compare them. Add no guess here: a log that goes on from old disks uses its offsets again, an imported tenant begins at any epoch,
+// and the ledger lists a rescued item under the epoch of its filing.
 func comesNoLater(a, b *shardpb.Item) bool {
 	epochA, epochB, atA, atB := writtenEpoch(a), writtenEpoch(b), logPlace(a), logPlace(b)
-	listed := bytes.Compare(nameOf(a), nameOf(b))
-	logged := listed
-	if atA.offset != 0 && atB.offset != 0 {
-		logged = cmp.Or(cmp.Compare(atA.offset, atB.offset), listed)
-	}
-	sameLog := a.Origin == b.Origin && atA.offset != 0 && atB.offset != 0
+	listed, bothEpochs := bytes.Compare(nameOf(a), nameOf(b)), epochA != 0 && epochB != 0
 	switch {
 	case !isRescued(a) && !isRescued(b):
 		return listed <= 0
-	case !isRescued(a) && !isPlaced(b):
-		return false
-	case epochA != 0 && epochB != 0: // The writes of one epoch are in one region's log.
-		return cmp.Or(cmp.Compare(epochA, epochB), logged) <= 0
-	case epochA != 0 && !a.Write.Incomplete && b.MayBeInForce && isPlaced(b) && !b.Write.Incomplete:
-		return false // A command's place is only the last that it may have had (auditCommands).
-	case sameLog && atA.incarnation == atB.incarnation:
-		return logged <= 0
-	case filedBefore(a, b) || lostBefore(a, b):
-		return true
-	case filedBefore(b, a) || lostBefore(b, a) || !isRescued(a) || !isRescued(b): // A log that went on from old disks has used its offsets again.
-		return false
-	case isPlaced(a) && isPlaced(b):
-		return sameLog && logged <= 0
-	default: // A Raft log's commands follow what its replica had applied.
-		return isPlaced(a) || !isPlaced(b) && listed <= 0
+	case isRaftCommand(a) || isRaftCommand(b):
+		// Write.Incarnation has the order in the Raft log. Two histories may share that, so the clocks must agree with it.
+		return isRaftCommand(a) && isRaftCommand(b) && a.Origin == b.Origin &&
+			a.Write.Incarnation <= b.Write.Incarnation && a.Write.UnixMs <= b.Write.UnixMs
+	case bothEpochs && epochA != epochB:
+		return epochA < epochB
+	default: // Only one incarnation is sure to have used each offset once. Zero stands for an unknown one.
+		sameHistory := a.Origin == b.Origin && atA.incarnation == atB.incarnation && (atA.incarnation != 0 || bothEpochs)
+		return sameHistory && cmp.Or(cmp.Compare(atA.offset, atB.offset), listed) <= 0
 	}
 }
 
@@ -247,12 +258,8 @@ func writtenEpoch(item *shardpb.Item) uint64 {
 	return item.Write.Epoch
 }
 
-// filedBefore reports whether a, of unknown epoch, was filed under one that b was written in or after.
-func filedBefore(a, b *shardpb.Item) bool {
-	return writtenEpoch(a) == 0 && a.Write.Epoch != 0 && a.Write.Epoch <= writtenEpoch(b)
-}
-
-// lostBefore reports whether a is a lost delete, and b was written past an epoch bump that the delete's history never had.
-func lostBefore(a, b *shardpb.Item) bool {
-	return isLostDelete(a) && writtenEpoch(a) == 0 && writtenEpoch(b)/epochsPerBump > a.Write.EpochBumps
+// isRaftCommand reports whether an item is a request from a Raft log. If it has a place, that is not its own (auditCommands).
+// A lost delete has no epoch either, but it has a place, and is incomplete.
+func isRaftCommand(item *shardpb.Item) bool {
+	return writtenEpoch(item) == 0 && (!isPlaced(item) || !item.Write.Incomplete)
 }

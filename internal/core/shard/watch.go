@@ -98,10 +98,9 @@ func (l *ledger) unwatchCreated(c *change, tenant string) {
 	l.editWatch(c, tenant, func(w *shardpb.Watch) { w.Periods = nil })
 }
 
-// keepTombstones records a write's deletes, if its tenant is watched. Those of a write that closes an item are always kept: a rescued
-// item begins no period, and an older one must still see that it has been overtaken.
+// keepTombstones records a write's deletes, if its tenant is watched.
 func (l *ledger) keepTombstones(c *change, e *shardpb.Entry) {
-	if keys, period := l.countDeletes(c, e, 1); len(e.Resolutions) > 0 || period != nil && period.Deletes <= mostTombstones {
+	if keys, period := l.countDeletes(c, e, 1); period != nil && (period.Deletes <= mostTombstones || isReplay(e)) {
 		for _, key := range keys {
 			c.set(c.tombstone(e.Tenant, key, e.Seq), nil)
 		}
