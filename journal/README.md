@@ -347,6 +347,7 @@ what that cost, which test shows it and who found it.
 - [173. A Restart that came late voided a vouch](bugs/173-a-late-restart-voided-a-vouch.md)
 - [174. A replaced shard wrote on its successor's lease](bugs/174-a-replaced-shard-wrote-on-its-successors-lease.md)
 - [184. An undo kept two replicas from merging](bugs/184-an-undo-kept-two-replicas-from-merging.md)
+- [183. In a cut, the tools listed only what East knew](bugs/183-the-tools-listed-only-what-east-knew.md)
 
 ## Old words and new
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -71,13 +72,25 @@ func credentialRotateCommand() *cobra.Command {
 	})
 }
 
-// findCredential returns a region that answers, and its credential of that name, if any.
+// findCredential returns the credential of that name, if any, and a region that has it, or else one that answers.
 func findCredential(s *session, name string) (*client.Client, *pb.Credential, error) {
-	c, all, err := either(s, (*client.Client).Credentials)
-	if i := slices.IndexFunc(all, func(c *pb.Credential) bool { return c.Name == name }); i >= 0 {
-		return c, all[i], nil
+	lists, err := askForLists(s, (*client.Client).Credentials)
+	if err != nil {
+		return nil, nil, err
 	}
-	return c, nil, err
+	for _, c := range allCredentials(lists) {
+		if c.value.Name == name {
+			return s.client.In(c.region), c.value, nil
+		}
+	}
+	return s.client.In(lists[0].region), nil, nil
+}
+
+// allCredentials prefers a revocation, as the regions will when they next meet.
+func allCredentials(lists []answer[[]*pb.Credential]) []answer[*pb.Credential] {
+	all := union(lists, (*pb.Credential).GetName, func(later, first answer[*pb.Credential]) bool { return later.value.Revoked && !first.value.Revoked })
+	slices.SortStableFunc(all, func(a, b answer[*pb.Credential]) int { return cmp.Compare(a.value.Name, b.value.Name) })
+	return all
 }
 
 func issue(s *session, c *client.Client, credential *pb.Credential) error {
@@ -141,15 +154,26 @@ func credentialListCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	return remote(command, func(s *session, _ []string) error {
-		_, credentials, err := either(s, (*client.Client).Credentials)
+		lists, err := askForLists(s, (*client.Client).Credentials)
+		activeIn := map[string]pb.Region{}
+		for _, list := range lists {
+			for _, c := range list.value {
+				if !c.Revoked {
+					activeIn[c.Name] = list.region
+				}
+			}
+		}
 		table := s.table("NAME", "ROLE", "TENANT", "CREATED", "STATE")
-		for _, c := range credentials {
-			state := "active"
-			if c.Revoked {
+		for _, item := range allCredentials(lists) {
+			c, state := item.value, "active"
+			if region, active := activeIn[c.Name]; c.Revoked && active {
+				state = "revoked in " + item.region.Name() + " only"
+				s.note("%s has not heard that %s is revoked, and may honour its token until the link heals. `homeport credential revoke %[2]s` tells it now.", region.Name(), c.Name)
+			} else if c.Revoked {
 				state = "revoked"
 			}
 			table.row(c, c.Name, c.Role, c.Tenant, moment(c.CreatedUnixMs), state)
 		}
-		return table.end("There are no credentials but the nodes' own admin token.", err)
+		return table.end(noneIn(s, lists, "There are no credentials but the nodes' own admin token"), err)
 	})
 }

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,15 +28,40 @@ says what to check first. With --json, each row names all the tenants that may b
 	all := command.Flags().Bool("all", false, "list those that were cleared too")
 	command.AddCommand(lossesClearCommand())
 	return remote(command, func(s *session, _ []string) error {
-		_, losses, err := either(s, (*client.Client).Losses)
+		lists, err := askForLists(s, (*client.Client).Losses)
 		table := s.table("LOG", "AFTER OFFSET", "FROM", "TO", "CAUSE", "CLEARED BY", "ID", "TENANTS")
-		for _, loss := range losses {
+		for _, loss := range allLosses(lists) {
 			if w := loss.Window; *all || !loss.Cleared {
 				table.row(loss, w.Log, w.AfterOffset, edge(w.FromUnixMs), edge(w.ToUnixMs), loss.Cause, loss.ClearedBy, loss.Id, someNames(loss.Tenants))
 			}
 		}
-		return table.end("No possible loss awaits an operator.", err)
+		return table.end(noneIn(s, lists, "No possible loss awaits an operator"), err)
 	})
+}
+
+// allLosses counts a loss as open for as long as either region has its alarm.
+func allLosses(lists []answer[[]*pb.Loss]) (losses []*pb.Loss) {
+	for _, loss := range union(lists, (*pb.Loss).GetId, func(later, first answer[*pb.Loss]) bool { return first.value.Cleared && !later.value.Cleared }) {
+		losses = append(losses, loss.value)
+	}
+	slices.SortStableFunc(losses, func(a, b *pb.Loss) int { return cmp.Compare(a.GetWindow().GetToUnixMs(), b.GetWindow().GetToUnixMs()) })
+	return losses
+}
+
+// clearInEach tells every region that lists one of the losses as open, since in a cut it would not hear from the other.
+func clearInEach(s *session, lists []answer[[]*pb.Loss], ids []string) (err error) {
+	for _, list := range lists {
+		var open []string
+		for _, loss := range list.value {
+			if !loss.Cleared && slices.Contains(ids, loss.Id) {
+				open = append(open, loss.Id)
+			}
+		}
+		if e := s.client.In(list.region).ClearLosses(s.ctx, open...); e != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", list.region.Name(), e))
+		}
+	}
+	return err
 }
 
 // someNames keeps a list that may have thousands of names to one cell of a table.
@@ -64,9 +92,15 @@ name, and the order is recorded in the audit trail.`,
 	}
 	yes := yesFlag(command)
 	return remote(command, func(s *session, ids []string) error {
-		region, losses, err := either(s, (*client.Client).Losses)
+		lists, err := askForLists(s, (*client.Client).Losses)
 		if err != nil {
 			return err
+		}
+		losses := allLosses(lists)
+		for _, id := range ids {
+			if !slices.ContainsFunc(losses, func(loss *pb.Loss) bool { return loss.Id == id }) {
+				return fmt.Errorf("no loss has the id %q; `homeport losses` lists them", id)
+			}
 		}
 		if len(ids) == 0 {
 			for _, loss := range losses {
@@ -82,7 +116,7 @@ name, and the order is recorded in the audit trail.`,
 				return err
 			}
 		}
-		if err := region.ClearLosses(s.ctx, ids...); err != nil {
+		if err := clearInEach(s, lists, ids); err != nil {
 			return err
 		}
 		s.result(map[string]int{"cleared": len(ids)}, "Cleared %s.", count(len(ids), "loss window"))

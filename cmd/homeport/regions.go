@@ -50,19 +50,44 @@ func failures[T any](answers []answer[T]) (err error) {
 	return err
 }
 
-// either asks both regions what would not try the other by itself, and returns the first that answers, with its answer.
-// To answer something else is not enough: a region that has lost its quorum still has routes.
-func either[T any](s *session, ask func(*client.Client, context.Context) (T, error)) (_ *client.Client, value T, _ error) {
-	var answers []answer[T]
+// askForLists returns the list of each region that answers, and fails only if none does. In a cut each may know what the other does not,
+// so it warns of one that is silent. To answer something else is not enough: a region that has lost its quorum still has routes.
+func askForLists[T any](s *session, ask func(*client.Client, context.Context) ([]T, error)) ([]answer[[]T], error) {
+	var answers []answer[[]T]
 	for _, timeout := range []time.Duration{regionTimeout, limits.CallTimeout} {
 		answers = askEachWithin(s, timeout, ask)
-		for _, a := range answers {
-			if a.err == nil {
-				return s.client.In(a.region), a.value, nil
+		if lists := slices.DeleteFunc(slices.Clone(answers), func(a answer[[]T]) bool { return a.err != nil }); len(lists) > 0 {
+			if err := failures(answers); err != nil {
+				s.note("Only %s answered, and it may not know all that the other region does (%v).", lists[0].region.Name(), err)
+			}
+			return lists, nil
+		}
+	}
+	return nil, failures(answers)
+}
+
+// union has one item for each key in the regions' lists: the first, unless a later one is preferred to it.
+func union[T any, K comparable](lists []answer[[]T], key func(T) K, prefer func(later, first answer[T]) bool) (merged []answer[T]) {
+	index := map[K]int{}
+	for _, list := range lists {
+		for _, value := range list.value {
+			item := answer[T]{region: list.region, value: value}
+			if i, found := index[key(value)]; !found {
+				index[key(value)], merged = len(merged), append(merged, item)
+			} else if prefer(item, merged[i]) {
+				merged[i] = item
 			}
 		}
 	}
-	return nil, value, failures(answers)
+	return merged
+}
+
+// noneIn qualifies a sentence that says there is nothing, if one of the regions that were asked did not answer.
+func noneIn[T any](s *session, lists []answer[[]T], sentence string) string {
+	if len(lists) == 0 || len(lists) == len(s.regions) {
+		return sentence + "."
+	}
+	return fmt.Sprintf("%s, as far as %s knows.", sentence, lists[0].region.Name())
 }
 
 // inTimeOrder merges the regions' lists.

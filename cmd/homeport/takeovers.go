@@ -1,9 +1,14 @@
 package main
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/client"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 func takeoversCommand() *cobra.Command {
@@ -16,13 +21,14 @@ is a stretch of a log that went with its disks; only the clients can say what it
 		Args:    cobra.NoArgs,
 	}
 	return remote(command, func(s *session, _ []string) error {
-		takeovers, err := s.client.Takeovers(s.ctx)
+		lists, err := askForLists(s, (*client.Client).Takeovers)
+		takeovers := allTakeovers(lists)
 		table := s.table("WHEN", "TERM", "FROM", "TENANTS", "STRANDED WRITES", "UNDONE MOVES", "UNDONE CREATIONS", "REASON")
 		for _, t := range takeovers {
 			table.row(t, moment(t.UnixMs), t.Term, t.From,
 				number(t.Tenants), bounded(t.StrandedWrites, t.Complete), bounded(t.UndoneMoves, t.Complete), bounded(t.UndoneCreations, t.Complete), t.Reason)
 		}
-		if err := table.end("There has been no takeover.", err); err != nil {
+		if err := table.end(noneIn(s, lists, "There has been no takeover"), err); err != nil {
 			return err
 		}
 		for _, t := range takeovers {
@@ -42,4 +48,23 @@ is a stretch of a log that went with its disks; only the clients can say what it
 		}
 		return nil
 	})
+}
+
+// allTakeovers prefers a complete account of a takeover, and otherwise that of the region which made it.
+func allTakeovers(lists []answer[[]*pb.Takeover]) (takeovers []*pb.Takeover) {
+	type identity struct {
+		term   uint64
+		from   pb.Region
+		reason string
+	}
+	better := func(later, first answer[*pb.Takeover]) bool {
+		return !first.value.Complete && (later.value.Complete || first.region == first.value.From)
+	}
+	for _, t := range union(lists, func(t *pb.Takeover) identity { return identity{t.Term, t.From, t.Reason} }, better) {
+		takeovers = append(takeovers, t.value)
+	}
+	slices.SortStableFunc(takeovers, func(a, b *pb.Takeover) int {
+		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.UnixMs, b.UnixMs))
+	})
+	return takeovers
 }

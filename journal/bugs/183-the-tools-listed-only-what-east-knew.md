@@ -1,0 +1,15 @@
+# 183. In a cut, the tools listed only what East knew
+
+**How it showed.** In a cut, `homeport losses` said that no loss awaited an operator while West listed two, and `losses clear` cleared none and exited 0.
+`takeovers` said that there had been none after West's, and `credential list` called a credential active that West had revoked.
+
+**Cause.** The fix of [bug 144](144-the-list-of-losses-needed-east.md) asked both regions, and kept the first answer. `takeovers` asked only one.
+
+**Fix.** The commands merge both lists (`askForLists` in `cmd/homeport/regions.go`), and name a region that did not answer. A loss is open while either region lists it so, and is cleared in each that does.
+A credential that one region has revoked is shown as revoked there only.
+
+**Test.** `test/commands/testdata/lists-in-a-cut.txtar`, and `TestALossIsOpenWhileEitherRegionListsItSo`.
+
+**Cost.** `takeovers` too may wait 5 s for a region that cannot answer. Clearing a loss is recorded in both audit trails.
+
+**Found by** an independent tester of the operator's tools, on real processes.
