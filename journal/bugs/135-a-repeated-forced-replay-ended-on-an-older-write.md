@@ -17,7 +17,7 @@ Such items now go by their offsets in one log, and commands follow what has a pl
 
 A third tester lost two histories in turn. An older lost delete was then forced over a later put, since their offsets were compared. A lost delete now has the epoch bumps of its history, and a write past those is later (`lostBefore`).
 The same tester had an old command of a Raft log forced over a later entry from another disk. Such a command has only an upper bound for its place, so it is now left open beside any whole entry.
-It was still forced if a third disk had brought that entry's record as an `incomplete` item, and that was made first. Such an item is now ordered as its whole is (`TestAnOldCommandIsNotForcedOverThePieceOfALaterEntry`).
+It was still forced if a third disk had brought that entry's record as an `incomplete` item, and that was made first. A command is now ordered only against other commands (`TestAnOldCommandIsNotForcedOverThePieceOfALaterEntry`).
 
 **A fourth tester found three more holes,** so the guesses were taken out. Offsets were still compared across two lost histories. An imported tenant's epoch passed for epoch bumps. And a delete that its client had retried had no tombstone by the time a disk brought back the put before it.
 `comesNoLater` now knows four things: the order of stranded writes, of two known epochs, of offsets in one incarnation of a log, and of two commands of one region whose clocks agree with their order. Any other pair is not ordered, and `lostBefore` is gone.

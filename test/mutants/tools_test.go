@@ -50,7 +50,7 @@ var toolMutants = []mutant{
 	{
 		"tools: order a rescued item by the epoch of its filing",
 		[]edit{{"shard/resolve.go", "return item.WrittenEpoch", "return item.Write.Epoch"}},
-		catcher{"internal/core/shard", "TestRescuedItemsAreForcedInTheOrderInWhichTheyWereWritten"},
+		catcher{"internal/core/shard", "TestAnItemWithNoEpochIsNotOrderedByThatOfItsFiling"},
 	},
 	{
 		"tools: look for a later delete only among the tombstones",
@@ -69,7 +69,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: force an old command over the piece of a later entry",
-		[]edit{{"shard/resolve.go", "cmp.Or(s.wholeOf(other), other)", "other"}},
+		[]edit{{"shard/resolve.go", "case isRaftCommand(a) || isRaftCommand(b):", "case isRaftCommand(a) && isRaftCommand(b):"}},
 		catcher{"internal/core/shard", "TestAnOldCommandIsNotForcedOverThePieceOfALaterEntry"},
 	},
 	{

@@ -198,9 +198,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 // which is closed. To force it now would end on the older write.
 func (s *source) overtaken(item *shardpb.Item, records [][]byte) (key string, overtaken bool) {
 	w, first := item.Write, s.original(item)
-	isEarlier := func(other *shardpb.Item) bool { // Once a write is listed whole, no command of it is filed to follow an older one.
-		return comesNoLater(s.original(cmp.Or(s.wholeOf(other), other)), first)
-	}
+	isEarlier := func(other *shardpb.Item) bool { return comesNoLater(s.original(other), first) }
 	// One write may have made several namesakes again. It stands where the first of them does.
 	mayBeLater := func(remade []*shardpb.Item) bool { return len(remade) > 0 && !slices.ContainsFunc(remade, isEarlier) }
 	// Only a takeover keeps tombstones, and a rescued item may arrive long after they have gone.
