@@ -13,7 +13,6 @@ The date of a vouch passed between foundings in the same way, and could make an 
 
 **Cost.** After a region's directory has lost power, a shard that stayed up takes no writes until it has greeted its peer shard. If that is down or cut off just then, it waits for it, for `vouch region` or for a failover. The lease record and a share have new fields.
 
-**Not covered,** by reading only. The wait does not apply while the new founding goes on by a vouch, which is false if such machines run, or while it is the survivor of a takeover.
-Nine simulated heals beside a survivor gave out no `seq` twice, but only the former replicas' hearing of their successor stands in the way.
+**Not covered.** This fix let a vouch or a takeover end the wait, and left reads alone: see [bug 190](190-a-replaced-shard-used-a-vouch-or-a-takeover.md).
 
 **Found by** a developer, while fixing bug 26.

@@ -98,9 +98,19 @@ var identityMutants = []mutant{
 		catcher{"internal/core/region/witness", "TestAWordOverrulesOnlyAChoiceThatWasMadeBeforeIt"},
 	},
 	{
-		"identity: let a shard of an earlier founding write on the next one's lease",
+		"identity: let a replaced shard use its successor's takeover, or an old vouch",
+		[]edit{{"shard/mirror/upkeep.go", "!s.mirror.lease.Places(s.shard.ID)", "false"}},
+		catcher{"internal/core", "TestAReplacedShardHasNoUseOfItsSuccessorsLease"},
+	},
+	{
+		"identity: confirm the reads of a shard from before its directory's restart",
+		[]edit{{"frontdoor/router/fence.go", " && t.EpochBumps >= standing.RestartEpochBumps", ""}},
+		catcher{"internal/core", "TestAReplacedShardHasNoUseOfItsSuccessorsLease"},
+	},
+	{
+		"identity: take an old meeting with the peer shard for one since the directory's restart",
 		[]edit{{"shard/mirror/upkeep.go", " && s.restartSeen.Sub(s.metAt) < limits.PeerShardLostAfter", ""}},
-		catcher{"internal/core", "TestAShardThatOutlivedItsDirectoryDoesNotWriteOnTheNextOnesLease"},
+		catcher{"internal/core", "TestAShardThatWasNotReplacedGoesOnWithoutWest"},
 	},
 	{
 		"identity: date a word by one for another founding",

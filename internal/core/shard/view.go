@@ -55,12 +55,14 @@ type Terms struct {
 	Term ownership.Term
 	// Forgotten and TakeoverID are as in its ShardState.
 	Forgotten, TakeoverID uint64
+	// EpochBumps is the count for which it has raised its epochs.
+	EpochBumps uint64
 }
 
 // Terms is safe from any goroutine. A read that begins later shows records that are no older.
 func (s *Shard) Terms() Terms {
 	v := s.behind.Load()
-	return Terms{Term: ownership.Term(v.GetTerm()), Forgotten: v.GetForgottenTerm(), TakeoverID: v.GetTakeoverId()}
+	return Terms{Term: ownership.Term(v.GetTerm()), Forgotten: v.GetForgottenTerm(), TakeoverID: v.GetTakeoverId(), EpochBumps: v.GetOutbox().GetEpochBumps()}
 }
 
 // publish makes the loop's state both views.
@@ -97,5 +99,5 @@ func endingAt(l *ownership.Log, end uint64) *ownership.Log {
 	if l.End == end {
 		return l
 	}
-	return &ownership.Log{Trimmed: l.Trimmed, End: end, Spans: l.Spans, Strandings: l.Strandings}
+	return &ownership.Log{Trimmed: l.Trimmed, End: end, Spans: l.Spans, Strandings: l.Strandings, EpochBumps: l.EpochBumps}
 }

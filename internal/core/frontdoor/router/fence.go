@@ -99,14 +99,15 @@ type fence struct {
 // leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
 func (f *fence) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
 	a := s.ShardState()
-	return f.covers(shard.Terms{Term: ownership.Term(a.Term), Forgotten: a.ForgottenTerm, TakeoverID: a.TakeoverId}, standing)
+	return f.covers(shard.Terms{Term: ownership.Term(a.Term), Forgotten: a.ForgottenTerm, TakeoverID: a.TakeoverId, EpochBumps: a.Outbox.EpochBumps}, standing)
 }
 
 // covers also says whether a shard's reads are confirmed. The region's lease is not enough for that. A region can have one
 // again, by a reinstatement or by a takeover of its own, while a shard still shows writes that the other region's takeover has stranded.
+// And a shard from before its directory's restart may have been re-seeded on other machines.
 func (f *fence) covers(t shard.Terms, standing lease.Standing) bool {
 	return f.lease.Holds(max(t.Term.Tolerates(f.region), t.Forgotten)) && !standing.Skip.Fences(t.TakeoverID) &&
-		!standing.PassedOver(t.TakeoverID, t.Forgotten)
+		!standing.PassedOver(t.TakeoverID, t.Forgotten) && t.EpochBumps >= standing.RestartEpochBumps
 }
 
 func (f *fence) errFenced() *pb.Error {

@@ -1,6 +1,11 @@
 package directory
 
-import pb "tidewell.dev/homeport/proto/homeportv1"
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
 
 // view is what other goroutines may read.
 type view struct {
@@ -16,6 +21,20 @@ func (s *Service) Near() *Topology { return s.view.Load().near }
 // KnowsPlace reports whether this process has been told which groups it should hold. The cluster map on its disk
 // does not count, since it may be old. Safe from any goroutine.
 func (s *Service) KnowsPlace() bool { return s.knowsPlace.Load() }
+
+// ShardsOn returns the shards that are both meant to be on a member and known to be there, if it is at that address. Safe from any goroutine.
+func (s *Service) ShardsOn(name, address string) (shards []uint32) {
+	c := s.view.Load().nearMap
+	if findMember(c, name).GetPeer() != address {
+		return nil
+	}
+	for _, g := range c.Groups {
+		if replica.GroupID(g.Id) != replica.DirectoryGroup && !g.Unsure && slices.Contains(g.Nodes, name) && slices.Contains(holders(g), name) {
+			shards = append(shards, g.Id)
+		}
+	}
+	return shards
+}
 
 // Remote returns the other region's topology, or nil before the regions have met. Safe from any goroutine.
 func (s *Service) Remote() *Topology { return s.view.Load().remote }

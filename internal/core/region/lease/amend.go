@@ -173,6 +173,7 @@ func (k *keeper) forgottenLeasesOver(now machine.Instant) bool {
 // neither is taken on trust.
 func (k *keeper) confirm(c *leasepb.LeaseRecord) {
 	k.adopt(c)
+	c.RestartEpochBumps = max(c.GetRestartEpochBumps(), k.share.restartEpochBumps) // see placedOn
 	if len(c.GetKnownSeats()) == 0 {
 		c.KnownSeats = k.seats
 	}

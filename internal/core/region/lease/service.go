@@ -118,7 +118,7 @@ func (s *Service) Standing() Standing {
 		WitnessUnsettled: settings.GetUnsettled(), WordHeldUp: bulletin.GetWordHeldUp(), Stranger: bulletin.GetStranger(), Disowned: bulletin.GetIsDisowned(),
 		MovedUnseen: bulletin.GetMovedUnseen(), Overlapped: bulletin.GetOverlapped(), Unchecked: uncheckedOf(failoverTerm, v.share.region),
 		AwaitsWitness: bulletin.GetAwaitsWitness(), AfterBlackout: bulletin.GetAfterBlackout(), HasMoved: bulletin.GetHasMoved(),
-		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(), RestartEpochBumps: v.share.restartEpochBumps,
+		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(), RestartEpochBumps: min(v.share.restartEpochBumps, failoverTerm.GetEpochBumps()),
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
 		DisksVouched: bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
 		DecidedAt:      v.share.decision.in(failoverTerm.GetTerm()),
@@ -236,8 +236,8 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 		}
 		s.proposals[from.Name] = proposal{body.ShareAsk.GetSettings(), s.m.Now()}
 		offer := share.offer(s.m.Now(), body.ShareAsk)
-		if s.leadership() != nil {
-			offer.Bulletin = share.bulletin
+		if l := s.leadership(); l != nil {
+			offer.Bulletin, offer.PlacedShards = share.bulletin, l.placedOn(from.Name, from.Address)
 		}
 		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Share{Share: offer}})
 	case *leasepb.Envelope_Share:

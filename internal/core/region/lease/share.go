@@ -41,6 +41,9 @@ type share struct {
 	// bulletin is the leader's latest, and bulletinAsked is when it was asked for.
 	bulletin      *leasepb.Bulletin
 	bulletinAsked machine.Instant
+	// placed has the shards that the bulletin's sender keeps on this node, and placedFor is its restartEpochBumps. See placed.go.
+	placed    []uint32
+	placedFor uint64
 }
 
 func (s *share) holds(now machine.Instant, term uint64) bool {
@@ -131,5 +134,6 @@ func (s *share) accept(offer *leasepb.Share) {
 	}
 	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
 		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked
+		s.placed, s.placedFor = offer.GetPlacedShards(), offer.GetRestartEpochBumps()
 	}
 }

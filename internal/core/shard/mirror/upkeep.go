@@ -117,6 +117,9 @@ func (s *stream) tend(standing lease.Standing) {
 
 func (s *stream) facts(standing lease.Standing) failover.Facts {
 	a := s.shard.ShardState()
+	if s.mayBeReplaced(standing) {
+		standing.Vouched, standing.OldLeaseExpired = false, false
+	}
 	return failover.Facts{
 		Shard:          a,
 		Standing:       standing,
@@ -126,6 +129,12 @@ func (s *stream) facts(standing lease.Standing) failover.Facts {
 		DisksVouchedIn: s.vouchedFor,
 		UndoLost:       a.Phase == ownership.Phase_PHASE_UNDOING && s.shard.UndoLost(),
 	}
+}
+
+// mayBeReplaced reports whether the shard is from before its directory's restart, and has not been told that it is still the region's.
+// It then has no use of the region's lease, vouch or takeover. See lease/placed.go.
+func (s *stream) mayBeReplaced(standing lease.Standing) bool {
+	return s.shard.ShardState().Outbox.EpochBumps < standing.RestartEpochBumps && !s.mirror.lease.Places(s.shard.ID)
 }
 
 // takeoverAlarms says what keeps the shard from following its region's takeover or raising its epochs, if only the peer shard or an operator can end that.
@@ -182,9 +191,12 @@ func (s *stream) routine(standing lease.Standing) {
 // So a shard from before its own directory's restart must meet its peer shard afresh, and so learn of any takeover.
 func (s *stream) awaitsFounding(standing lease.Standing) bool {
 	a := s.shard.ShardState()
-	excused := standing.Deposed.Valid() || standing.Vouched // a takeover fences every founding, and a vouch says that nothing was forgotten
-	if !a.Writable() || a.Outbox.EpochBumps >= standing.EpochBumps || excused {
+	excused := standing.Deposed.Valid() || standing.Vouched // a takeover fences every founding of the other region, and a vouch says that nothing was forgotten
+	if !a.Writable() || a.Outbox.EpochBumps >= standing.EpochBumps {
 		return false
+	}
+	if replaced := s.mayBeReplaced(standing); replaced || excused {
+		return replaced
 	}
 	metAfresh := s.metFounding != 0 && s.restartSeen.Sub(s.metAt) < limits.PeerShardLostAfter
 	return a.Outbox.EpochBumps < standing.RestartEpochBumps && !metAfresh ||
@@ -218,7 +230,7 @@ func (s *stream) holdReseedForEpochBump(m *shardpb.Reconcile) {
 // bumpedOrExcused reports whether a shard that may have forgotten writes has raised its epochs past theirs, and asks for that if not.
 // If the other region has fallen silent since it confirmed the shard, a vouch ends this wait as it would have ended that one.
 func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
-	if standing.Vouched && standing.VouchedAt > s.lagProbes.opened && !standing.RemoteDirectoryUp {
+	if standing.Vouched && standing.VouchedAt > s.lagProbes.opened && !standing.RemoteDirectoryUp && !s.mayBeReplaced(standing) {
 		return true
 	}
 	count, proposed := s.mirror.lease.EpochBumpSince(s.lagProbes.opened, s.shard.ShardState().EpochBumpsAtLoss)

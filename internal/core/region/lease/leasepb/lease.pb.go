@@ -1730,8 +1730,10 @@ type Share struct {
 	DecisionAge int64  `protobuf:"varint,311,opt,name=decision_age,json=decisionAge,proto3" json:"decision_age,omitempty"`
 	// The highest that any lease record of the region is known to have had. It goes wherever the lease does.
 	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With a bulletin: the shards that the directory keeps on the node that asked. See placed.go.
+	PlacedShards  []uint32 `protobuf:"varint,190,rep,packed,name=placed_shards,json=placedShards,proto3" json:"placed_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Share) Reset() {
@@ -1867,6 +1869,13 @@ func (x *Share) GetRestartEpochBumps() uint64 {
 		return x.RestartEpochBumps
 	}
 	return 0
+}
+
+func (x *Share) GetPlacedShards() []uint32 {
+	if x != nil {
+		return x.PlacedShards
+	}
+	return nil
 }
 
 // Bulletin is the part of a standing that only the directory's leader knows.
@@ -2341,7 +2350,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"shardsTerm\x12-\n" +
 	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\x9b\x05\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xc1\x05\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
@@ -2358,7 +2367,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0fdisks_vouch_age\x18\xd3\x01 \x01(\x03R\rdisksVouchAge\x12\"\n" +
 	"\fdecided_term\x18\xb6\x02 \x01(\x04R\vdecidedTerm\x12\"\n" +
 	"\fdecision_age\x18\xb7\x02 \x01(\x03R\vdecisionAge\x12/\n" +
-	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumpsB\f\n" +
+	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x12$\n" +
+	"\rplaced_shards\x18\xbe\x01 \x03(\rR\fplacedShardsB\f\n" +
 	"\n" +
 	"_vouch_age\"\xb8\a\n" +
 	"\bBulletin\x12*\n" +
