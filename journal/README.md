@@ -349,6 +349,7 @@ what that cost, which test shows it and who found it.
 - [184. An undo kept two replicas from merging](bugs/184-an-undo-kept-two-replicas-from-merging.md)
 - [183. In a cut, the tools listed only what East knew](bugs/183-the-tools-listed-only-what-east-knew.md)
 - [190. A replaced shard used an old vouch, or its successor's takeover](bugs/190-a-replaced-shard-used-a-vouch-or-a-takeover.md)
+- [193. TLS held memory that nobody was charged for](bugs/193-tls-held-memory-that-nobody-was-charged-for.md)
 
 ## Old words and new
 

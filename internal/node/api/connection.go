@@ -30,6 +30,9 @@ type connection struct {
 	// handled is set while an HTTP handler has the turn. net/http then keeps a read open to see whether the caller leaves.
 	handled atomic.Bool
 	wasRead bool // belongs to whoever reads
+	// secured is set once a byte has come out of TLS, and undecrypted is what has been read since the last one did.
+	secured     atomic.Bool
+	undecrypted atomic.Int64
 
 	probation
 
@@ -99,14 +102,14 @@ func isClosed(signal <-chan struct{}) bool {
 
 func (c *connection) Read(p []byte) (int, error) {
 	if c.handled.Load() {
-		return c.Conn.Read(p)
+		return c.readSocket(p)
 	}
 	if c.onProbation() {
 		c.awaitStranger()
 	} else {
 		c.pause()
 	}
-	n, err := c.Conn.Read(p)
+	n, err := c.readSocket(p)
 	c.noteRead(n)
 	// One that closes without a word takes a turn too. Its memory is held until then, which slows the accepting of others.
 	if (n > 0 || !c.wasRead) && !c.handled.Load() {

@@ -113,6 +113,9 @@ func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credential
 	if err != nil {
 		return nil, nil, err
 	}
+	if c.server.config.TLS != nil {
+		above = decrypted{above, raw.(*connection)}
+	}
 	secured := &securedConnection{Conn: above, raw: raw.(*connection), cork: cork, peeked: make([]byte, 1)}
 	if _, err := io.ReadFull(above, secured.peeked); err != nil {
 		return nil, nil, err

@@ -50,7 +50,7 @@ func (l httpListener) Accept() (net.Conn, error) {
 	}
 	c := &httpConnection{Conn: accepted, raw: accepted.(*connection)}
 	if l.security != nil {
-		c.Conn = tls.Server(accepted, l.security) // The first read shakes hands, within the time for the headers.
+		c.Conn = decrypted{tls.Server(accepted, l.security), c.raw} // The first read shakes hands, within the time for the headers.
 	}
 	return c, nil
 }

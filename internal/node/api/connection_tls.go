@@ -1,0 +1,44 @@
+package api
+
+import (
+	"errors"
+	"net"
+)
+
+// Once a connection has been judged, bytes are charged for as they come out of TLS. But TLS keeps a message of its own until it is whole,
+// even after the handshake, and that may take half a megabyte. No honest caller sends more than a few bytes of those. So TLS may read
+// only recordBytes, which is the largest record and a little more, before something has to come out.
+const recordBytes = 20 << 10
+
+var errKeptByTLS = errors.New("the caller has sent a large message that is only for TLS")
+
+// decrypted is a connection above TLS.
+type decrypted struct {
+	net.Conn
+	raw *connection
+}
+
+func (c decrypted) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		if !c.raw.secured.Swap(true) {
+			c.raw.buffered.Store(0) // TLS never gives back the room that a large hello took, so the charge for that stays.
+		}
+		c.raw.undecrypted.Store(0)
+	}
+	return n, err
+}
+
+// readSocket reads no more than TLS may keep.
+func (c *connection) readSocket(p []byte) (int, error) {
+	if !c.secured.Load() {
+		return c.Conn.Read(p)
+	}
+	left := recordBytes - int(c.undecrypted.Load())
+	if left <= 0 {
+		return 0, errKeptByTLS
+	}
+	n, err := c.Conn.Read(p[:min(len(p), left)])
+	c.undecrypted.Add(int64(n))
+	return n, err
+}

@@ -1,0 +1,82 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const probe = "GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n"
+
+// probedOverTLS returns a server, and a connection to it on which one request has been answered.
+func probedOverTLS(t *testing.T, config *tls.Config) (*Server, *tls.Conn) {
+	lender := httptest.NewTLSServer(nil)
+	lender.Close()
+	s, _ := start(t, &script{})
+	s.config.TLS = &tls.Config{Certificates: lender.TLS.Certificates}
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go s.ServeHTTPOn(listener)
+	config.InsecureSkipVerify = true
+	c := must(tls.Dial("tcp", listener.Addr().String(), config))
+	t.Cleanup(func() { c.Close() })
+	must(io.WriteString(c, probe))
+	must(0, must(http.ReadResponse(bufio.NewReader(c), nil)).Body.Close())
+	return s, c
+}
+
+// sealer makes the records of TLS 1.3 that follow a client's first, since crypto/tls would not send these.
+func sealer(t *testing.T, c *tls.Conn, keyLog string) func(kind byte, content []byte) []byte {
+	if c.ConnectionState().CipherSuite != tls.TLS_AES_128_GCM_SHA256 {
+		t.Skip("this processor has chosen another cipher")
+	}
+	_, line, _ := strings.Cut(keyLog, "CLIENT_TRAFFIC_SECRET_0")
+	secret := must(hex.DecodeString(strings.Fields(line)[1]))
+	expand := func(label string, size byte) []byte {
+		return must(hkdf.Expand(sha256.New, secret, string([]byte{0, size, byte(len(label))})+label+"\x00", int(size)))
+	}
+	aead, number := must(cipher.NewGCM(must(aes.NewCipher(expand("tls13 key", 16))))), byte(0)
+	return func(kind byte, content []byte) []byte {
+		number++
+		nonce, size := expand("tls13 iv", 12), len(content)+1+aead.Overhead()
+		nonce[11] ^= number
+		header := []byte{23, 3, 3, byte(size >> 8), byte(size)}
+		return aead.Seal(bytes.Clone(header), nonce, append(bytes.Clone(content), kind), header)
+	}
+}
+
+func TestACallerCannotMakeTLSKeepALargeMessage(t *testing.T) {
+	const handshake, certificate = 22, 11
+	var keyLog strings.Builder
+	_, c := probedOverTLS(t, &tls.Config{KeyLogWriter: &keyLog})
+	seal := sealer(t, c, keyLog.String())
+	unfinished := append([]byte{certificate, 4, 0, 0}, make([]byte, 200<<10)...) // of 256 KiB
+	for piece := range slices.Chunk(unfinished, 16<<10) {
+		_, _ = c.NetConn().Write(seal(handshake, piece))
+	}
+	must(0, c.NetConn().SetReadDeadline(time.Now().Add(time.Minute)))
+	if _, err := io.Copy(io.Discard, c.NetConn()); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the connection was left open")
+	}
+}
+
+func TestTheChargeForALargeHelloOutlastsTheFirstRequest(t *testing.T) {
+	s, _ := probedOverTLS(t, &tls.Config{NextProtos: slices.Repeat([]string{strings.Repeat("p", 255)}, 240)})
+	if held := s.connections.strangers.held.Load(); held < connectionBytes+60<<10 {
+		t.Errorf("the connection is charged for %d bytes", held)
+	}
+}

@@ -1,0 +1,13 @@
+# 193. TLS held memory that nobody was charged for
+
+**How it showed.** Strangers with no token took a node of 512 MiB to 690 MiB, and with one tenant's token to 1,370 MiB. Each connection made one request, and then sent all but the last byte of a handshake message of 256 KiB.
+
+**Cause.** After its first request a connection was charged only for bytes that came out of TLS, and these never did. The charge for a large hello was also given back, though TLS keeps that buffer.
+
+**Fix.** TLS may read one record's worth before something has to come out, or the connection is closed (`node/api/connection_tls.go`). A large hello stays charged.
+
+**Test.** Both of `internal/node/api/connection_tls_test.go`.
+
+**Cost.** A read beneath TLS takes 20 KiB at most. Some tens of kilobytes for each connection can still go uncharged.
+
+**Found by** an independent tester of the front door, on real processes.
