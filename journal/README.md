@@ -350,6 +350,7 @@ what that cost, which test shows it and who found it.
 - [183. In a cut, the tools listed only what East knew](bugs/183-the-tools-listed-only-what-east-knew.md)
 - [190. A replaced shard used an old vouch, or its successor's takeover](bugs/190-a-replaced-shard-used-a-vouch-or-a-takeover.md)
 - [193. TLS held memory that nobody was charged for](bugs/193-tls-held-memory-that-nobody-was-charged-for.md)
+- [192. A shard's former machines wrote beside their successors](bugs/192-a-shards-former-machines-wrote-beside-their-successors.md)
 
 ## Old words and new
 

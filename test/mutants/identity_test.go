@@ -103,6 +103,16 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAReplacedShardHasNoUseOfItsSuccessorsLease"},
 	},
 	{
+		"identity: share the lease with a member's former machine",
+		[]edit{{"region/lease/service.go", "isElsewhere(s.directory.Near(), from.Name, from.Address)", "false"}},
+		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
+	},
+	{
+		"identity: go on before a former machine's share of the lease is over",
+		[]edit{{"region/lease/leadership.go", "now < s.addresses.formerUntil", "false"}},
+		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
+	},
+	{
 		"identity: confirm the reads of a shard from before its directory's restart",
 		[]edit{{"frontdoor/router/fence.go", " && t.EpochBumps >= standing.RestartEpochBumps", ""}},
 		catcher{"internal/core", "TestAReplacedShardHasNoUseOfItsSuccessorsLease"},

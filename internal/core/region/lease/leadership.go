@@ -70,7 +70,9 @@ func (l *leadership) refresh() {
 	}
 	l.version = version
 	l.keeper.observe(now, leaseRecord, s.directory.Restart().Nonce)
+	s.addresses.follow(now, s.directory.Near())
 	bulletin := l.keeper.bulletin(now)
+	bulletin.Readdressed = now < s.addresses.formerUntil
 	if bulletin.GetOverlapped() && !s.view.share.bulletin.GetOverlapped() {
 		s.m.Log().Warn("this region held a lease after it had been taken over: its clocks had stopped, or an operator's word was false")
 	}

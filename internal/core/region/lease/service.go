@@ -61,6 +61,7 @@ type Service struct {
 	backlog         backlog
 	lapses          uint64
 
+	addresses addresses
 	proposals proposals
 	// witnessUnanswered counts the pings to the witness since it last answered one.
 	witnessUnanswered int
@@ -156,6 +157,7 @@ func (s *Service) publish() {
 func (s *Service) tick() {
 	now := s.m.Now()
 	s.proposals[s.m.Self().Name] = proposal{s.config.settings(), now}
+	s.addresses.follow(now, s.directory.Near())
 	s.logRefusal()
 	if l := s.leadership(); l != nil {
 		l.beat()
@@ -235,6 +237,9 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 			s.view.link.leasedElsewhere = s.m.Now()
 		}
 		s.proposals[from.Name] = proposal{body.ShareAsk.GetSettings(), s.m.Now()}
+		if isElsewhere(s.directory.Near(), from.Name, from.Address) {
+			return // see readdressed.go
+		}
 		offer := share.offer(s.m.Now(), body.ShareAsk)
 		if l := s.leadership(); l != nil {
 			offer.Bulletin, offer.PlacedShards = share.bulletin, l.placedOn(from.Name, from.Address)

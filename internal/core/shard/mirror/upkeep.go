@@ -234,7 +234,7 @@ func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
 		return true
 	}
 	count, proposed := s.mirror.lease.EpochBumpSince(s.lagProbes.opened, s.shard.ShardState().EpochBumpsAtLoss)
-	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count
+	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count && !s.mirror.lease.FormerMachineMayWrite()
 }
 
 // noteLeftOut keeps leftOutSince.
