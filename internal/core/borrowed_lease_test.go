@@ -13,7 +13,8 @@ import (
 )
 
 // demandNoBorrowedLease has West take a tenant over, to re-seed the second East. The first East's machines then reach the second's, but not West.
-func (c *cluster) demandNoBorrowedLease(tenant string, first []*node) {
+// They get its lease unless it has their names at other addresses.
+func (c *cluster) demandNoBorrowedLease(tenant string, first []*node, getLease bool) {
 	c.Helper()
 	apart := func(from, to machine.Peer) bool { return isAt(first, from) != isAt(first, to) }
 	c.Blocked = apart
@@ -31,7 +32,7 @@ func (c *cluster) demandNoBorrowedLease(tenant string, first []*node) {
 		c.Run(50 * time.Millisecond)
 		leased = leased || holdsLease(first)
 	}
-	equal(c, "that the first East's machines got the second's lease", leased, true)
+	equal(c, "that the first East's machines got the second's lease", leased, getLease)
 	equal(c, "that they acknowledged a write under an older epoch than West's", acknowledged, false)
 }
 
@@ -43,7 +44,7 @@ func TestAReplacedEastDoesNotWriteOnItsSuccessorsLease(t *testing.T) {
 	third := c.nodes[east][2]
 	former, later := c.readdress(c.nodes[east][:2])
 	c.foundBeside(append(former, third), later)
-	c.demandNoBorrowedLease("acme", later)
+	c.demandNoBorrowedLease("acme", later, false)
 }
 
 // Nothing moves. The directory's machines lose their disks while those of a shard are out of reach.
@@ -53,7 +54,7 @@ func TestAShardThatOutlivedItsDirectoryDoesNotWriteOnTheNextOnesLease(t *testing
 	c.create(tenant, east)
 	c.Run(5 * time.Second)
 	c.foundBeside(slices.DeleteFunc(slices.Clone(c.nodes[east]), func(n *node) bool { return slices.Contains(apart, n) }), apart)
-	c.demandNoBorrowedLease(tenant, apart)
+	c.demandNoBorrowedLease(tenant, apart, true)
 }
 
 // outliveTheDirectory has a shard re-seeded in a second East, while its former machines are out of everybody's reach.
