@@ -193,6 +193,21 @@ var doorMutants = []mutant{
 		catcher{"internal/core/shard", "TestAStrandedHomeIsMadeAgainThoughItsRejoinIsCutShort"},
 	},
 	{
+		"door: keep a stranded tenant's quota only in the region that undid it",
+		[]edit{{"shard/undone_settings.go", "case !isForTenant(setting, t):", "case false:"}},
+		catcher{"internal/core/shard", "TestEitherRegionCreatesAStrandedTenantWithItsQuotaThoughItsRejoinIsCutShort"},
+	},
+	{
+		"door: drop a replaced quota's key when a rejoin is cut short",
+		[]edit{{"shard/undone_settings.go", "rs.restoreUndoneQuotaKeys(c)", ""}},
+		catcher{"internal/core/shard", "TestAStrandedQuotaKeepsItsKeyThoughItsRejoinIsCutShort"},
+	},
+	{
+		"door: revive a quota's expired key when a rejoin is cut short",
+		[]edit{{"shard/undone_settings.go", "c.shardState.UndoFloor+1", "0"}},
+		catcher{"internal/core/shard", "TestARejoinThatIsCutShortRevivesNoExpiredKey"},
+	},
+	{
 		"door: make the first of two stranded quotas again over the second",
 		[]edit{{"shard/undone_settings.go", "now.Serial > stranded.Serial", "false"}},
 		catcher{"internal/core/shard", "TestAStrandedQuotaIsMadeAgainThoughItsRejoinIsCutShort"},

@@ -63,6 +63,7 @@ func (rc *recovery) undoStep(c *change, step *shardpb.Step) {
 		}
 		rc.effects.retract(c, e)
 		c.keepUndoneSettings(e)
+		c.keepUndoneQuotaKey(a.Position(c.here, offset), e)
 		e.Undo = kept
 		rc.ledger.file(c, stranding, a.Position(c.here, offset), e)
 		stranding.ToUndo--

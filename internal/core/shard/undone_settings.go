@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -25,6 +27,19 @@ func (c *change) keepUndoneSettings(e *shardpb.Entry) {
 	}
 }
 
+func (k keys) undoneQuotaKey(offset uint64) []byte {
+	return binary.BigEndian.AppendUint64(k.start(tableUndoneQuotaKeys, 8), offset)
+}
+
+// keepUndoneQuotaKey is needed because only a tenant's last setting is kept, and its history may not reach every key.
+func (c *change) keepUndoneQuotaKey(p ownership.Position, e *shardpb.Entry) {
+	if e.QuotaRequest != 0 {
+		t := c.current(e.Tenant)
+		d := &shardpb.Decision{Incarnation: p.Incarnation, Offset: p.Offset, FirstHome: t.firstHome, Creation: t.creation, QuotaRequest: e.QuotaRequest}
+		c.set(c.undoneQuotaKey(p.Offset), codec.Encode(&shardpb.Setting{Tenant: e.Tenant, Decision: d}))
+	}
+}
+
 // restoreUndoneSettings follows a takeover. If the other region is known to have every stranded entry, it has dealt with them.
 func (rs *resolver) restoreUndoneSettings(c *change) {
 	a := c.shardState
@@ -40,8 +55,34 @@ func (rs *resolver) restoreUndoneSettings(c *change) {
 		return c.err == nil
 	})
 	for _, setting := range kept {
-		if c.err == nil && c.isStillToMake(setting, c.current(setting.Write.Tenant), a) {
+		if c.err != nil {
+			return
+		}
+		switch t := c.current(setting.Write.Tenant); {
+		case !isForTenant(setting, t): // The other region may be the one to create the tenant again.
+			rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE, Deferred: []*shardpb.Item{setting}})
+		case c.isStillToMake(setting, t, a):
 			rs.handovers.setAgain(c, setting)
+		}
+	}
+	rs.restoreUndoneQuotaKeys(c)
+}
+
+// restoreUndoneQuotaKeys keeps the keys whether or not their changes stand. It leaves out those that the other region is known to have, since they may have expired.
+func (rs *resolver) restoreUndoneQuotaKeys(c *change) {
+	var undone []*shardpb.Setting
+	_, end := c.table(tableUndoneQuotaKeys)
+	c.scan(c.undoneQuotaKey(c.shardState.UndoFloor+1), end, func(_, value []byte) bool {
+		s := &shardpb.Setting{}
+		c.check(s.UnmarshalVT(value))
+		undone = append(undone, s)
+		return c.err == nil
+	})
+	for _, s := range undone {
+		d := s.Decision
+		ours := c.err == nil && c.shardState.Outbox.StrandingOf(d.Incarnation, d.Offset) != nil // A re-seed brings the other region's.
+		if ours && c.current(s.Tenant).identity() == (identity{d.FirstHome, d.Creation}) {
+			rs.outbox.keepKeys(c, s.Tenant, d.QuotaRequest)
 		}
 	}
 }
