@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -97,6 +98,11 @@ func (c *comparison) meet(ctx context.Context, cluster *client.Client, name pb.R
 // checkContact asks a region for its status, and notes in the report if that says that the regions are apart.
 func (c *comparison) checkContact(ctx context.Context, r region) (*pb.StatusResponse, error) {
 	status, err := r.client.Status(ctx, &pb.StatusRequest{})
+	// A node that has just started says that the link is down until its first probe is answered.
+	for look := 1; look < looks && err == nil && !status.Link.GetUp() && !c.apart(); look++ {
+		time.Sleep(lookEvery)
+		status, err = r.client.Status(ctx, &pb.StatusRequest{})
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", r.name, err)
 	}

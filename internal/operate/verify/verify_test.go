@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -25,6 +26,9 @@ type scripted struct {
 	seq        uint64
 	maxBytes   *uint64
 	answeredBy pb.Region
+	// It says that the link is down the first so many times that it is asked.
+	linkDownFor int64
+	asked       atomic.Int64
 }
 
 func (*scripted) Soon(f func())                              { go f() }
@@ -45,7 +49,7 @@ func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Respo
 		case *pb.Request_Routes:
 			response.Body = &pb.Response_Routes{Routes: &pb.RoutesResponse{Nodes: []*pb.RouteNode{{Grpc: s.address}}, Shards: []*pb.Route{{Copies: []uint32{0}}}}}
 		case *pb.Request_Status:
-			response.Body = &pb.Response_Status{Status: &pb.StatusResponse{ShardCount: 1, Link: &pb.Link{Up: true}}}
+			response.Body = &pb.Response_Status{Status: &pb.StatusResponse{ShardCount: 1, Link: &pb.Link{Up: s.asked.Add(1) > s.linkDownFor}}}
 		case *pb.Request_Digest:
 			response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{ByTenant: []*pb.TenantDigest{{Tenant: tenant}}}}
 		case *pb.Request_GetTenant:
@@ -79,6 +83,8 @@ func TestASecondLookClearsOnlyATenantThatIsAlike(t *testing.T) {
 		want string
 	}{
 		"a write was in flight":     {&scripted{seq: 1}, ""},
+		"west has just started":     {&scripted{seq: 1, linkDownFor: 2}, ""},
+		"the link stays down":       {&scripted{seq: 1, linkDownFor: 1000}, "west"},
 		"east answers west's reads": {&scripted{seq: 1, answeredBy: pb.East}, "west passes its reads on"},
 		"the quotas differ":         {&scripted{seq: 2, maxBytes: new(uint64(0))}, "east has no quota; west has a quota of 0 bytes"},
 	} {
