@@ -342,6 +342,9 @@ what that cost, which test shows it and who found it.
 - [181. An error lacked the token that it spoke of](bugs/181-an-error-lacked-the-token-that-it-spoke-of.md)
 - [171. The pieces of a write stayed open once it was in force again](bugs/171-pieces-of-a-write-stayed-open.md)
 - [175. A rejoin that was cut short dropped stranded quotas and homes](bugs/175-a-rejoin-that-was-cut-short-dropped-a-quota.md)
+- [194. Only one region kept the quota of a stranded tenant](bugs/194-one-region-kept-a-stranded-tenants-quota.md)
+- [195. A rejoin that was cut short dropped the key of a replaced quota](bugs/195-a-rejoin-that-was-cut-short-dropped-a-quotas-key.md)
+- [196. `verify` believed a node that had just started](bugs/196-verify-believed-a-node-that-had-just-started.md)
 - [176. A namesake's stranded creation cost a tenant its stranded quota and home](bugs/176-a-namesakes-creation-blocked-a-stranded-quota.md)
 - [182. Import replaced half of a surrogate pair](bugs/182-import-replaced-half-a-surrogate-pair.md)
 - [173. A Restart that came late voided a vouch](bugs/173-a-late-restart-voided-a-vouch.md)

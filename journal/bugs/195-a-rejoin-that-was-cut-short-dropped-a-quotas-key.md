@@ -1,0 +1,15 @@
+# 195. A rejoin that was cut short dropped the key of a replaced quota
+
+**How it showed.** East set a quota with an idempotency key in a cut. West took over, set another, and died during East's rejoin. East took over. A repeat of the first request then undid West's quota.
+
+**The cause.** The fix of [175](175-a-rejoin-that-was-cut-short-dropped-a-quota.md) kept a stranded change's key only if it made that change again.
+
+**The fix.** A region notes the key of each such entry that it undoes. When it takes over, it keeps those of the entries that the other region is not known to have (`restoreUndoneQuotaKeys`).
+
+We did not take the keys from the kept settings. Those are only each tenant's last, whose history stops at a change without a key. And they are kept for good, so they would revive keys that had expired.
+
+**The tests** are `TestAStrandedQuotaKeepsItsKeyThoughItsRejoinIsCutShort` and `TestARejoinThatIsCutShortRevivesNoExpiredKey` in `internal/core/shard`.
+
+**The cost.** A small value, in a new table, for each undone change of quota that had a key. Only a re-seed deletes it. Such a takeover has one more entry for each key that it keeps.
+
+**Found by** an independent tester of quotas, on real processes.
