@@ -814,6 +814,21 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestNoTwoWritesHaveOneEpochAndSeqThoughOnlyTheirShardWentBack"},
 	},
 	{
+		"take a shard that is empty in both regions for new",
+		[]edit{{"shard/takeover.go", "m.HasServed && StartsAfresh", "false && StartsAfresh"}},
+		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
+	},
+	{
+		"let an empty shard start before it has heard its directory",
+		[]edit{{"shard/mirror/hello.go", "!known && shard.StartsAfresh", "!known && false && shard.StartsAfresh"}},
+		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
+	},
+	{
+		"let a directory forget which shards have served",
+		[]edit{{"region/lease/amend.go", "case !slices.Equal(k.servedShards(),", "case false && !slices.Equal(k.servedShards(),"}},
+		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
+	},
+	{
 		"believe an offset that a loss may have given out twice",
 		[]edit{{"shard/readlog.go", "w.AfterOffset < after {", "w.AfterOffset < after && false {"}},
 		catcher{"internal/core", "TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost"},

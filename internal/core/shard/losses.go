@@ -45,11 +45,24 @@ type lossLog struct {
 // No command says when the restart was, so the leader dates the record afterwards.
 func (l *lossLog) noteRestartLoss(c *change, nonce uint64) {
 	if c.shardState.Hollow {
-		return // either the cluster is new, or a re-seed will report the loss of everything
+		return // either the shard is new, or a re-seed or noteEmptyStart will report the loss of everything
 	}
 	l.noteLoss(c, nonce, causeRestart, &pb.LossWindow{
 		Log: pb.LogName(c.here, c.shard.ID), AfterOffset: c.shardState.Outbox.End, FromUnixMs: l.logs.lastWritten(c, c.here),
 	})
+}
+
+// noteEmptyStart records that a shard which had served goes on without its history. The peer shard's log is listed too: that
+// region may have lost its directory as well, and then takes its shard for new.
+//
+// Each id is made from the incarnation of the log's own shard, if that is known, so that the two regions' records merge.
+func (l *lossLog) noteEmptyStart(c *change, peerIncarnation uint64) {
+	note := func(region pb.Region, incarnation uint64) {
+		nonce := ^incarnation // the incarnation itself may name a restart's loss
+		l.noteLoss(c, nonce, reasonReseed, &pb.LossWindow{Log: pb.LogName(region, c.shard.ID), ToUnixMs: c.unixMs})
+	}
+	note(c.here, c.shardState.Incarnation)
+	note(c.here.Other(), cmp.Or(peerIncarnation, c.shardState.Incarnation+1))
 }
 
 // LossyRestarts returns, in order of id, the losses that were listed when that region's shard restarted on disks that may have been old.

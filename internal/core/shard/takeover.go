@@ -80,6 +80,9 @@ func (rc *recovery) vouch(c *change, v *shardpb.Vouch) {
 	case a.Proved:
 		a.Waiting, a.Proved, c.restated = false, false, true // it goes on exactly where it stopped
 	default:
+		if a.Hollow && v.HasServed {
+			rc.losses.noteEmptyStart(c, 0)
+		}
 		rc.confirm(c)
 		a.PresumedCurrent = true
 		a.NeedsEpochBump = false // none can be agreed without the other region
@@ -103,6 +106,12 @@ func Judge(a *ownership.ShardState, m *shardpb.Reconcile) ownership.Verdict {
 	return ownership.CarryOn
 }
 
+// StartsAfresh reports whether a verdict lets a shard that formed from nothing go on with a peer shard that has none of its entries.
+// Every shard writes an entry as soon as it serves, so either the two are new, or both have lost their disks.
+func StartsAfresh(a, peerShard *ownership.ShardState, verdict ownership.Verdict) bool {
+	return a.Hollow && (verdict == ownership.Confirm || verdict == ownership.TakeOver || verdict == ownership.Reseed && peerShard.Inbox.End == 0)
+}
+
 // reconcile acts on the peer shard's state. The leader proposed it because it called for something, but it is
 // judged again here, against the state as it now is.
 func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
@@ -114,6 +123,10 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	}
 	if verdict != ownership.CarryOn && verdict != ownership.Surrender {
 		a.PresumedCurrent, a.ProvedBefore, a.MetUnixMs = false, 0, c.unixMs // the peer shard has now been taken into account
+	}
+	if m.HasServed && StartsAfresh(a, peerShard, verdict) {
+		rc.losses.noteEmptyStart(c, peerShard.Incarnation)
+		a.NeedsEpochBump = true
 	}
 	switch verdict {
 	case ownership.CarryOn:

@@ -235,6 +235,9 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	case c.GetVouched() && k.remoteConfirmed && k.remoteHeard.Sub(k.vouched) >= vouchShown:
 		c.Vouched = false
 		return &amendment{leaseRecord: c}
+	case !slices.Equal(k.servedShards(), c.GetServedShards()):
+		c.ServedShards = k.servedShards()
+		return &amendment{leaseRecord: c}
 	default:
 		return nil
 	}

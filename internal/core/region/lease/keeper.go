@@ -276,6 +276,7 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		EpochBumpOwed:    k.leaseRecord.GetEpochBumpOwed(),
 		AgreedEpochBumps: k.leaseRecord.GetReservation().GetAgreed(),
 		DisksVouchedIn:   k.leaseRecord.GetDisksVouchedIn(),
+		ServedShards:     k.servedShards(),
 		Settings:         k.leaseRecord.GetSettings(),
 		Overlapped:       now < k.share.overlapUntil,
 		WordHeldUp:       k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,

@@ -221,7 +221,7 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 func (s *Service) askShare(peer machine.Peer) {
 	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm}
 	ask.Settings, ask.WantedEpochBumps = s.config.settings(), s.view.share.wantedEpochBumps
-	ask.RemoteHoldsLease = s.view.link.remoteHoldsLease(s.m.Now())
+	ask.RemoteHoldsLease, ask.ServedShards = s.view.link.remoteHoldsLease(s.m.Now()), s.view.share.servedShards
 	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
 }
 
@@ -233,6 +233,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 		share.learn(body.ShareAsk.GetFailoverTerm())
 		share.learnShardsTerm(body.ShareAsk.GetShardsTerm())
 		share.wantedEpochBumps = max(share.wantedEpochBumps, body.ShareAsk.GetWantedEpochBumps())
+		share.servedShards = share.servedShards.union(body.ShareAsk.GetServedShards())
 		if body.ShareAsk.GetRemoteHoldsLease() {
 			s.view.link.leasedElsewhere = s.m.Now()
 		}

@@ -35,6 +35,8 @@ type share struct {
 	wantedEpochBumps uint64
 	// restartEpochBumps is the count with which the directory's last restart on unproved disks ended. It never falls.
 	restartEpochBumps uint64
+	// servedShards are those that this node has seen serve, or been told of. See served.go.
+	servedShards shardSet
 	// proposal is the last that the region is known to have made.
 	proposal epochBumpProposal
 

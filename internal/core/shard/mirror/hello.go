@@ -79,7 +79,13 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	reconcile.LongBehind = s.beforeRestart.at != 0 && s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
 	s.holdReseedForEpochBump(reconcile)
-	if shard.Judge(a, reconcile) != ownership.CarryOn && !s.reconciling {
+	served, known := s.mirror.lease.HasServed(s.shard.ID)
+	reconcile.HasServed = served && a.Hollow
+	verdict := shard.Judge(a, reconcile)
+	if !known && shard.StartsAfresh(a, peerShard, verdict) {
+		verdict = ownership.CarryOn // it would start as new, and only the directory can say whether it is
+	}
+	if verdict != ownership.CarryOn && !s.reconciling {
 		s.reconciling = true
 		s.shard.Propose(&shardpb.Command{Body: &shardpb.Command_Reconcile{Reconcile: reconcile}}, func(shard.Result) { s.reconciling = false })
 	}

@@ -82,9 +82,18 @@ func (k *lagProbes) noticeRestart(now machine.Instant) {
 	}
 }
 
+// lostItsDisks reports whether the shard has formed from nothing, though it had served.
+func (s *stream) lostItsDisks() bool {
+	served, _ := s.mirror.lease.HasServed(s.shard.ID)
+	return served && s.shard.ShardState().Hollow
+}
+
 func (s *stream) tend(standing lease.Standing) {
 	if standing.RestartEpochBumps != s.restartEpochBumps {
 		s.restartEpochBumps, s.restartSeen = standing.RestartEpochBumps, s.m.Now()
+	}
+	if !s.shard.ShardState().Hollow {
+		s.mirror.lease.ShardServes(s.shard.ID)
 	}
 	if s.noteLeftOut(standing); s.tending || s.ended {
 		return
@@ -103,7 +112,8 @@ func (s *stream) tend(standing lease.Standing) {
 	case failover.Rejoin:
 		s.step(shard.UndoStep)
 	case failover.Resume:
-		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: &shardpb.Vouch{Incarnation: s.shard.ShardState().Incarnation}}})
+		vouch := &shardpb.Vouch{Incarnation: s.shard.ShardState().Incarnation, HasServed: s.lostItsDisks()}
+		s.propose(&shardpb.Command{Body: &shardpb.Command_Vouch{Vouch: vouch}})
 	case failover.TakeOver:
 		s.takeOver(standing, &shardpb.Takeover{})
 	case failover.TakeOverWithWhatIsLeft:
@@ -144,6 +154,10 @@ func (s *stream) takeoverAlarms() []string {
 		return []string{fmt.Sprintf("some shards restarted, and take no writes until %s has agreed to raise their epochs; "+
 			"if it is down, see `homeport failover`, and otherwise `homeport vouch region`", other)}
 	}
+	if s.emptyAndAlone(standing) {
+		return []string{fmt.Sprintf("some shards have empty disks, and wait for their peer shards in %[1]s. No failover or vouch for the disks ends that: start %[1]s's nodes, "+
+			"on empty disks if their own are gone for good. Those shards' tenants must then come from a backup; see `homeport restore`", other)}
+	}
 	if s.awaitsFounding(standing) && !s.heardWithin(limits.PeerShardLostAfter) {
 		return []string{fmt.Sprintf("a directory restarted, and some shards take no writes until they have met their peer shards in %s; "+
 			"start those or mend the link, or see `homeport vouch region` or `homeport failover`", other)}
@@ -157,6 +171,14 @@ func (s *stream) takeoverAlarms() []string {
 	}
 	return []string{fmt.Sprintf("some shards do not take over, since they restarted and may lack writes that both regions had. Start %s again; "+
 		"if these disks are current, or are all that is left, see `homeport vouch disks --region %s`", other, here)}
+}
+
+// emptyAndAlone reports whether a shard with no records waits for a silent peer shard, in a region that is not new. It does not take
+// over, on any word for its disks: the peer shard may return with every record, and a takeover would put them all out of force.
+func (s *stream) emptyAndAlone(standing lease.Standing) bool {
+	a := s.shard.ShardState()
+	notNew := s.lostItsDisks() || standing.Deposed == a.Region.Other()
+	return a.Hollow && a.Phase == ownership.Phase_PHASE_SOUND && notNew && s.facts(standing).PeerSilent
 }
 
 // routine proposes the most urgent of the tasks that change no owner.

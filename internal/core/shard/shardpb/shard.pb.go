@@ -1591,8 +1591,10 @@ type Reconcile struct {
 	LongBehind bool `protobuf:"varint,440,opt,name=long_behind,json=longBehind,proto3" json:"long_behind,omitempty"`
 	// This shard may have written under a takeover of its region's that the peer shard never heard of.
 	MayHaveTakenOver bool `protobuf:"varint,310,opt,name=may_have_taken_over,json=mayHaveTakenOver,proto3" json:"may_have_taken_over,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The directory knows that this shard has served. If it is hollow, it has therefore lost its disks.
+	HasServed     bool `protobuf:"varint,470,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reconcile) Reset() {
@@ -1674,10 +1676,19 @@ func (x *Reconcile) GetMayHaveTakenOver() bool {
 	return false
 }
 
+func (x *Reconcile) GetHasServed() bool {
+	if x != nil {
+		return x.HasServed
+	}
+	return false
+}
+
 // Vouch ends a wait without the peer shard's word.
 type Vouch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// As in Reconcile.
+	HasServed     bool `protobuf:"varint,470,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1717,6 +1728,13 @@ func (x *Vouch) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Vouch) GetHasServed() bool {
+	if x != nil {
+		return x.HasServed
+	}
+	return false
 }
 
 type Takeover struct {
@@ -5670,7 +5688,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"\xa3\x02\n" +
+	"outboxLost\"\xc3\x02\n" +
 	"\tReconcile\x12=\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\tpeerShard\x12\x12\n" +
@@ -5680,9 +5698,13 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x10lacks_epoch_bump\x18\xa2\x01 \x01(\bR\x0elacksEpochBump\x12 \n" +
 	"\vlong_behind\x18\xb8\x03 \x01(\bR\n" +
 	"longBehind\x12.\n" +
-	"\x13may_have_taken_over\x18\xb6\x02 \x01(\bR\x10mayHaveTakenOver\")\n" +
+	"\x13may_have_taken_over\x18\xb6\x02 \x01(\bR\x10mayHaveTakenOver\x12\x1e\n" +
+	"\n" +
+	"has_served\x18\xd6\x03 \x01(\bR\thasServed\"I\n" +
 	"\x05Vouch\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x87\x02\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
+	"\n" +
+	"has_served\x18\xd6\x03 \x01(\bR\thasServed\"\x87\x02\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +

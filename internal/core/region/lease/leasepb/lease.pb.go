@@ -311,8 +311,10 @@ type LeaseRecord struct {
 	WordOverrules *Choice `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	// The count of epoch bumps with which this incarnation was confirmed, or that its vouch owed.
 	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A bit for each of this region's shards that has ever served. See served.go.
+	ServedShards  []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseRecord) Reset() {
@@ -546,6 +548,13 @@ func (x *LeaseRecord) GetRestartEpochBumps() uint64 {
 		return x.RestartEpochBumps
 	}
 	return 0
+}
+
+func (x *LeaseRecord) GetServedShards() []byte {
+	if x != nil {
+		return x.ServedShards
+	}
+	return nil
 }
 
 // Founding tells one directory of a region from any other that has the region's name.
@@ -1622,6 +1631,8 @@ type ShareAsk struct {
 	ShardsTerm uint64 `protobuf:"varint,3,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
 	// The highest count of epoch bumps that the node knows any shard to have asked for.
 	WantedEpochBumps uint64 `protobuf:"varint,140,opt,name=wanted_epoch_bumps,json=wantedEpochBumps,proto3" json:"wanted_epoch_bumps,omitempty"`
+	// The shards that the node has seen serve, as in the lease record.
+	ServedShards []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
 	// A node of the other region has just told this one that it holds a lease.
 	RemoteHoldsLease bool `protobuf:"varint,4,opt,name=remote_holds_lease,json=remoteHoldsLease,proto3" json:"remote_holds_lease,omitempty"`
 	// The node's own.
@@ -1686,6 +1697,13 @@ func (x *ShareAsk) GetWantedEpochBumps() uint64 {
 		return x.WantedEpochBumps
 	}
 	return 0
+}
+
+func (x *ShareAsk) GetServedShards() []byte {
+	if x != nil {
+		return x.ServedShards
+	}
+	return nil
 }
 
 func (x *ShareAsk) GetRemoteHoldsLease() bool {
@@ -1917,7 +1935,8 @@ type Bulletin struct {
 	NamesakeMayRun   bool   `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
 	AgreedEpochBumps uint64 `protobuf:"varint,162,opt,name=agreed_epoch_bumps,json=agreedEpochBumps,proto3" json:"agreed_epoch_bumps,omitempty"`
 	// The witness answers the leader's pings, whether or not it is of use.
-	WitnessAnswers bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
+	WitnessAnswers bool   `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
+	ServedShards   []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2134,6 +2153,13 @@ func (x *Bulletin) GetWitnessAnswers() bool {
 	return false
 }
 
+func (x *Bulletin) GetServedShards() []byte {
+	if x != nil {
+		return x.ServedShards
+	}
+	return nil
+}
+
 // Parcel goes from a node to one of the other region, by way of the witness. See mirror/parcel.go.
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2214,7 +2240,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xb5\t\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xdb\t\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -2251,7 +2277,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12+\n" +
 	"\x11disks_vouched_for\x18\xd3\x01 \x01(\x04R\x0fdisksVouchedFor\x12=\n" +
 	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12/\n" +
-	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\"\xc9\x01\n" +
+	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x12$\n" +
+	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\"\xc9\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
@@ -2351,13 +2378,14 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\adisowns\x18I \x01(\bR\adisowns\x12=\n" +
 	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrulesB\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_other_backlog\"\xae\x02\n" +
+	"\x0e_other_backlog\"\xd4\x02\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1f\n" +
 	"\vshards_term\x18\x03 \x01(\x04R\n" +
 	"shardsTerm\x12-\n" +
-	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12,\n" +
+	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12$\n" +
+	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xc1\x05\n" +
 	"\x05Share\x12+\n" +
@@ -2379,7 +2407,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x12$\n" +
 	"\rplaced_shards\x18\xbe\x01 \x03(\rR\fplacedShardsB\f\n" +
 	"\n" +
-	"_vouch_age\"\xdb\a\n" +
+	"_vouch_age\"\x81\b\n" +
 	"\bBulletin\x12!\n" +
 	"\vreaddressed\x18\xc0\x01 \x01(\bR\vreaddressed\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
@@ -2411,7 +2439,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12-\n" +
 	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x12(\n" +
-	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\":\n" +
+	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x12$\n" +
+	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +

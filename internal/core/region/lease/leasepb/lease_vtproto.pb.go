@@ -107,6 +107,11 @@ func (m *LeaseRecord) CloneVT() *LeaseRecord {
 		copy(tmpContainer, rhs)
 		r.WitnessSeats = tmpContainer
 	}
+	if rhs := m.ServedShards; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ServedShards = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -463,6 +468,11 @@ func (m *ShareAsk) CloneVT() *ShareAsk {
 	r.WantedEpochBumps = m.WantedEpochBumps
 	r.RemoteHoldsLease = m.RemoteHoldsLease
 	r.Settings = m.Settings.CloneVT()
+	if rhs := m.ServedShards; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ServedShards = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -547,6 +557,11 @@ func (m *Bulletin) CloneVT() *Bulletin {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Disowned = tmpContainer
+	}
+	if rhs := m.ServedShards; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ServedShards = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -769,6 +784,15 @@ func (m *LeaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ServedShards) > 0 {
+		i -= len(m.ServedShards)
+		copy(dAtA[i:], m.ServedShards)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServedShards)))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.DisksVouchedFor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchedFor))
@@ -2178,6 +2202,15 @@ func (m *ShareAsk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ServedShards) > 0 {
+		i -= len(m.ServedShards)
+		copy(dAtA[i:], m.ServedShards)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServedShards)))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.WantedEpochBumps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WantedEpochBumps))
 		i--
@@ -2428,6 +2461,15 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ServedShards) > 0 {
+		i -= len(m.ServedShards)
+		copy(dAtA[i:], m.ServedShards)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ServedShards)))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.DisksVouchedIn != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DisksVouchedIn))
@@ -2934,6 +2976,10 @@ func (m *LeaseRecord) SizeVT() (n int) {
 	if m.DisksVouchedFor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedFor))
 	}
+	l = len(m.ServedShards)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3415,6 +3461,10 @@ func (m *ShareAsk) SizeVT() (n int) {
 	if m.WantedEpochBumps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WantedEpochBumps))
 	}
+	l = len(m.ServedShards)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3570,6 +3620,10 @@ func (m *Bulletin) SizeVT() (n int) {
 	}
 	if m.DisksVouchedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
+	}
+	l = len(m.ServedShards)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4770,6 +4824,40 @@ func (m *LeaseRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 470:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedShards", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServedShards = append(m.ServedShards[:0], dAtA[iNdEx:postIndex]...)
+			if m.ServedShards == nil {
+				m.ServedShards = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7452,6 +7540,40 @@ func (m *ShareAsk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 470:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedShards", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServedShards = append(m.ServedShards[:0], dAtA[iNdEx:postIndex]...)
+			if m.ServedShards == nil {
+				m.ServedShards = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8556,6 +8678,40 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 470:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ServedShards", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ServedShards = append(m.ServedShards[:0], dAtA[iNdEx:postIndex]...)
+			if m.ServedShards == nil {
+				m.ServedShards = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

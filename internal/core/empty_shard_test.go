@@ -1,0 +1,218 @@
+package core_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// shardApart is a cluster with a written tenant, whose shard shares no machine with either directory.
+type shardApart struct {
+	*cluster
+	name     string
+	shard    uint32
+	epoch    uint64
+	machines map[pb.Region][]*node
+}
+
+func newShardApart(t *testing.T, configure ...func(*core.Config)) shardApart {
+	c := shardApart{cluster: newClusterOf(t, 6, configure...), machines: map[pb.Region][]*node{}}
+	c.name = tenantApartFrom(c.cluster, east, nodesHolding(c.cluster, east, replica.DirectoryGroup))
+	c.shard = pb.ShardOf(c.name, c.config.Shards)
+	for _, region := range []pb.Region{east, west} {
+		c.machines[region] = nodesHolding(c.cluster, region, replica.GroupID(c.shard))
+	}
+	c.create(c.name, east)
+	c.epoch = c.epochOfAWrite(east, c.name)
+	c.converge()
+	return c
+}
+
+func (c shardApart) loseDisks(regions ...pb.Region) {
+	for _, region := range regions {
+		for _, n := range c.machines[region] {
+			n.kill()
+		}
+	}
+	for _, region := range regions {
+		for _, n := range c.machines[region] {
+			c.startNode(region, n, memfs.NewCrashable())
+		}
+	}
+}
+
+func (c shardApart) wantListed(region pb.Region, logs ...pb.Region) {
+	c.Helper()
+	for _, origin := range logs {
+		whole := func(l *pb.Loss) bool { return l.Window.Log == pb.LogName(origin, c.shard) && l.Window.AfterOffset == 0 }
+		if losses := c.losses(region); !slices.ContainsFunc(losses, whole) {
+			c.Fatalf("%s is silent about the log of %s: %v", region.Name(), origin.Name(), losses)
+		}
+	}
+}
+
+func (c shardApart) wantListedAndRaised() {
+	c.Helper()
+	c.converge()
+	c.wantListed(east, east, west)
+	c.wantListed(west, east, west)
+	c.eventually("the tenant is created again", func() bool { return c.do(east, creation(c.name, east)).GetError() == nil })
+	if epoch := c.epochOfAWrite(east, c.name); epoch <= c.epoch {
+		c.Fatalf("the tenant had epoch %d, and now has %d", c.epoch, epoch)
+	}
+}
+
+func TestAShardThatLosesItsDisksInBothRegionsListsALoss(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(c shardApart){
+		"and nothing else": func(c shardApart) { c.loseDisks(east, west) },
+		"twice": func(c shardApart) {
+			c.loseDisks(east, west)
+			c.converge()
+			c.must(east, clearLosses(c.losses(east)...))
+			c.converge()
+			c.loseDisks(east, west)
+			c.converge()
+			equal(c.cluster, "that there is an alarm", c.hasAlarm(east, "may have been lost"), true)
+		},
+		"after a takeover that is over": func(c shardApart) {
+			c.must(east, failover(west))
+			c.Run(10 * time.Second)
+			c.converge()
+			c.loseDisks(east, west)
+		},
+		"in a power loss of both regions": func(c shardApart) {
+			c.kill(east)
+			c.kill(west)
+			c.loseDisks(east, west)
+			c.Run(5 * time.Second)
+			c.startTheDead()
+		},
+		"with East's directory": func(c shardApart) {
+			c.loseDisks(west)
+			c.restartWith(east, nil)
+		},
+		"with West's directory": func(c shardApart) {
+			c.loseDisks(east)
+			c.restartWith(west, nil)
+		},
+		"in turn": func(c shardApart) {
+			c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicSeed })
+			c.restartWith(east, nil)
+			c.Run(10 * time.Second)
+			c.loseDisks(west)
+			c.heal()
+		},
+		"and its nodes hear the directories late": func(c shardApart) {
+			c.dropShares()
+			c.loseDisks(east, west)
+			c.Run(5 * time.Second)
+			c.heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newShardApart(t)
+			lose(c)
+			c.wantListedAndRaised()
+		})
+	}
+}
+
+func (c shardApart) startTheDead() {
+	for _, region := range []pb.Region{east, west} {
+		for _, n := range c.nodes[region] {
+			if n.machine.Dead() {
+				c.startNode(region, n, n.disk)
+			}
+		}
+	}
+}
+
+// dropShares keeps the shard's machines from hearing of the lease, until a heal.
+func (c shardApart) dropShares() {
+	var share bool
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		share = topic == machine.TopicLease
+	}
+	c.Blocked = func(_, to machine.Peer) bool {
+		return share && isAt(slices.Concat(c.machines[east], c.machines[west]), to)
+	}
+}
+
+func TestAnEmptyShardThatIsVouchedForListsALoss(t *testing.T) {
+	c := newShardApart(t)
+	c.cut()
+	c.loseDisks(east)
+	c.Run(10 * time.Second)
+	c.must(east, vouch("region"))
+	c.Run(5 * time.Second)
+	c.wantListed(east, east, west)
+}
+
+// The whole cluster starts again from nothing, but one shard's leaders meet long after the other shard has served.
+func TestASlowFirstStartListsNoLoss(t *testing.T) {
+	for _, late := range []pb.Region{east, west} {
+		t.Run(late.Name(), func(t *testing.T) {
+			c := newShardApart(t)
+			c.kill(east)
+			c.kill(west)
+			c.bootWitnessAgain()
+			var hello bool
+			c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+				hello = topic == machine.TopicMirror || topic == machine.TopicMirrorBeat
+			}
+			c.Blocked = func(_, to machine.Peer) bool { return hello && isAt(c.machines[late], to) }
+			c.restartWith(east, nil)
+			c.restartWith(west, nil)
+			c.Run(30 * time.Second)
+			for _, n := range c.machines[late] {
+				n.kill()
+			}
+			c.startTheDead()
+			c.Run(10 * time.Second)
+			c.heal()
+			c.create(c.name, east)
+			equal(c.cluster, "the number of losses", len(c.losses(east))+len(c.losses(west)), 0)
+			equal(c.cluster, "the epoch", c.epochOfAWrite(east, c.name), 1)
+		})
+	}
+}
+
+func TestAnEmptyShardWhosePeerIsDeadNamesACureThatWorks(t *testing.T) {
+	t.Parallel()
+	const cure = "start west's nodes, on empty disks if their own are gone for good"
+	wait := func(c shardApart) {
+		c.kill(west)
+		c.must(east, confirmDown(west))
+		c.Run(15 * time.Second)
+		c.epoch = c.epochOfAWrite(east, c.name)
+		c.loseDisks(east)
+		c.Run(15 * time.Second)
+		equal(c.cluster, "that the status names the cure", c.hasAlarm(east, cure), true)
+		c.must(east, confirmDown(west))
+		c.must(east, vouch("disks"))
+		c.Run(15 * time.Second)
+		equal(c.cluster, "that it still does", c.hasAlarm(east, cure), true)
+	}
+	for name, sites := range map[string]func(*core.Config){"a witness": func(*core.Config) {}, "two sites": twoSites} {
+		t.Run(name+", empty disks", func(t *testing.T) {
+			c := newShardApart(t, sites)
+			wait(c)
+			c.restartWith(west, nil)
+			c.wantListedAndRaised()
+		})
+		t.Run(name+", its own disks", func(t *testing.T) {
+			c := newShardApart(t, sites)
+			wait(c)
+			c.start(west)
+			c.converge()
+			equal(c.cluster, "that the tenant is back", c.tenant(east, c.name) != nil, true)
+		})
+	}
+}
