@@ -346,6 +346,8 @@ what that cost, which test shows it and who found it.
 - [195. A rejoin that was cut short dropped the key of a replaced quota](bugs/195-a-rejoin-that-was-cut-short-dropped-a-quotas-key.md)
 - [196. `verify` believed a node that had just started](bugs/196-verify-believed-a-node-that-had-just-started.md)
 - [176. A namesake's stranded creation cost a tenant its stranded quota and home](bugs/176-a-namesakes-creation-blocked-a-stranded-quota.md)
+- [185. A shard that was empty in both regions passed for new](bugs/185-a-shard-that-was-empty-in-both-regions-passed-for-new.md)
+- [186. An empty shard was given a cure that did nothing](bugs/186-an-empty-shard-was-given-a-cure-that-did-nothing.md)
 - [182. Import replaced half of a surrogate pair](bugs/182-import-replaced-half-a-surrogate-pair.md)
 - [173. A Restart that came late voided a vouch](bugs/173-a-late-restart-voided-a-vouch.md)
 - [174. A replaced shard wrote on its successor's lease](bugs/174-a-replaced-shard-wrote-on-its-successors-lease.md)

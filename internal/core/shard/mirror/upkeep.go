@@ -155,8 +155,8 @@ func (s *stream) takeoverAlarms() []string {
 			"if it is down, see `homeport failover`, and otherwise `homeport vouch region`", other)}
 	}
 	if s.emptyAndAlone(standing) {
-		return []string{fmt.Sprintf("some shards have empty disks, and wait for their peer shards in %[1]s. No failover or vouch for the disks ends that: start %[1]s's nodes, "+
-			"on empty disks if their own are gone for good. Those shards' tenants must then come from a backup; see `homeport restore`", other)}
+		return []string{fmt.Sprintf("some shards have empty disks, and wait for their peer shards in %[1]s. `homeport failover` and `homeport vouch disks` do not end that. "+
+			"Mend the link, or start %[1]s's nodes, on empty disks if their own are gone for good; in that case run `homeport restore` afterwards", other)}
 	}
 	if s.awaitsFounding(standing) && !s.heardWithin(limits.PeerShardLostAfter) {
 		return []string{fmt.Sprintf("a directory restarted, and some shards take no writes until they have met their peer shards in %s; "+
