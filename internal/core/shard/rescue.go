@@ -388,6 +388,11 @@ func (l *ledger) wasRescued(c *change, item *shardpb.Item) bool {
 func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 	c.keepDeferred(e.Deferred)
 	for _, item := range e.Rescued {
+		// Both regions may rescue one write at once, and each files its own item first. They must end with the same.
+		if filed := (&shardpb.Item{}); item.MayBeInForce && c.load(c.item(nameOf(item)), filed) && !filed.MayBeInForce {
+			filed.MayBeInForce = true
+			c.set(c.item(nameOf(item)), codec.Encode(filed))
+		}
 		if item = item.CloneVT(); c.get(c.item(nameOf(item))) == nil && !c.hides(c.item(nameOf(item))) {
 			c.restated = true
 			stamp(item.Write, itemPosition(item))
