@@ -27,6 +27,9 @@ func (s *Space) Repair(damage []*engine.Damage, values [][]byte) error {
 	return s.saved.Repair(damage, values)
 }
 
+// RecheckRefused brings Damage up to date on reads that the disk has refused. It blocks.
+func (s *Space) RecheckRefused() { s.saved.RecheckRefused() }
+
 // Versions yields every value of a key that the space still has, overwritten or not, and committed or not. It blocks.
 func (s *Space) Versions(key []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

@@ -383,7 +383,11 @@ func (round *repairRound) save() {
 	g := round.group
 	var left []*engine.Damage
 	troubled := g.repairer.troubledSince != 0 || g.holder.unread()
+	stateless := g.holder.stateless
 	g.host.offLoop(func() error {
+		if stateless { // It repairs nothing, so a read that was refused once would keep it from ever counting as stuck.
+			g.keys.RecheckRefused()
+		}
 		defer func() {
 			if troubled {
 				round.saved = savedIn(g.id, g.repairer.savedKeys()) // the disk may have recovered

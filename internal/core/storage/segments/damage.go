@@ -2,6 +2,7 @@ package segments
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -160,6 +161,26 @@ func (s *Space) ForgetDamage(overwritten func(key []byte) bool) {
 	s.damage.mu.Lock()
 	defer s.damage.mu.Unlock()
 	maps.DeleteFunc(s.damage.values, func(_ string, d *engine.Damage) bool { return overwritten(d.Key) })
+}
+
+// RecheckRefused reads again what the disk has refused, and writes nothing. It forgets a value that is no longer refused: either that
+// can be read, or the index is damaged, and recheckIndex has the value found again if that ends.
+func (s *Space) RecheckRefused() {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	v := s.current.Load()
+	for _, d := range s.Damage() {
+		switch {
+		case d.Lasting():
+		case d.Key == nil:
+			s.recheckIndex(v)
+		default:
+			_, err := v.Get(d.Key, nil) // which lists any damage that it meets
+			if now, _ := errors.AsType[*engine.Damage](err); err == nil || now != nil && now.Key == nil && now.Lasting() {
+				s.ForgetDamage(func(key []byte) bool { return bytes.Equal(key, d.Key) })
+			}
+		}
+	}
 }
 
 // recheckIndex forgets damage to the index if every block can be read after all, and has its segments swept again.
