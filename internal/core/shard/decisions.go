@@ -32,18 +32,35 @@ func (l *ledger) noteStrandedDiscard(c *change, name []byte, actor string) {
 	}
 }
 
-// settingsOf returns the tenants whose quota an entry changes, or their home and not their owner. A move that
-// hands a tenant over is not done until the other region has it, so no takeover can strand one that was acknowledged.
+// settingsOf returns the tenants whose quota an entry sets, or their home and not their owner.
 func settingsOf(e *shardpb.Entry) (tenants []string) {
 	if e.Kind == shardpb.Kind_KIND_QUOTA {
 		return []string{e.Tenant}
 	}
-	for _, h := range e.Handovers {
-		if e.Kind == shardpb.Kind_KIND_MOVE && h.Owner == h.WasOwner {
-			tenants = append(tenants, h.Tenant)
-		}
+	for _, h := range homesSetBy(e) {
+		tenants = append(tenants, h.Tenant)
 	}
 	return tenants
+}
+
+// homesSetBy returns the homes that a move sets without handing their tenants over. One that hands a tenant over is not done until the other
+// region has it, so no takeover can strand one that was acknowledged. A home that the move found right counts too, since a rival's older change may return.
+func homesSetBy(e *shardpb.Entry) (homes []*shardpb.Handover) {
+	if e.Kind != shardpb.Kind_KIND_MOVE {
+		return nil
+	}
+	changed := map[string]bool{}
+	for _, h := range e.Handovers {
+		if changed[h.Tenant] = true; h.Owner == h.WasOwner {
+			homes = append(homes, h)
+		}
+	}
+	for _, s := range e.Settings {
+		if !changed[s.Tenant] && s.Decision.Home.Valid() {
+			homes = append(homes, &shardpb.Handover{Tenant: s.Tenant, Home: s.Decision.Home})
+		}
+	}
+	return homes
 }
 
 // firstNames adds names to a sorted list, and keeps its first few. The result does not depend on the order in which they are added.
@@ -93,8 +110,8 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 		return
 	}
 	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true, Settings: stranded.Settings}
-	for _, h := range stranded.Handovers {
-		if t := c.current(h.Tenant); h.Owner == h.WasOwner && t.home != h.Home && c.mayRestore(h.Tenant, stranded, (*shardpb.WatchPeriod).GetMoves) &&
+	for _, h := range homesSetBy(stranded) { // Even where the home is right, the decision must be in force, to outrank an older one that returns.
+		if t := c.current(h.Tenant); c.mayRestore(h.Tenant, stranded, (*shardpb.WatchPeriod).GetMoves) &&
 			!isSince(c.decisionOn(&shardpb.Setting{Tenant: h.Tenant, Kind: stranded.Kind}), stranded, h.Tenant) {
 			e.Handovers = append(e.Handovers, t.handOver(h.Tenant, h.Home, t.owner, t.epoch))
 		}

@@ -103,3 +103,44 @@ func TestANamesakesStrandedCreationDoesNotCostATenantItsStrandedQuota(t *testing
 	west.rejoin(east)
 	east.wantSettings("newco", 200, pb.West)
 }
+
+func (l *lone) moveHere(order uint64) {
+	if e := l.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: &shardpb.Move{Order: order, To: l.region, Tenants: []string{"acme"}, DecidesHomes: true}}}).GetError(); e != nil {
+		l.t.Fatal(e)
+	}
+}
+
+// East never hears of West's change of the home, so its own, later move finds nothing to change. West's second takeover brings the change back.
+func TestAStrandedMoveThatFoundItsHomeRightIsMadeAgain(t *testing.T) {
+	for name, story := range map[string]struct {
+		end  func(east, west *lone)
+		want pb.Region
+	}{
+		"East rejoins":             {func(east, west *lone) { east.rejoin(west) }, pb.East},
+		"West decides again first": {func(east, west *lone) { west.moveHere(3); east.rejoin(west) }, pb.West},
+		"the rejoin is cut short":  {func(east, west *lone) { east.undoFor(west); east.takeOverIn(5); west.rejoin(east) }, pb.East},
+	} {
+		t.Run(name, func(t *testing.T) {
+			east, west := peerShards(t)
+			west.takeOver()
+			east.rejoin(west)
+			west.moveHere(1)
+			east.takeOverIn(3)
+			east.moveHere(2)
+			west.takeOverIn(4)
+			story.end(east, west)
+			west.deliver(east, west.ShardState().Outbox.End)
+			east.deliver(west, east.ShardState().Outbox.End)
+			east.wantSettings("acme", 0, story.want)
+			west.wantSettings("acme", 0, story.want)
+		})
+	}
+}
+
+func TestAStrandedMoveThatHandedItsTenantOverIsNotMadeAgain(t *testing.T) {
+	east, west := peerShards(t)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: &shardpb.Move{Order: 1, To: pb.West, Tenants: []string{"acme"}, DecidesHomes: true}}})
+	west.takeOver()
+	east.rejoin(west)
+	west.wantSettings("acme", 0, pb.East)
+}
