@@ -350,6 +350,8 @@ what that cost, which test shows it and who found it.
 - [186. An empty shard was given a cure that did nothing](bugs/186-an-empty-shard-was-given-a-cure-that-did-nothing.md)
 - [189. Two rescues of one write left two ledgers](bugs/189-two-rescues-of-one-write-left-two-ledgers.md)
 - [191. A read that was once refused stopped a shard](bugs/191-a-read-that-was-once-refused-stopped-a-shard.md)
+- [187. A move that found a home already right was dropped by a rival takeover](bugs/187-a-move-that-kept-a-home-was-dropped.md)
+- [188. A retry wrote the record of a forced piece again](bugs/188-a-retry-wrote-a-forced-piece-again.md)
 - [182. Import replaced half of a surrogate pair](bugs/182-import-replaced-half-a-surrogate-pair.md)
 - [173. A Restart that came late voided a vouch](bugs/173-a-late-restart-voided-a-vouch.md)
 - [174. A replaced shard wrote on its successor's lease](bugs/174-a-replaced-shard-wrote-on-its-successors-lease.md)

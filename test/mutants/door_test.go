@@ -188,6 +188,21 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrentThoughOtherShardsWereDown"},
 	},
 	{
+		"door: drop a stranded move that found its home right",
+		[]edit{{"shard/decisions.go", "!changed[s.Tenant] && s.Decision.Home.Valid()", "false"}},
+		catcher{"internal/core/shard", "TestAStrandedMoveThatFoundItsHomeRightIsMadeAgain"},
+	},
+	{
+		"door: set the home of a stranded move that handed its tenant over",
+		[]edit{{"shard/decisions.go", "!changed[s.Tenant] && ", ""}},
+		catcher{"internal/core/shard", "TestAStrandedMoveThatHandedItsTenantOverIsNotMadeAgain"},
+	},
+	{
+		"door: let a retry write the record of a forced piece again",
+		[]edit{{"shard/commit.go", "cm.ledger.repeatsForcedPiece(c, r, fingerprint)", "false"}},
+		catcher{"internal/core/shard", "TestARetryDoesNotWriteTheRecordOfAForcedPieceAgain"},
+	},
+	{
 		"door: leave undone settings to a survivor that has died",
 		[]edit{{"shard/takeover.go", "rc.resolver.restoreUndoneSettings(c)", ""}},
 		catcher{"internal/core/shard", "TestAStrandedHomeIsMadeAgainThoughItsRejoinIsCutShort"},

@@ -59,6 +59,9 @@ func (cm *committer) commit(c *change, r *pb.CommitRequest, fingerprint uint64, 
 	if r.Epoch != 0 && r.Epoch != t.epoch {
 		return refused(StaleEpoch(r.Epoch, t.epoch, t.owner))
 	}
+	if cm.ledger.repeatsForcedPiece(c, r, fingerprint) {
+		return refused(errRetryOfPiece())
+	}
 	if _, missing := c.unsent(r.Ops); missing {
 		return refused(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the tenant's shard was re-seeded during the write; try again"))
 	}

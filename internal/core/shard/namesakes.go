@@ -149,7 +149,7 @@ func (l *ledger) supersedeRepeats(c *change, e *shardpb.Entry) {
 		of = &shardpb.Item{}
 		c.load(c.item(e.Resolutions[0].Item), of)
 	}
-	for _, name := range l.openRepeats(c, e, e.IdempotencyKey, of) {
+	for _, name := range append(l.openRepeats(c, e, e.IdempotencyKey, of), l.piecesOfDiscarded(c, e)...) {
 		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq, Replaced: e.Replaced})
 	}
 	e.Resolutions = l.withOtherListings(c, e.Resolutions)

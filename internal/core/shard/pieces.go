@@ -176,3 +176,45 @@ func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
 	})
 	return last
 }
+
+// rescuedUnder returns the rescued writes that a commit with this key and fingerprint repeats.
+func (l *ledger) rescuedUnder(c *change, tenant, key string, fingerprint uint64) []*shardpb.Item {
+	if key == "" || c.state.StrandedStates == 0 || !l.filed.mayHold(0, hashKey(tenant, key)) { // Its callers need an item that has been decided.
+		return nil
+	}
+	return slices.DeleteFunc(c.namesakesOf(tenant, key), func(item *shardpb.Item) bool { return !isRescued(item) || item.Write.Fingerprint != fingerprint })
+}
+
+// piecesOfDiscarded names the open pieces of a write that an entry makes again, though its whole item was discarded.
+func (l *ledger) piecesOfDiscarded(c *change, e *shardpb.Entry) (names [][]byte) {
+	for _, whole := range l.rescuedUnder(c, e.Tenant, e.IdempotencyKey, e.Fingerprint) {
+		if whole.State != discarded {
+			continue
+		}
+		for _, name := range c.openPieces(whole) {
+			if !resolves(e.Resolutions, name) && !slices.ContainsFunc(names, func(other []byte) bool { return slices.Equal(other, name) }) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// repeatsForcedPiece reports whether a commit would write a record again that a piece of it has written. It is refused then. To leave that record out
+// would lose it silently if the commit were no retry, but a new use of the key. Once the whole is closed, the refusal ends as any replay's key expires.
+func (l *ledger) repeatsForcedPiece(c *change, r *pb.CommitRequest, fingerprint uint64) bool {
+	return slices.ContainsFunc(l.rescuedUnder(c, r.Tenant, r.IdempotencyKey, fingerprint), func(whole *shardpb.Item) bool {
+		c.loadOps(whole)
+		piece := c.leaveOutMadePieces(whole)
+		if piece == nil || whole.State == open {
+			return piece != nil
+		}
+		replay := c.findIdempotencyRecord(r.Tenant, replayKey(piece))
+		return replay != nil && !c.hasExpired(r.Tenant, replay)
+	})
+}
+
+func errRetryOfPiece() *pb.Error {
+	return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "a write with this idempotency key was lost, and an operator has made some or all of it again from the ledger. "+
+		"Read the records, and use a new key if you still want the write; or try again once an operator has replayed the rest")
+}

@@ -6,6 +6,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // The salvage could read only the first of a write's two records. A returning disk has both, and not the entry.
@@ -115,7 +116,7 @@ func (l *lone) fileRescued(items ...*shardpb.Item) {
 }
 
 func TestThePiecesOfAWriteAreClosedWhenItIsMadeAgain(t *testing.T) {
-	for _, how := range []string{"a replay", "a retry", "a retry before the whole is filed"} {
+	for _, how := range []string{"a replay", "a retry", "a retry before the whole is filed", "a retry after the whole is discarded"} {
 		t.Run(how, func(t *testing.T) {
 			east, west := peerShards(t)
 			request, pieces, whole := aWriteAndItsPieces(t)
@@ -128,6 +129,9 @@ func TestThePiecesOfAWriteAreClosedWhenItIsMadeAgain(t *testing.T) {
 			case "a replay":
 				east.resolve(&pb.ResolveRequest{Id: east.ledger()[2].Id, Force: true})
 			case "a retry":
+				east.do(retry)
+			case "a retry after the whole is discarded":
+				east.discard(east.ledger()[2])
 				east.do(retry)
 			}
 			east.deliver(west, east.ShardState().Outbox.End)
@@ -189,5 +193,69 @@ func TestTheDiscardOfAWriteThatIsInForceSaysSo(t *testing.T) {
 	item := west.ledger()[0]
 	if answer := west.do(resolveCommand(&pb.ResolveRequest{Id: item.Id, Discard: true})).GetResolved(); item.State != open || answer.GetState() != superseded {
 		t.Fatalf("the discard of %v was answered %v", item, answer)
+	}
+}
+
+// retryOverAForcedPiece forces some pieces, has a client overwrite the first one's record, and returns the retry of their write.
+func (l *lone) retryOverAForcedPiece(request *pb.CommitRequest, forced int) (retry func() *pb.Response) {
+	for _, piece := range l.ledger()[:forced] {
+		l.resolve(&pb.ResolveRequest{Id: piece.Id, Force: true})
+	}
+	l.put("a", "2")
+	return func() *pb.Response {
+		l.t.Helper()
+		answer := l.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request.CloneVT()}})
+		if got, _ := l.Read(&pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "acme", Key: "a"}}}); string(got.GetGet().GetValue()) != "2" {
+			l.t.Fatalf("the retry undid a later write, and left %v", got)
+		}
+		return answer
+	}
+}
+
+func TestARetryDoesNotWriteTheRecordOfAForcedPieceAgain(t *testing.T) {
+	for name, story := range map[string]struct {
+		forced   int
+		discard  bool
+		answered bool // once the operator has decided on the whole
+	}{"the rest is replayed": {1, false, true}, "the rest is discarded": {1, true, false}, "nothing is left": {2, false, false}} {
+		t.Run(name, func(t *testing.T) {
+			east, west := peerShards(t)
+			request, pieces, whole := aWriteAndItsPieces(t)
+			east.fileRescued(append(pieces, whole)...)
+			retry := east.retryOverAForcedPiece(request, story.forced)
+			if e := retry().GetError(); e.GetCode() != pb.Code_CODE_UNAVAILABLE {
+				t.Fatalf("the retry was answered %v", e)
+			}
+			east.resolve(&pb.ResolveRequest{Id: east.ledger()[2].Id, Force: !story.discard, Discard: story.discard})
+			if answer := retry(); (answer.GetCommit() != nil) != story.answered {
+				t.Fatalf("after the operator's decision it was answered %v", answer)
+			}
+			east.deliver(west, east.ShardState().Outbox.End)
+			for range 2 * liveGenerations {
+				east.waitAndEmpty(1, east.ShardState().Outbox.End)
+			}
+			if e := east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}}).GetError(); e != nil {
+				t.Fatalf("hours later, a new use of the key was answered %v", e)
+			}
+		})
+	}
+}
+
+// No disk has brought the whole write, so nothing has its idempotency key.
+func TestARetryIsMatchedWithPiecesThatHaveNoWhole(t *testing.T) {
+	knownissue.Expect(t, 171, "the retry undid a later write")
+	east, _ := peerShards(t)
+	request, pieces, _ := aWriteAndItsPieces(t)
+	east.fileRescued(pieces...)
+	east.retryOverAForcedPiece(request, 1)()
+}
+
+func TestAWholeWriteIsClosedOnceAllItsPiecesAreForced(t *testing.T) {
+	knownissue.Expect(t, 171, "the whole is still open")
+	east, _ := peerShards(t)
+	request, pieces, whole := aWriteAndItsPieces(t)
+	east.fileRescued(append(pieces, whole)...)
+	if east.retryOverAForcedPiece(request, len(pieces)); east.ledger()[2].State == open {
+		t.Fatal("the whole is still open")
 	}
 }
