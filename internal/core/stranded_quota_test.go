@@ -7,6 +7,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // strandQuotas has East make some changes in a cut and die, and West take over.
@@ -252,4 +253,35 @@ func TestSettingsWaitForAnEpochBumpOnlyUntilTheHealOrATakeover(t *testing.T) {
 			c.must(east, move(east, "acme"))
 		})
 	}
+}
+
+// West acknowledged East's epoch bump, and takes over on disks from before it. So the bump again lies where that of West's later loss would.
+func TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump(t *testing.T) {
+	knownissue.Expect(t, 153, "the quota in east.*2147483648")
+	c := newCluster(t, withOneLog, twoSites)
+	c.create("acme", east)
+	old, older := c.disks(west), c.disks(west)
+	c.restartWith(east, c.disks(east))
+	c.converge()
+	c.cut()
+	c.must(east, setQuota("acme", new(uint64(1<<30))))
+	c.kill(east)
+	c.restartWith(west, old)
+	c.takeOverWithTheDisksThatAreLeft(west)
+	c.awaitOwner("acme", west)
+	c.Run(30 * time.Second)
+	c.must(west, setQuota("acme", new(uint64(2<<30))))
+	later := c.disks(west)
+	c.restartWith(west, older)
+	c.heal()
+	c.start(east)
+	c.converge()
+	equal(c, "what both regions go on with", c.must(east, &pb.Request{Body: &pb.Request_GetTenant{GetTenant: &pb.GetTenantRequest{Tenant: "acme"}}}).GetTenant().GetMaxBytes(), 1<<30)
+	n := c.nodes[west][0]
+	n.kill()
+	clear(n.watermark[:])
+	c.startNode(west, n, later[0])
+	c.Run(30 * time.Second)
+	c.converge()
+	c.wantQuota("acme", 2<<30)
 }

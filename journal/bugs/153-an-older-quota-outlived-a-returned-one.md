@@ -18,4 +18,8 @@ So such a decision is no longer made. A shard refuses a quota, and a change of h
 That costs a round trip after a bump, or the whole of a cut that catches one. Writes go on meanwhile.
 The tests are `TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump`, `TestSettingsWaitForAnEpochBumpOnlyUntilTheHealOrATakeover` and `TestAHomeIsNotDecidedUntilTheOtherRegionHasTheEpochBump`.
 
+**Still open.** West may acknowledge East's bump, forget it, and take over on those older disks. East had no reason to wait, and its bump again lies where the loss's would.
+If West then sets a quota and loses those disks too, East's older quota outlives it. The logs are the same as if East had decided after the loss, so neither answer is safe.
+The takeover needs `vouch disks`, and a possible loss is listed. `TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump` is marked.
+
 **Found by** an independent tester of the promises, on real processes.
