@@ -12,4 +12,7 @@ We did not take the keys from the kept settings. Those are only each tenant's la
 
 **The cost.** A small value, in a new table, for each undone change of quota that had a key. Only a re-seed deletes it. Such a takeover has one more entry for each key that it keeps.
 
+**A second form** showed when the tester's random stories were rerun. If the tenant's creation was stranded too, it returned with only the keys in the history of its last quota. That lacks those from before a change without a key, and those of a rival creation that was stranded too.
+Now both regions note the key of each stranded change as they file it, in one more small value. Whoever creates the tenant again keeps the keys of the changes before the one that it makes (`keysReplacedBy`). The test is `TestAStrandedTenantReturnsWithTheKeysOfAllItsReplacedQuotas`.
+
 **Found by** an independent tester of quotas, on real processes.

@@ -223,6 +223,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core/shard", "TestARejoinThatIsCutShortRevivesNoExpiredKey"},
 	},
 	{
+		"door: create a stranded tenant again without the keys of its earlier quotas",
+		[]edit{{"shard/ledger.go", "c.noteStrandedQuotaKey(e)", ""}},
+		catcher{"internal/core/shard", "TestAStrandedTenantReturnsWithTheKeysOfAllItsReplacedQuotas"},
+	},
+	{
 		"door: make the first of two stranded quotas again over the second",
 		[]edit{{"shard/undone_settings.go", "now.Serial > stranded.Serial", "false"}},
 		catcher{"internal/core/shard", "TestAStrandedQuotaIsMadeAgainThoughItsRejoinIsCutShort"},

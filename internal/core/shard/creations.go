@@ -174,6 +174,7 @@ func (w *handoverWriter) appendCreation(c *change, h *shardpb.Handover, resoluti
 	w.outbox.append(c, e)
 	for _, setting := range c.deferredFor(h) {
 		w.setAgain(c, setting)
+		w.outbox.keepKeys(c, h.Tenant, c.keysReplacedBy(setting)...)
 	}
 }
 

@@ -36,6 +36,7 @@ const (
 	tableFiledDeletes       table = 'f' // hash of tenant and key, itemName: nothing; that item deletes that record
 	tableRescuedOps         table = 'g' // hash of tenant and key, region, offset in its log, itemName: nothing; that rescued item writes that record
 	tableHistory            table = 'h' // tenant: its latest epochs
+	tableStrandedQuotaKeys  table = 'i' // tenant, 0, identity, request: the term and serial of a stranded change of quota
 	tableUndoneQuotaKeys    table = 'j' // offset in the outbox: a Setting that names the quota's idempotency key which was undone there
 	tableIdempotencyRecords table = 'k' // generation, hash of tenant and idempotency key: idempotency record
 	tableEastLog            table = 'l' // offset: a run of Entry

@@ -121,6 +121,7 @@ func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, 
 		in.SettingsOf = firstNames(in.SettingsOf, settingsOf(e))
 	case shardpb.Kind_KIND_QUOTA:
 		in.Quotas++
+		c.noteStrandedQuotaKey(e)
 		in.SettingsOf = firstNames(in.SettingsOf, settingsOf(e))
 	case shardpb.Kind_KIND_RESOLUTION:
 		l.noteStrandedDiscards(c, e)

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -101,4 +103,33 @@ func (o *outboxWriter) keepKeys(c *change, tenant string, requests ...uint64) {
 
 func onlyKeepsKey(e *shardpb.Entry) bool {
 	return e.Kind == shardpb.Kind_KIND_RESOLUTION && e.QuotaRequest != 0
+}
+
+func (k keys) strandedQuotaKey(tenant string, of identity, request uint64) []byte {
+	key := binary.BigEndian.AppendUint64(append(k.named(tableStrandedQuotaKeys, tenant), 0, byte(of.firstHome)), of.creation)
+	return binary.BigEndian.AppendUint64(key, request)
+}
+
+// noteStrandedQuotaKey is for the case that the tenant's creation is stranded too. Only one quota awaits that, and its history has
+// no key from before a change that had none, nor from a rival creation that was stranded as well. Both regions file the entry, so either may create the tenant.
+func (c *change) noteStrandedQuotaKey(e *shardpb.Entry) {
+	if d := decisionIn(e, e.Tenant); d.GetQuotaRequest() != 0 {
+		c.set(c.strandedQuotaKey(e.Tenant, identity{d.FirstHome, d.Creation}, d.QuotaRequest), binary.AppendUvarint(binary.AppendUvarint(nil, d.Term), d.Serial))
+	}
+}
+
+// keysReplacedBy returns the requests of the stranded changes of quota that came before a setting. A later one is still to be made, perhaps by its retry.
+func (s *source) keysReplacedBy(setting *shardpb.Item) (requests []uint64) {
+	if setting.Write.Kind != shardpb.Kind_KIND_QUOTA {
+		return nil
+	}
+	d, tenant, of := decisionOf(setting), setting.Write.Tenant, writtenTo(setting)
+	s.scan(s.strandedQuotaKey(tenant, of, 0), past(s.strandedQuotaKey(tenant, of, math.MaxUint64)), func(key, value []byte) bool {
+		var term, serial uint64
+		if uvarints(value, &term, &serial); cmp.Or(cmp.Compare(term, d.Term), cmp.Compare(serial, d.Serial)) < 0 {
+			requests = append(requests, binary.BigEndian.Uint64(key[len(key)-8:]))
+		}
+		return true
+	})
+	return requests
 }

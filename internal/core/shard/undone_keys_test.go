@@ -92,3 +92,27 @@ func TestEitherRegionCreatesAStrandedTenantWithItsQuotaThoughItsRejoinIsCutShort
 		})
 	}
 }
+
+// Only the last quota awaits the creation, and its history does not reach the first.
+func TestAStrandedTenantReturnsWithTheKeysOfAllItsReplacedQuotas(t *testing.T) {
+	for _, cutShort := range []bool{false, true} {
+		t.Run(fmt.Sprint("cut short ", cutShort), func(t *testing.T) {
+			east, west := peerShards(t)
+			first := &shardpb.Command{Body: &shardpb.Command_SetQuota{SetQuota: &shardpb.SetQuota{
+				Request: &pb.SetQuotaRequest{Tenant: "newco", MaxBytes: new(uint64(100)), IdempotencyKey: "A"},
+			}}}
+			east.createNewco(&shardpb.Create{Creation: 1})
+			east.do(first)
+			east.decide("newco", 6)
+			east.decide("newco", 7)
+			if west.takeOver(); cutShort {
+				east.cutShort(west, 3)
+				west.takeOverIn(4)
+			}
+			east.rejoin(west)
+			west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "newco", Home: pb.East, Creation: 1}}})
+			west.do(first)
+			west.wantSettings("newco", 7, pb.East)
+		})
+	}
+}
