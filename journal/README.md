@@ -345,6 +345,7 @@ what that cost, which test shows it and who found it.
 - [194. Only one region kept the quota of a stranded tenant](bugs/194-one-region-kept-a-stranded-tenants-quota.md)
 - [195. A rejoin that was cut short dropped the key of a replaced quota](bugs/195-a-rejoin-that-was-cut-short-dropped-a-quotas-key.md)
 - [196. `verify` believed a node that had just started](bugs/196-verify-believed-a-node-that-had-just-started.md)
+- [197. A stranded replay ignored the pieces of its write](bugs/197-a-stranded-replay-ignored-the-pieces-of-its-write.md)
 - [176. A namesake's stranded creation cost a tenant its stranded quota and home](bugs/176-a-namesakes-creation-blocked-a-stranded-quota.md)
 - [185. A shard that was empty in both regions passed for new](bugs/185-a-shard-that-was-empty-in-both-regions-passed-for-new.md)
 - [186. An empty shard was given a cure that did nothing](bugs/186-an-empty-shard-was-given-a-cure-that-did-nothing.md)

@@ -228,6 +228,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core/shard", "TestAStrandedTenantReturnsWithTheKeysOfAllItsReplacedQuotas"},
 	},
 	{
+		"door: write a forced piece's record again with the stranded replay of its whole",
+		[]edit{{"shard/pieces.go", "whole == item || !isRescued(whole)", "true"}},
+		catcher{"internal/core/shard", "TestTheStrandedReplayOfAWholeLeavesOutItsForcedPieces"},
+	},
+	{
 		"door: make the first of two stranded quotas again over the second",
 		[]edit{{"shard/undone_settings.go", "now.Serial > stranded.Serial", "false"}},
 		catcher{"internal/core/shard", "TestAStrandedQuotaIsMadeAgainThoughItsRejoinIsCutShort"},

@@ -84,6 +84,9 @@ func (l *ledger) withOtherListings(c *change, resolutions []*shardpb.Resolution)
 		if other := c.otherListing(item); other != nil {
 			names = l.openRepeats(c, other.Write, replayKey(other), other)
 		}
+		if r.State == superseded && isRescued(item) && item.Write.Incomplete { // A takeover may have stranded the piece's replay.
+			names = append(names, l.openRepeats(c, item.Write, replayKey(item), item)...)
+		}
 		state, actor := discarded, r.Actor
 		if r.State != discarded {
 			state, actor, names = superseded, "", append(names, c.openPieces(item)...)

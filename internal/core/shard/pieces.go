@@ -143,6 +143,28 @@ func (s *source) isPieceOf(piece, whole *shardpb.Item) bool {
 	return whole.Emptied && whole.Offset == whole.LogIncarnation || len(piece.Write.Ops) > 0 && hasPuts(whole.Write.Ops, piece.Write.Ops)
 }
 
+// leaveOutOfReplay is leaveOutMadePieces for any item, which may be the stranded replay of a whole. That may have left out a piece whose
+// replay was stranded too. It then returns the operation that it lacks, since to make the rest would close the whole without it.
+func (s *source) leaveOutOfReplay(item *shardpb.Item) (last *shardpb.Item, lacking *pb.Op) {
+	whole := s.original(item)
+	if whole == item || !isRescued(whole) {
+		return s.leaveOutMadePieces(item), nil
+	}
+	hasRecord := func(of *shardpb.Item, op *pb.Op) bool {
+		return slices.ContainsFunc(of.Write.Ops, func(other *pb.Op) bool { return other.Key == op.Key })
+	}
+	s.loadOps(whole)
+	if last = s.leaveOutMadePieces(whole); last != nil {
+		item.Write.Ops = slices.DeleteFunc(item.Write.Ops, func(op *pb.Op) bool { return !hasRecord(whole, op) })
+	}
+	for _, op := range whole.Write.Ops {
+		if !hasRecord(item, op) {
+			return last, op
+		}
+	}
+	return last, nil
+}
+
 // leaveOutMadePieces takes from a rescued write the records that replays of its pieces have written, and returns the last of those pieces.
 func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
 	if !isRescued(whole) || whole.Write.Incomplete {

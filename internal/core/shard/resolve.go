@@ -164,7 +164,9 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	if shown := r.Request.IfCurrent; shown != "" && !c.holdsAsShown(before, shown) {
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "a record has changed since the item was read; read it again, and decide on what it holds now")
 	}
-	if piece := c.leaveOutMadePieces(item); len(w.Ops) == 0 {
+	if piece, lacking := c.leaveOutOfReplay(item); lacking != nil {
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this replay lacks record %q of the write that it was of; replay that write's own item, which closes this one too", lacking.Key)
+	} else if len(w.Ops) == 0 {
 		rs.close(c, verdict{madeBy: piece.RemadeBy, replaced: piece.Replaced}.superseding(name, r.Actor))
 		return nil
 	} else if piece != nil {

@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"testing"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// strandReplays files a write to a and b as two pieces and a whole, and has a takeover strand the replays of some of those three.
+// It returns the survivor, the three items, and the stranded replays.
+func strandReplays(t *testing.T, which ...int) (west *lone, items, replays []*pb.StrandedWrite) {
+	east, west := peerShards(t)
+	_, pieces, whole := aWriteAndItsPieces(t)
+	east.fileRescued(append(pieces, whole)...)
+	east.deliver(west, east.ShardState().Outbox.End)
+	items = east.ledger()
+	for _, i := range which {
+		east.resolve(&pb.ResolveRequest{Id: items[i].Id, Force: true})
+	}
+	west.takeOver()
+	east.rejoin(west)
+	return west, items, west.ledger()[len(items):]
+}
+
+func (l *lone) wantDocument(key, want string) {
+	l.t.Helper()
+	if got, _ := l.Read(&pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "acme", Key: key}}}); string(got.GetGet().GetValue()) != want {
+		l.t.Errorf("%s is %v, want %s", key, got, want)
+	}
+}
+
+func TestTheStrandedReplayOfAWholeLeavesOutItsForcedPieces(t *testing.T) {
+	west, items, replays := strandReplays(t, 2)
+	west.resolve(&pb.ResolveRequest{Id: items[0].Id, Force: true})
+	west.put("a", "2")
+	west.resolve(&pb.ResolveRequest{Id: replays[0].Id, Force: true})
+	west.wantDocument("a", "2")
+	if west.wantDocument("b", "1"); west.State().StrandedOpen != 0 {
+		t.Errorf("the ledger is %v", west.ledger())
+	}
+}
+
+// The whole's replay had left out a piece, whose replay was stranded with it.
+func TestTheStrandedReplayOfPartOfAWholeDoesNotCloseTheRest(t *testing.T) {
+	west, items, replays := strandReplays(t, 0, 2)
+	if answer := west.do(resolveCommand(&pb.ResolveRequest{Id: replays[1].Id, Force: true})); answer.GetError().GetCode() != pb.Code_CODE_PRECONDITION_FAILED {
+		t.Fatalf("the replay of b alone was answered %v", answer)
+	}
+	west.resolve(&pb.ResolveRequest{Id: items[2].Id, Force: true})
+	west.wantDocument("a", "1")
+	west.wantDocument("b", "1")
+}
+
+func TestTheStrandedReplayOfAPieceIsClosedWithItsWhole(t *testing.T) {
+	west, items, _ := strandReplays(t, 0)
+	if west.resolve(&pb.ResolveRequest{Id: items[2].Id, Force: true}); west.State().StrandedOpen != 0 {
+		t.Errorf("the ledger is %v", west.ledger())
+	}
+}
