@@ -198,6 +198,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core/shard", "TestAStrandedMoveThatHandedItsTenantOverIsNotMadeAgain"},
 	},
 	{
+		"door: let a stranded replay ignore the pieces of its write",
+		[]edit{{"shard/resolve.go", "c.wholeToReplayInstead(item); whole != nil", "c.wholeToReplayInstead(item); false"}},
+		catcher{"internal/core/shard", "TestAStrandedRepeatOfAWholeWriteDoesNotWriteAForcedPieceAgain"},
+	},
+	{
 		"door: let a retry write the record of a forced piece again",
 		[]edit{{"shard/commit.go", "cm.ledger.repeatsForcedPiece(c, r, fingerprint)", "false"}},
 		catcher{"internal/core/shard", "TestARetryDoesNotWriteTheRecordOfAForcedPieceAgain"},

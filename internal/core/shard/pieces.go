@@ -199,6 +199,42 @@ func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
 	return last
 }
 
+// wholeToReplayInstead returns an open rescued write that a stranded item repeats, if its pieces have left it other records to write than the item has.
+// The item would then write a forced piece's record again. Or it is a replay that left a piece out, and would close that piece though it is no longer in force.
+func (s *source) wholeToReplayInstead(item *shardpb.Item) *shardpb.Item {
+	if isRescued(item) || item.Write.Incomplete {
+		return nil
+	}
+	for _, whole := range append(s.namesakesOf(item.Write.Tenant, replayKey(item)), s.rescuedEarlier(s.original(item))) {
+		if whole.GetState() != open || !isRescued(whole) || whole.Write.Incomplete || whole.Write.Fingerprint != item.Write.Fingerprint {
+			continue
+		}
+		hasPieces := false
+		if s.sharingPlace(whole, func(piece *shardpb.Item) { hasPieces = hasPieces || piece.Write.Incomplete }); !hasPieces {
+			continue
+		}
+		s.loadOps(whole)
+		s.leaveOutMadePieces(whole)
+		if !slices.EqualFunc(whole.Write.Ops, item.Write.Ops, func(a, b *pb.Op) bool { return a.Key == b.Key }) {
+			return whole
+		}
+	}
+	return nil
+}
+
+// openReplaysOf names the stranded replays of a piece that are open.
+func (s *source) openReplaysOf(piece *shardpb.Item) (names [][]byte) {
+	if !piece.Write.Incomplete {
+		return nil
+	}
+	for _, again := range s.namesakesOf(piece.Write.Tenant, replayKey(piece)) {
+		if again.State == open && len(again.ReplayOf) > 0 && slices.Equal(nameOf(s.original(again)), nameOf(piece)) {
+			names = append(names, nameOf(again))
+		}
+	}
+	return names
+}
+
 // rescuedUnder returns the rescued writes that a commit with this key and fingerprint repeats.
 func (l *ledger) rescuedUnder(c *change, tenant, key string, fingerprint uint64) []*shardpb.Item {
 	if key == "" || c.state.StrandedStates == 0 || !l.filed.mayHold(0, hashKey(tenant, key)) { // Its callers need an item that has been decided.

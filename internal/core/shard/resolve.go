@@ -154,6 +154,10 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	if c.loadOps(item); len(w.Ops) == 0 {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write's documents were lost before the other region sent the shard; try again once the alarm has ended, or discard it")
 	}
+	if whole := c.wholeToReplayInstead(item); whole != nil {
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this write is also listed whole and in pieces, and a piece has been forced; "+
+			"replay item %s instead, which writes what is left and closes this one", idSpelling.EncodeToString(nameOf(whole)))
+	}
 	for _, op := range w.Ops {
 		op.IfMatch, op.IfAbsent = "", false // a rescued item has them still
 	}
