@@ -353,7 +353,7 @@ what that cost, which test shows it and who found it.
 - [191. A read that was once refused stopped a shard](bugs/191-a-read-that-was-once-refused-stopped-a-shard.md)
 - [187. A move that found a home already right was dropped by a rival takeover](bugs/187-a-move-that-kept-a-home-was-dropped.md)
 - [188. A retry wrote the record of a forced piece again](bugs/188-a-retry-wrote-a-forced-piece-again.md)
-- [198. The stranded replay of a write ignored that write's pieces](bugs/198-a-stranded-replay-ignored-the-pieces-of-its-write.md)
+- [198. The stranded retry of a write ignored that write's pieces](bugs/198-a-stranded-retry-ignored-the-pieces-of-its-write.md)
 - [182. Import replaced half of a surrogate pair](bugs/182-import-replaced-half-a-surrogate-pair.md)
 - [173. A Restart that came late voided a vouch](bugs/173-a-late-restart-voided-a-vouch.md)
 - [174. A replaced shard wrote on its successor's lease](bugs/174-a-replaced-shard-wrote-on-its-successors-lease.md)

@@ -198,9 +198,9 @@ var doorMutants = []mutant{
 		catcher{"internal/core/shard", "TestAStrandedMoveThatHandedItsTenantOverIsNotMadeAgain"},
 	},
 	{
-		"door: let a stranded replay ignore the pieces of its write",
+		"door: let a stranded retry ignore the pieces of its write",
 		[]edit{{"shard/resolve.go", "c.wholeToReplayInstead(item); whole != nil", "c.wholeToReplayInstead(item); false"}},
-		catcher{"internal/core/shard", "TestAStrandedRepeatOfAWholeWriteDoesNotWriteAForcedPieceAgain"},
+		catcher{"internal/core/shard", "TestAStrandedRetryDoesNotWriteAForcedPieceAgain"},
 	},
 	{
 		"door: let a retry write the record of a forced piece again",

@@ -89,7 +89,7 @@ func (l *ledger) withOtherListings(c *change, resolutions []*shardpb.Resolution)
 		}
 		state, actor := discarded, r.Actor
 		if r.State != discarded {
-			state, actor, names = superseded, "", slices.Concat(names, c.openPieces(item), c.openReplaysOf(item))
+			state, actor, names = superseded, "", append(names, c.openPieces(item)...)
 		}
 		for _, name := range names {
 			if !resolves(resolutions, name) {

@@ -199,10 +199,10 @@ func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
 	return last
 }
 
-// wholeToReplayInstead returns an open rescued write that a stranded item repeats, if its pieces have left it other records to write than the item has.
-// The item would then write a forced piece's record again. Or it is a replay that left a piece out, and would close that piece though it is no longer in force.
+// wholeToReplayInstead returns an open rescued write that a client's stranded write repeats, if its pieces have left it other records to write.
+// The item would then write a forced piece's record again.
 func (s *source) wholeToReplayInstead(item *shardpb.Item) *shardpb.Item {
-	if isRescued(item) || item.Write.Incomplete {
+	if isRescued(s.original(item)) || item.Write.Incomplete {
 		return nil
 	}
 	for _, whole := range append(s.namesakesOf(item.Write.Tenant, replayKey(item)), s.rescuedEarlier(s.original(item))) {
@@ -220,19 +220,6 @@ func (s *source) wholeToReplayInstead(item *shardpb.Item) *shardpb.Item {
 		}
 	}
 	return nil
-}
-
-// openReplaysOf names the stranded replays of a piece that are open.
-func (s *source) openReplaysOf(piece *shardpb.Item) (names [][]byte) {
-	if !piece.Write.Incomplete {
-		return nil
-	}
-	for _, again := range s.namesakesOf(piece.Write.Tenant, replayKey(piece)) {
-		if again.State == open && len(again.ReplayOf) > 0 && slices.Equal(nameOf(s.original(again)), nameOf(piece)) {
-			names = append(names, nameOf(again))
-		}
-	}
-	return names
 }
 
 // rescuedUnder returns the rescued writes that a commit with this key and fingerprint repeats.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"strings"
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -258,71 +257,5 @@ func TestAWholeWriteIsClosedOnceAllItsPiecesAreForced(t *testing.T) {
 	east.fileRescued(append(pieces, whole)...)
 	if east.retryOverAForcedPiece(request, len(pieces)); east.ledger()[2].State == open {
 		t.Fatal("the whole is still open")
-	}
-}
-
-// strandedPieces files a write and its pieces in both regions, and has a takeover strand what East does next. West's ledger then
-// has the two pieces, the whole, and what was stranded.
-func strandedPieces(t *testing.T, do func(east *lone, request *pb.CommitRequest)) (west *lone) {
-	east, west := peerShards(t)
-	request, pieces, whole := aWriteAndItsPieces(t)
-	east.fileRescued(append(pieces, whole)...)
-	east.deliver(west, east.ShardState().Outbox.End)
-	do(east, request)
-	west.takeOver()
-	east.rejoin(west)
-	return west
-}
-
-func (l *lone) forceAt(i int) *pb.Error {
-	return l.do(resolveCommand(&pb.ResolveRequest{Id: l.ledger()[i].Id, Force: true})).GetError()
-}
-
-func (l *lone) wantRecord(key, want string) {
-	l.t.Helper()
-	if got, _ := l.Read(&pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{Tenant: "acme", Key: key}}}); string(got.GetGet().GetValue()) != want {
-		l.t.Fatalf("record %s is %v, want %s", key, got, want)
-	}
-}
-
-func TestAStrandedRepeatOfAWholeWriteDoesNotWriteAForcedPieceAgain(t *testing.T) {
-	for name, repeat := range map[string]func(*lone, *pb.CommitRequest){
-		"a replay": func(east *lone, _ *pb.CommitRequest) { east.forceAt(2) },
-		"a retry": func(east *lone, r *pb.CommitRequest) {
-			east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: r}})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			west := strandedPieces(t, repeat)
-			west.forceAt(0)
-			west.put("a", "2")
-			e := west.forceAt(3)
-			if west.wantRecord("a", "2"); !strings.Contains(e.GetDetail(), west.ledger()[2].Id) {
-				t.Fatalf("the answer does not name the whole: %v", e)
-			}
-			west.forceAt(2)
-			if west.wantRecord("a", "2"); west.State().StrandedOpen != 0 {
-				t.Fatalf("the ledger is %v", west.ledger())
-			}
-		})
-	}
-}
-
-// The whole's replay had left out a piece, whose own replay was stranded with it.
-func TestTheStrandedReplayOfTheRestOfAWriteDoesNotPassForAllOfIt(t *testing.T) {
-	west := strandedPieces(t, func(east *lone, _ *pb.CommitRequest) { east.forceAt(0); east.forceAt(2) })
-	for _, i := range []int{4, 3, 2} {
-		west.forceAt(i)
-	}
-	west.wantRecord("a", string(west.ledger()[0].Ops[0].Value))
-	west.wantRecord("b", string(west.ledger()[1].Ops[0].Value))
-}
-
-func TestTheStrandedReplayOfAPieceIsClosedWithTheWhole(t *testing.T) {
-	for _, forced := range []int{0, 2} { // The whole's own stranded replay will do while no piece is in force.
-		west := strandedPieces(t, func(east *lone, _ *pb.CommitRequest) { east.forceAt(forced) })
-		if e := west.forceAt(2 + forced/2); e != nil || west.State().StrandedOpen != 0 {
-			t.Fatalf("the answer is %v, and the ledger %v", e, west.ledger())
-		}
 	}
 }

@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -54,6 +56,27 @@ func TestTheStrandedReplayOfPartOfAWholeDoesNotCloseTheRest(t *testing.T) {
 func TestTheStrandedReplayOfAPieceIsClosedWithItsWhole(t *testing.T) {
 	west, items, _ := strandReplays(t, 0)
 	if west.resolve(&pb.ResolveRequest{Id: items[2].Id, Force: true}); west.State().StrandedOpen != 0 {
+		t.Errorf("the ledger is %v", west.ledger())
+	}
+}
+
+func TestAStrandedRetryDoesNotWriteAForcedPieceAgain(t *testing.T) {
+	east, west := peerShards(t)
+	request, pieces, whole := aWriteAndItsPieces(t)
+	east.fileRescued(append(pieces, whole)...)
+	east.deliver(west, east.ShardState().Outbox.End)
+	east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}})
+	west.takeOver()
+	east.rejoin(west)
+	items := west.ledger()
+	west.resolve(&pb.ResolveRequest{Id: items[0].Id, Force: true})
+	west.put("a", "2")
+	if answer := west.do(resolveCommand(&pb.ResolveRequest{Id: items[3].Id, Force: true})); !strings.Contains(answer.GetError().GetDetail(), items[2].Id) {
+		t.Errorf("the answer is no refusal that names the whole: %v", answer)
+	}
+	west.resolve(&pb.ResolveRequest{Id: items[2].Id, Force: true})
+	west.wantDocument("a", "2")
+	if west.wantDocument("b", "1"); west.State().StrandedOpen != 0 {
 		t.Errorf("the ledger is %v", west.ledger())
 	}
 }
