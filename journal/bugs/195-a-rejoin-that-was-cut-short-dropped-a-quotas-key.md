@@ -4,7 +4,10 @@
 
 **The cause.** The fix of [175](175-a-rejoin-that-was-cut-short-dropped-a-quota.md) kept a stranded change's key only if it made that change again.
 
-**The fix.** A region notes the key of each such entry that it undoes. When it takes over, it keeps those of the entries that the other region is not known to have (`restoreUndoneQuotaKeys`).
+**The fix.** A region notes the key of each such entry that it undoes. If it takes over before the other region is known to have all those entries, it keeps the keys (`restoreUndoneQuotaKeys`).
+A first try left out each entry that had arrived. That failed, since the entry in which the survivor kept the key could be stranded in its turn.
+
+If all had arrived, the keys and settings that the survivor kept and never sent are back only when it returns. Until then a repeat is a new change, as in any region that lacks the first attempt.
 
 We did not take the keys from the kept settings. Those are only each tenant's last, whose history stops at a change without a key. And they are kept for good, so they would revive keys that had expired.
 

@@ -224,7 +224,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: revive a quota's expired key when a rejoin is cut short",
-		[]edit{{"shard/undone_settings.go", "c.shardState.UndoFloor+1", "0"}},
+		[]edit{{"shard/undone_settings.go", "in.GetLast() > c.shardState.UndoFloor", "in != nil"}},
 		catcher{"internal/core/shard", "TestARejoinThatIsCutShortRevivesNoExpiredKey"},
 	},
 	{

@@ -116,3 +116,21 @@ func TestAStrandedTenantReturnsWithTheKeysOfAllItsReplacedQuotas(t *testing.T) {
 		})
 	}
 }
+
+// West has received the first of two stranded entries. The entry in which it kept the key never leaves it.
+func TestAQuotaThatTheSurvivorReceivedKeepsItsKeyThoughItsRejoinIsCutShort(t *testing.T) {
+	east, west := peerShards(t)
+	east.decideUnder("A", 100)
+	sent := east.ShardState().Outbox.End
+	east.put("a", "1")
+	west.takeOver()
+	west.decide("acme", 7)
+	east.undoFor(west)
+	east.deliver(west, sent)
+	if east.waitAndEmpty(0, sent); east.ShardState().UndoFloor != sent {
+		t.Fatalf("East does not know what West has: %v", east.ShardState())
+	}
+	east.takeOverIn(3)
+	east.decideUnder("A", 100)
+	east.wantSettings("acme", 7, pb.East)
+}

@@ -68,11 +68,12 @@ func (rs *resolver) restoreUndoneSettings(c *change) {
 	rs.restoreUndoneQuotaKeys(c)
 }
 
-// restoreUndoneQuotaKeys keeps the keys whether or not their changes stand. It leaves out those that the other region is known to have, since they may have expired.
+// restoreUndoneQuotaKeys keeps the keys whether or not their changes stand. It leaves out the strandings that the other region has whole, whose keys may have expired.
+// Of the others it takes all: the entry in which that region kept a key may never have left it.
 func (rs *resolver) restoreUndoneQuotaKeys(c *change) {
 	var undone []*shardpb.Setting
-	_, end := c.table(tableUndoneQuotaKeys)
-	c.scan(c.undoneQuotaKey(c.shardState.UndoFloor+1), end, func(_, value []byte) bool {
+	start, end := c.table(tableUndoneQuotaKeys)
+	c.scan(start, end, func(_, value []byte) bool {
 		s := &shardpb.Setting{}
 		c.check(s.UnmarshalVT(value))
 		undone = append(undone, s)
@@ -80,8 +81,8 @@ func (rs *resolver) restoreUndoneQuotaKeys(c *change) {
 	})
 	for _, s := range undone {
 		d := s.Decision
-		ours := c.err == nil && c.shardState.Outbox.StrandingOf(d.Incarnation, d.Offset) != nil // A re-seed brings the other region's.
-		if ours && c.current(s.Tenant).identity() == (identity{d.FirstHome, d.Creation}) {
+		in := c.shardState.Outbox.StrandingOf(d.GetIncarnation(), d.GetOffset()) // It is nil for the other region's, which a re-seed brings.
+		if c.err == nil && in.GetLast() > c.shardState.UndoFloor && c.current(s.Tenant).identity() == (identity{d.FirstHome, d.Creation}) {
 			rs.outbox.keepKeys(c, s.Tenant, d.QuotaRequest)
 		}
 	}
