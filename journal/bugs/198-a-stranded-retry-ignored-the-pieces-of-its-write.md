@@ -8,7 +8,7 @@ An operator forced the piece for `a`, a client overwrote `a`, and the operator f
 **The fix.** Its replay is refused while the whole is open and has other records left to write (`wholeToReplayInstead` in `shard/pieces.go`). The answer names the whole, whose replay closes both.
 As in [bug 188](188-a-retry-wrote-a-forced-piece-again.md), it does not leave the record out, since it may be a new use of the key.
 
-**The test** is `TestAStrandedRetryDoesNotWriteAForcedPieceAgain` in `internal/core/shard`.
+**The tests** are the two named `Test…DoesNotWriteAForcedPieceAgain` in `internal/core/shard`. The second is of a write with no key that was rescued and then stranded, which had the same fault.
 
 **The cost.** The operator must replay the other item.
 

@@ -80,3 +80,32 @@ func TestAStrandedRetryDoesNotWriteAForcedPieceAgain(t *testing.T) {
 		t.Errorf("the ledger is %v", west.ledger())
 	}
 }
+
+// A write with no idempotency key is rescued, whole and in part, before the rejoin files it once more.
+func TestAWriteThatWasRescuedAndThenStrandedDoesNotWriteAForcedPieceAgain(t *testing.T) {
+	east, west := peerShards(t)
+	request, _, _ := aWriteAndItsPieces(t)
+	request.IdempotencyKey = ""
+	east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}})
+	at := east.ShardState().Position(pb.East, east.ShardState().Outbox.End)
+	salvage, _ := east.ReadSalvage(pb.East, at.Offset, nil, nil)
+	w := salvage.Entries[0]
+	piece := placedItem(at, &shardpb.Entry{Tenant: w.Tenant, Epoch: w.Epoch, Ops: []*pb.Op{w.Ops[0].CloneVT()}, Fingerprint: 1, Incomplete: true})
+	piece.Offset = piece.Write.Fingerprint
+	west.takeOver()
+	west.fileRescued(piece, placedItem(at, w))
+	west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id, Force: true})
+	west.put("a", "2")
+	east.rejoin(west)
+	items := west.ledger()
+	if len(items) != 3 {
+		t.Fatalf("the ledger is %v", items)
+	}
+	for _, item := range items { // The stranded one is first.
+		west.do(resolveCommand(&pb.ResolveRequest{Id: item.Id, Force: true}))
+	}
+	west.wantDocument("a", "2")
+	if west.wantDocument("b", "1"); west.State().StrandedOpen != 0 {
+		t.Errorf("the ledger is %v", west.ledger())
+	}
+}
