@@ -120,6 +120,14 @@ func TestATrimmedSurvivorThatIsPutBackUndoesNoWriteThatBothRegionsHadSince(t *te
 
 var rightCalendar = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// useRightCalendar sets it on the machines that are running, too.
+func (c *cluster) useRightCalendar() {
+	c.calendar = rightCalendar
+	for _, n := range c.everyNode() {
+		n.machine.WallError += c.calendar.Add(c.Now()).Sub(n.machine.Wall())
+	}
+}
+
 // bumpEpochs has both regions lose power.
 func bumpEpochs(c *cluster) {
 	c.kill(west)
@@ -576,6 +584,21 @@ func (c *cluster) wantTheWriteOfEastInForce() {
 	equal(c, "that East's later write is in force", inForce, true)
 }
 
+// elsewhere starts both regions on other disks, at the same addresses but on a network of their own.
+func (c *cluster) elsewhere(old map[pb.Region][]*memfs.FS) *cluster {
+	later := &cluster{TB: c.TB, World: sim.NewWorld(2), config: c.config, nodes: map[pb.Region][]*node{}, calendar: c.calendar}
+	for region, disks := range old {
+		for i, n := range c.nodes[region] {
+			later.nodes[region] = append(later.nodes[region], &node{name: n.name, peer: n.peer, disk: disks[i]})
+		}
+	}
+	later.Run(c.Now())
+	later.start(east)
+	later.start(west)
+	later.converge()
+	return later
+}
+
 // The successors have the former machines' addresses, on a network of their own. East then returns to the first network.
 func (c *cluster) returnToTheNetworkOfMachinesThatWereLeftRunning(alsoLost, meanwhile func(*cluster)) {
 	c.create("acme", east)
@@ -587,16 +610,7 @@ func (c *cluster) returnToTheNetworkOfMachinesThatWereLeftRunning(alsoLost, mean
 	alsoLost(c)
 	c.kill(east)
 
-	later := &cluster{TB: c.TB, World: sim.NewWorld(2), config: c.config, nodes: map[pb.Region][]*node{}, calendar: c.calendar}
-	for region, disks := range old {
-		for i, n := range c.nodes[region] {
-			later.nodes[region] = append(later.nodes[region], &node{name: n.name, peer: n.peer, disk: disks[i]})
-		}
-	}
-	later.Run(c.Now())
-	later.start(east)
-	later.start(west)
-	later.converge()
+	later := c.elsewhere(old)
 	later.insist(west, put("zenith", "x", "1", ""), "")
 	later.shareAWriteOfEast()
 	later.kill(east)
@@ -615,6 +629,12 @@ func (c *cluster) returnToTheNetworkOfMachinesThatWereLeftRunning(alsoLost, mean
 func TestFormerMachinesThatWereLeftRunningAtTheSameAddressesUndoNoLaterWrite(t *testing.T) {
 	nothing := func(*cluster) {}
 	newCluster(t, twoSites).returnToTheNetworkOfMachinesThatWereLeftRunning(nothing, nothing)
+}
+
+func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteByTheirDates(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.useRightCalendar()
+	c.returnToTheNetworkOfMachinesThatWereLeftRunning(func(*cluster) {}, func(c *cluster) { c.Run(15 * time.Second) })
 }
 
 func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteWhateverElseTheyDid(t *testing.T) {
@@ -670,10 +690,27 @@ func TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRememb
 
 // East lost power, and has taken over on a true word. It lacks an entry that West's former disks have, but that was lost before.
 func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks(t *testing.T) {
+	newCluster(t, twoSites).putBackDisksBesideAVouchedSurvivor(0)
+}
+
+func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisksByTheirDates(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.useRightCalendar()
+	c.putBackDisksBesideAVouchedSurvivor(0)
+}
+
+func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayThoughTheCalendarsWentBack(t *testing.T) {
+	knownissue.Expect(t, 126, "is in force is false")
+	c := newCluster(t, twoSites)
+	c.useRightCalendar()
+	c.putBackDisksBesideAVouchedSurvivor(-time.Hour)
+}
+
+func (c *cluster) putBackDisksBesideAVouchedSurvivor(jump time.Duration) {
 	former := c.goOnFromOldDisks(west, func(c *cluster) {
 		c.must(east, put("acme", "also", "1", ""))
 		c.converge()
+		c.calendar = c.calendar.Add(jump)
 	})
 	c.shareAWriteOfEast()
 	c.kill(west)
@@ -689,8 +726,8 @@ func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks(t *testing.T
 }
 
 // Both regions go back to former machines, which have not rebooted, so the later history has no epoch bump.
-func TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay(t *testing.T) {
-	c := newCluster(t, twoSites)
+// It returns a region's disks from the history between, which has one.
+func (c *cluster) goOnWithFormerMachines(of pb.Region) (left []*memfs.FS) {
 	c.calendar = rightCalendar
 	c.create("acme", east)
 	c.create("zenith", west)
@@ -704,7 +741,7 @@ func TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay(t *testing.T) {
 	c.restartWith(east, c.disks(east))
 	c.start(west)
 	c.converge()
-	left := c.disks(east)
+	left = c.disks(of)
 	c.kill(east)
 	c.kill(west)
 	for _, move := range moveBack {
@@ -715,10 +752,111 @@ func TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay(t *testing.T) {
 	c.converge()
 	c.insist(west, put("zenith", "x", "1", ""), "")
 	c.shareAWriteOfEast()
-	c.restartWith(east, left)
+	return left
+}
+
+func TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.restartWith(east, c.goOnWithFormerMachines(east))
 	c.Run(30 * time.Second)
 	c.must(east, vouch("disks"))
 	c.must(east, confirmDown(west))
 	c.wantTheLaterWriteInForce()
 	c.wantTheWriteOfEastInForce()
+}
+
+func TestFalselyVouchedFormerDisksGiveWayThoughOnlyTheyHaveAnEpochBump(t *testing.T) {
+	for _, powerLoss := range []bool{false, true} {
+		t.Run(fmt.Sprint("the later history loses power: ", powerLoss), func(t *testing.T) {
+			c := newCluster(t, twoSites)
+			left := c.goOnWithFormerMachines(west)
+			if powerLoss {
+				c.kill(east)
+			} else {
+				c.crash(east)
+			}
+			c.restartWith(west, left)
+			c.Run(10 * time.Second)
+			c.must(west, vouch("region"))
+			c.Run(10 * time.Second)
+			c.must(west, confirmDown(east))
+			c.awaitOwner("acme", west)
+			c.start(east)
+			c.wantTheLaterWriteInForce()
+			c.wantTheWriteOfEastInForce()
+		})
+	}
+}
+
+// rehearse runs copies of both regions' disks on a network of their own, while the cluster runs on. It returns East's disks from that run.
+func (c *cluster) rehearse(sinceTheCopy func(*cluster)) []*memfs.FS {
+	c.useRightCalendar()
+	c.create("acme", east)
+	c.create("zenith", west)
+	c.converge()
+	copies := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}
+	sinceTheCopy(c)
+	rehearsal := c.elsewhere(copies)
+	rehearsal.insist(west, put("zenith", "rehearsed", "1", ""), "")
+	rehearsal.converge()
+	rehearsal.kill(east)
+	rehearsal.kill(west)
+	c.Run(rehearsal.Now() - c.Now())
+	return rehearsal.disks(east)
+}
+
+func shareAWriteOfWest(c *cluster) {
+	write := put("zenith", "x", "1", "")
+	write.GetCommit().Both = true
+	c.must(west, write)
+}
+
+// West has no entry from East that is later than the rehearsal's epoch bump.
+func TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped(t *testing.T) {
+	both := func(c *cluster) {
+		shareAWriteOfWest(c)
+		c.shareAWriteOfEast()
+	}
+	idleAndChangeLeaders := func(c *cluster) {
+		c.Run(11 * time.Minute)
+		c.kill(east)
+		for _, n := range c.nodes[west] {
+			n.kill()
+			c.Run(3 * time.Second)
+			c.startNode(west, n, n.disk)
+			c.Run(3 * time.Second)
+		}
+	}
+	for name, story := range map[string]struct{ sinceTheCopy, afterwards func(*cluster) }{
+		"only West writes afterwards":     {(*cluster).shareAWriteOfEast, shareAWriteOfWest},
+		"only West writes since the copy": {func(*cluster) {}, shareAWriteOfWest},
+		"nobody writes afterwards":        {both, func(c *cluster) { c.Run(15 * time.Second) }},
+		"the shards have long been idle":  {func(c *cluster) { both(c); c.Run(6 * time.Minute) }, idleAndChangeLeaders},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, twoSites)
+			rehearsed := c.rehearse(story.sinceTheCopy)
+			story.afterwards(c)
+			c.putEastOn(rehearsed)
+			equal(c, "the rehearsal's writes in the ledger", len(c.itemsFor("rehearsed")), 1)
+		})
+	}
+}
+
+func TestTheDisksOfARehearsalUndoNoWriteThoughBothRegionsRestart(t *testing.T) {
+	knownissue.Expect(t, 126, "is in force is false")
+	c := newCluster(t, twoSites)
+	rehearsed := c.rehearse((*cluster).shareAWriteOfEast)
+	shareAWriteOfWest(c)
+	c.kill(east)
+	c.restartWith(west, c.disks(west))
+	c.putEastOn(rehearsed)
+}
+
+func (c *cluster) putEastOn(rehearsed []*memfs.FS) {
+	c.restartWith(east, rehearsed)
+	c.Run(30 * time.Second)
+	c.do(east, vouch("disks"))
+	c.do(east, confirmDown(west))
+	c.wantTheLaterWriteInForce()
 }

@@ -55,6 +55,17 @@ That run looks like one in which machines were left running and the calendars we
 **A true vouch.** A survivor that had gone on by `vouch region` took any entry that it lacked for proof that the word was false, even one that only former disks had. It no longer does
 (`TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks`). A developer found this form, while fixing the last.
 
+**Two holes in those fixes.** An independent tester of re-seeds found both, on real processes.
+
+- Only the other region's entries counted as a meeting. So a shard that only sent, and had never stopped, passed for left running when the other region was put on disks from a rehearsal of a restore: 12 of 24 `both` writes were undone.
+  Every word from a peer shard whose inbox copies this outbox now counts. Its date rides with the leader's next command, which comes within 10 s, or within 10 minutes if the shard has long been idle.
+  If the other region had written nothing since the copy, `supersedes` saw no fork at all, which was an older hole. It now sees one if the shard has met that region since the bump, and the peer shard lacks entries that were delivered.
+  The test is `TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped`.
+- Former disks that were falsely vouched for won if only they had an epoch bump. That bump no longer excuses them if both regions were in the other history after it (`metSinceBumpOf`), a date that now outlasts a power loss.
+  The test is `TestFalselyVouchedFormerDisksGiveWayThoughOnlyTheyHaveAnEpochBump`.
+
+They cost a field in a command and one in a shard's state, and a command every 10 minutes in an idle shard.
+
 **What is still open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
 `TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack` is expected to fail. No design closes this where both regions have restarted: the two histories begin from the same disks and neither has seen the other,
 so only calendars differ from the run in which they came in the other order. A region that has stayed up is no proof against a later term either, since it may be on machines that were replaced and left running.
@@ -62,6 +73,10 @@ so only calendars differ from the run in which they came in the other order. A r
 Between two sites, former machines that were left running still win if their history had more epoch bumps than the later one, and no machine remembered them.
 `TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem` is expected to fail. The two shards then have the same states as in a run with a witness in which the calendars went back,
 and there the shard that stayed up is the later. Dropping the test of the counts made that run undo `both` writes (`TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRemembers`). Stopping the former machines avoids it.
+
+Disks from a rehearsal still win, by their epoch bump, if the region that ran on has restarted too (`TestTheDisksOfARehearsalUndoNoWriteThoughBothRegionsRestart`, expected to fail), or if a shard of it loses its leader after the other region has stopped, and before any meeting since the rehearsal is recorded.
+To let a meeting's date outweigh the counts there would let a wrong calendar overrule a witness. And a survivor that was truly vouched for gives way to former disks if the calendars went back past their last meeting
+(`TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayThoughTheCalendarsWentBack`, expected to fail). Its shards then look just as they do after the false vouch above.
 
 **An attempt that failed.** Before trimmed writes were filed, any trimmed entry of the later history was at first enough to keep it. Its restarts and raises then outweighed the only copy of a quota (`TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether`).
 

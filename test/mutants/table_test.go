@@ -905,13 +905,33 @@ var mutants = []mutant{
 	},
 	{
 		"put back: give way to an epoch bump though both regions have gone on since",
-		[]edit{{"shard/ownership/reconcile.go", " && !datedInOrder(theirs.BumpedUnixMs, a.MetUnixMs)", ""}},
+		[]edit{{"shard/ownership/reconcile.go", " && !a.metSinceBumpOf(b)", ""}},
 		catcher{"internal/core", "TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay"},
 	},
 	{
 		"put back: take former disks for proof that a vouch was false",
-		[]edit{{"shard/ownership/reconcile.go", "forgot && !peerPutBack", "forgot"}},
+		[]edit{{"shard/ownership/reconcile.go", "(!peerPutBack || b.metSinceBumpOf(a))", "true"}},
 		catcher{"internal/core", "TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks"},
+	},
+	{
+		"put back: take a shard that only sends for one that was left running",
+		[]edit{{"shard/apply.go", "max(c.shardState.MetUnixMs, command.MetUnixMs)", "max(c.shardState.MetUnixMs, 0)"}},
+		catcher{"internal/core", "TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped"},
+	},
+	{
+		"put back: take an idle shard for one that was left running",
+		[]edit{{"shard/mirror/upkeep.go", "if s.shard.MeetingUnrecorded()", "if false"}},
+		catcher{"internal/core", "TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped"},
+	},
+	{
+		"put back: see no fork where only one region has written",
+		[]edit{{"shard/ownership/reconcile.go", "forked := outboxForked ||", "forked := false && outboxForked ||"}},
+		catcher{"internal/core", "TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped"},
+	},
+	{
+		"put back: let an epoch bump of former disks excuse a false vouch",
+		[]edit{{"shard/ownership/reconcile.go", " || b.metSinceBumpOf(a))", ")"}},
+		catcher{"internal/core", "TestFalselyVouchedFormerDisksGiveWayThoughOnlyTheyHaveAnEpochBump"},
 	},
 	{
 		"put back: give way to former disks that have trimmed",

@@ -178,6 +178,7 @@ func (ap *applier) command(c *change, data []byte) {
 	if t := command.TimePassed; t != nil {
 		c.state.ClockMs, c.state.ClockRaftTerm, c.restated = c.state.ClockMs+t.AtMostMs, t.RaftTerm, true
 	}
+	c.shardState.MetUnixMs = max(c.shardState.MetUnixMs, command.MetUnixMs)
 	if d := command.Delivery; d != nil {
 		ap.undos.deliver(c, d.Term, d.Offset)
 	}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"time"
+
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -113,9 +115,19 @@ func (ul *undoLog) storeOldestUndo(c *change) {
 
 // Delivered tells the leader how far the other region has the outbox. Its next proposal tells the replicas.
 func (s *Shard) Delivered(offset uint64) {
+	s.metUnixMs = s.m.Wall().UnixMilli()
 	if offset > s.KnownDelivered() {
 		s.delivery = &shardpb.Delivery{Term: s.ShardState().Term, Offset: offset}
 	}
+}
+
+// recordMeetingEvery is for a shard so idle that it has no ticks.
+const recordMeetingEvery = 10 * time.Minute
+
+// MeetingUnrecorded reports whether the replicas have not been told for long that the leader still hears the peer shard. The shard
+// would pass for one on machines that its region has left (leftRunning in package ownership).
+func (s *Shard) MeetingUnrecorded() bool {
+	return s.metUnixMs != 0 && s.metUnixMs-s.ShardState().MetUnixMs >= recordMeetingEvery.Milliseconds()
 }
 
 // RecordDelivery tells the replicas at once that the other region has an entry of that term. If that region should forget

@@ -341,5 +341,7 @@ func (s *stream) tick(standing lease.Standing) {
 	s.grown = 0
 	if s.shard.Retains() {
 		s.propose(s.shard.Tick(tick, len(s.mirror.replicas)))
+	} else if s.shard.MeetingUnrecorded() {
+		s.propose(&shardpb.Command{Body: &shardpb.Command_NoteDelivery{NoteDelivery: &shardpb.Step{}}})
 	}
 }

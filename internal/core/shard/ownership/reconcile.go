@@ -150,13 +150,15 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 // A peer shard that has rejoined this very takeover has not gone on without it: its raise has yet to arrive here.
 //
 // And it gives way if it was vouched for as current, and the peer shard shows that word false: these disks lack entries that both regions
-// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be. Former disks show no such thing.
+// had. Some may have been acknowledged for that reason, as no write of a region that is alone can be. Former disks show no such thing,
+// but disks are not former ones if they were in use after the epoch bump that they lack.
 // And it gives way if it is itself on former machines.
 func (a *ShardState) yieldsTo(b *ShardState) bool {
 	forgot := !a.Outbox.Extends(b.Inbox) || b.Outbox.Common(a.Inbox) < b.UndoFloor
 	missedBump := b.datedLater(a) || b.Outbox.EpochBumps > a.Outbox.EpochBumps && !a.datedLater(b)
 	peerPutBack := !b.Outbox.Extends(a.Inbox) && a.bumpedLater(b) || b.leftRunning(a)
-	putBack := (a.Waiting && missedBump || a.PresumedCurrent && forgot && !peerPutBack || a.onFormerMachines(b) || a.leftRunning(b)) && !b.rejoined(a)
+	vouchedFalsely := a.PresumedCurrent && forgot && (!peerPutBack || b.metSinceBumpOf(a))
+	putBack := (a.Waiting && missedBump || vouchedFalsely || a.onFormerMachines(b) || a.leftRunning(b)) && !b.rejoined(a)
 	onlyCopy := b.TrimmedPast(a) && !a.TrimmedPast(b) && !peerPutBack
 	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (onlyCopy || putBack)
 }
@@ -171,7 +173,9 @@ func (a *ShardState) yieldsTo(b *ShardState) bool {
 //
 // An open takeover is judged by yieldsTo instead, unless the lost history had one of the same term, which the former disks have rejoined.
 func (a *ShardState) supersedes(b *ShardState) bool {
-	forked := !b.Outbox.Extends(a.Inbox) && (a.lacks(b) || a.Term < b.Term)
+	// The other region may have written nothing in a's history. It has then still acknowledged entries that b lacks.
+	outboxForked := a.metSinceBumpOf(b) && a.Outbox.Common(b.Inbox) < a.UndoFloor
+	forked := outboxForked || !b.Outbox.Extends(a.Inbox) && (a.lacks(b) || a.Term < b.Term)
 	rejoinedLost := a.Term == b.Term && b.heardThisTerm() && a.bumpedLater(b)
 	takingOver := b.ForkOpen() || a.ForkOpen() && a.Term >= b.Term && !rejoinedLost
 	if !forked || takingOver || !a.MayTakeOver() {
@@ -204,8 +208,14 @@ func (a *ShardState) onFormerMachines(b *ShardState) bool {
 // as soon as the directories meet.
 func (a *ShardState) leftRunning(b *ShardState) bool {
 	mine, theirs := a.Inbox, b.Inbox
-	bumpedSince := theirs.bumpedApartFrom(a.Outbox) && a.MetUnixMs != 0 && !datedInOrder(theirs.BumpedUnixMs, a.MetUnixMs)
+	bumpedSince := theirs.bumpedApartFrom(a.Outbox) && a.Unbroken && !a.metSinceBumpOf(b)
 	return bumpedSince && theirs.EpochBumps >= mine.EpochBumps && (!mine.bumpedApartFrom(b.Outbox) || datedInOrder(mine.BumpedUnixMs, b.Outbox.BumpedUnixMs))
+}
+
+// metSinceBumpOf reports whether b's history has an epoch bump of a's log that a lacks, and both regions were still in a's history
+// after that. The calendars of a's region gave both dates.
+func (a *ShardState) metSinceBumpOf(b *ShardState) bool {
+	return b.Inbox.bumpedApartFrom(a.Outbox) && datedInOrder(b.Inbox.BumpedUnixMs, a.MetUnixMs)
 }
 
 // bumpedLater reports whether a's history had the later epoch bump. That is the one with more, as long as some machine remembered

@@ -152,6 +152,8 @@ type Command struct {
 	MayCondense bool `protobuf:"varint,148,opt,name=may_condense,json=mayCondense,proto3" json:"may_condense,omitempty"`
 	// Rides with any command.
 	Delivery *Delivery `protobuf:"bytes,17,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	// Rides with any command: when the leader last heard that the peer shard's inbox is a copy of this outbox.
+	MetUnixMs int64 `protobuf:"varint,18,opt,name=met_unix_ms,json=metUnixMs,proto3" json:"met_unix_ms,omitempty"`
 	// Of a commit: the records that it replaces and that the leader cannot read. See lost.go.
 	Lost []*LostRecord `protobuf:"bytes,90,rep,name=lost,proto3" json:"lost,omitempty"`
 	// Of a commit: the leader knows of no other lost record of its tenant, so it may count the tenant's bytes afresh. See quota.go.
@@ -517,6 +519,13 @@ func (x *Command) GetDelivery() *Delivery {
 	return nil
 }
 
+func (x *Command) GetMetUnixMs() int64 {
+	if x != nil {
+		return x.MetUnixMs
+	}
+	return 0
+}
+
 func (x *Command) GetLost() []*LostRecord {
 	if x != nil {
 		return x.Lost
@@ -691,7 +700,7 @@ type Command_BumpedIncarnation struct {
 }
 
 type Command_NoteDelivery struct {
-	// Does nothing but carry a delivery.
+	// Does nothing but carry a delivery, or met_unix_ms.
 	NoteDelivery *Step `protobuf:"bytes,173,opt,name=note_delivery,json=noteDelivery,proto3,oneof"`
 }
 
@@ -5556,7 +5565,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xaf\x10\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xcf\x10\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5599,7 +5608,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
 	"\fmay_condense\x18\x94\x01 \x01(\bR\vmayCondense\x124\n" +
-	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12.\n" +
+	"\bdelivery\x18\x11 \x01(\v2\x18.homeport.shard.DeliveryR\bdelivery\x12\x1e\n" +
+	"\vmet_unix_ms\x18\x12 \x01(\x03R\tmetUnixMs\x12.\n" +
 	"\x04lost\x18Z \x03(\v2\x1a.homeport.shard.LostRecordR\x04lost\x12 \n" +
 	"\vmay_recount\x18\x85\x02 \x01(\bR\n" +
 	"mayRecount\x12/\n" +
