@@ -105,7 +105,7 @@ func TestAReplicaAdvancesToAnothersCheckpointBeforeTheyMerge(t *testing.T) {
 // The second replica was away and then applied many writes at a time, so it has cut the outbox and the undo into longer runs than the first.
 // A rejoin goes back through all of them, and rewrites them.
 func TestAMergedShardCanUndoItsWrites(t *testing.T) {
-	rejoinsWithLostPages(t, func(c *cluster) {
+	rejoinsWithLostPages(t, func(*cluster) {}, func(c *cluster) {
 		c.sever()
 		c.start(east)
 		c.Run(20 * time.Second)
@@ -114,12 +114,22 @@ func TestAMergedShardCanUndoItsWrites(t *testing.T) {
 	})
 }
 
-// The undo reaches a replica's lost page before the merge. Whether that replica has saved a checkpoint just before is chance, hence the several starts.
+// The second replica misses a checkpoint, so it must advance to the first's. The undo reaches its lost page before that, unless
+// the shard is slow to elect a leader, hence the several starts.
 func TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded(t *testing.T) {
 	knownissue.Expect(t, 184, "the shard was re-seeded")
+	missACheckpoint := func(c *cluster) {
+		second := c.nodes[east][1]
+		second.kill()
+		c.Run(3 * time.Second)
+		c.expect(pb.Code_CODE_PRECONDITION_FAILED, east, conditionally(put("acme", "a", "1", ""), "other")) // a command, but no write
+		c.checkpoint()
+		c.startNode(east, second, second.disk) // Its log catches up, and it makes no checkpoint.
+		c.Run(3 * time.Second)
+	}
 	for i := range 5 {
 		t.Run(fmt.Sprint(i), func(t *testing.T) {
-			rejoinsWithLostPages(t, func(c *cluster) {
+			rejoinsWithLostPages(t, missACheckpoint, func(c *cluster) {
 				c.Run(time.Duration(i) * 130 * time.Millisecond)
 				c.start(east)
 			})
@@ -127,7 +137,7 @@ func TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded(t *testing.T) {
 	}
 }
 
-func rejoinsWithLostPages(t *testing.T, start func(*cluster)) {
+func rejoinsWithLostPages(t *testing.T, beforeTheDamage, start func(*cluster)) {
 	c := stocked(t)
 	c.cut()
 	first, second := c.nodes[east][0], c.nodes[east][1]
@@ -137,6 +147,7 @@ func rejoinsWithLostPages(t *testing.T, start func(*cluster)) {
 	c.startNode(east, second, second.disk)
 	c.checkpoint()
 	c.checkpoint()
+	beforeTheDamage(c)
 	c.kill(east)
 	c.spoilText(first, smallDocument(1100))
 	c.spoilText(second, smallDocument(900))

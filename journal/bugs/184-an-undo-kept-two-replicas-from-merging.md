@@ -10,7 +10,7 @@ A replica goes back only to its last sealed checkpoint, so it could no longer st
 
 **Fix.** None has been tried. The replica would have to drop a sealed checkpoint, and go back to the last that is durable.
 
-**Test.** `TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded`, in `internal/core`, is the former story. It is expected to fail.
+**Test.** `TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded`, in `internal/core`, is the former story, in which that replica is now made to miss a checkpoint. It is expected to fail.
 
 **Cost.** None.
 
