@@ -1,17 +1,44 @@
 package core_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/region/witness"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // East runs for a moment with calendars that are ahead, so its disks take high IDs. The witness hears of those only once
 // East is back on older disks, under lower IDs. Its next restart is on proved disks, and must need no operator.
 func TestALateWordOfALostDiskDoesNotStopATakeover(t *testing.T) {
+	newCluster(t, func(c *core.Config) { c.Shards = 1 }).takeOverAfterALateWordOfALostDisk(func() {})
+}
+
+// The witness has just restarted, and the late word is the first that it hears of each node.
+func TestALateWordOfALostDiskToARestartedWitnessDoesNotStopATakeover(t *testing.T) {
+	knownissue.Expect(t, 169, "never: east owns acme")
 	c := newCluster(t, func(c *core.Config) { c.Shards = 1 })
+	late := map[machine.Peer][]byte{}
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if topic == machine.TopicDisks && from.Site == machine.East && c.Delay(from.Peer, to) > time.Second {
+			late[from.Peer] = bytes.Clone(body)
+		}
+	}
+	c.takeOverAfterALateWordOfALostDisk(func() {
+		c.witness.Kill()
+		c.witness = c.Start("witness", c.witness.Self().Peer, 0)
+		witness.New(c.witness)
+		for _, n := range c.nodes[east] {
+			n.machine.Send(c.witness.Self().Peer, machine.TopicDisks, late[n.peer]) // the simulator brings a new process nothing that was sent to the last
+		}
+		c.Run(10 * time.Second)
+	})
+}
+
+func (c *cluster) takeOverAfterALateWordOfALostDisk(meanwhile func()) {
 	c.create("acme", west)
 	old, usual, began := c.disks(east), c.Delay, c.nodes[east][0].machine.Wall().Add(-c.Now())
 	c.Blocked = func(from, to machine.Peer) bool { return from.Site == machine.East && to.Site == machine.West }
@@ -29,6 +56,7 @@ func TestALateWordOfALostDiskDoesNotStopATakeover(t *testing.T) {
 	c.restartWith(east, old)
 	c.Run(30 * time.Second)
 	c.converge()
+	meanwhile()
 
 	c.kill(west)
 	c.crash(east)

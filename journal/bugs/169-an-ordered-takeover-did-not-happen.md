@@ -1,5 +1,7 @@
 # 169. An ordered takeover did not happen
 
+Still open in part.
+
 **How it showed.** In seed 53000341 of `24f85233`, East died and West's processes restarted, on current disks. West then waited for an operator instead of taking over. Nothing was lost.
 
 **Cause.** A West node had earlier run on a disk that was since lost, and whose ID came from a calendar that was ahead. Its word to the witness was held up until the node was running on another disk, under a lower ID.
@@ -9,8 +11,11 @@ A process heeds only the witness's first answer, so the false record stayed. The
 
 **Test.** `TestALateWordOfALostDiskDoesNotStopATakeover`, in `internal/core`.
 
-**Cost.** The witness records a new disk one round trip later, and only if the node can hear it. A held-up claim is still taken if it arrives before the running process's own, or first after a restart of the witness.
-The witness cannot tell that from a true successor's, so the node may list a needless possible loss at its next start.
+**Cost.** The witness records a new disk one round trip later, and only if the node can hear it.
+
+**What is still open.** A held-up claim is still taken if it arrives before the running process's own, or first after a restart of the witness.
+The witness cannot tell that from a true successor's, so the node may list a needless possible loss at its next start, and its region then waits for an operator to take over.
+`TestALateWordOfALostDiskToARestartedWitnessDoesNotStopATakeover` is expected to fail.
 
 **What was rejected.** A running node could raise its ID above any that the witness names. To do so silently could hide a true successor, and to list a loss would let a second founding stop the first.
 
