@@ -136,6 +136,9 @@ func TestARivalsEntriesAreRescuedThoughItNeverAppliedItsRestartAndHasLostIt(t *t
 	if len(log.restarts) != 1 {
 		t.Fatalf("the replica has %d Restarts to apply", len(log.restarts))
 	}
+	if log.head.RestartId != log.restarts[0].restartID {
+		t.Error("the log's heads do not name its last Restart, so another history could fill the gap")
+	}
 	at := log.slot(log.restarts[0].index).at
 	c.kill(c.nodes...)
 	held.file(t, path(at.segment))[at.offset+at.size-1] ^= 1
