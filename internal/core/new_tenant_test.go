@@ -113,6 +113,8 @@ func TestATenantWhoseCreationWasReplayedIsFound(t *testing.T) {
 
 	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
 	equal(c, "that the outcome is unknown", c.do(east, resolve(items[1].Id, false)).GetError().GetOutcomeUnknown(), true)
+	c.must(west, put(items[1].Tenant, "a", "1", "")) // after which a repeat has no token
+	equal(c, "that a repeat's outcome is unknown", c.do(east, resolve(items[1].Id, false)).GetError().GetOutcomeUnknown(), true)
 	c.heal()
 	c.converge()
 	c.must(east, resolve(items[1].Id, false))

@@ -8,6 +8,6 @@
 
 **Test.** `TestATenantWhoseCreationWasReplayedIsFound` in `internal/core`.
 
-**Cost.** Such a replay takes one more commit. As with a creation, a repeat after the tenant's first write has no token.
+**Cost.** Such a replay takes one more commit. As with a creation, a repeat after the tenant's first write has no token. At first it did not wait either, which another tester showed.
 
 **Found by** an independent tester of the clients, on real processes.

@@ -269,7 +269,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: answer the replay of a creation before this region has the tenant",
-		[]edit{{"frontdoor/router/write.go", "o.Response.GetResolved().GetMade() != nil && o.Response.GetResolved().IsCreation()", "false"}},
+		[]edit{{"frontdoor/router/write.go", "o.Response.GetResolved() != nil && o.Response.GetResolved().IsCreation() && !request.GetResolve().Discard", "false"}},
 		catcher{"internal/core", "TestATenantWhoseCreationWasReplayedIsFound"},
 	},
 }

@@ -130,7 +130,7 @@ func (w *writer) cross(j *job, s *shard.Shard, epoch uint64) {
 		case request.GetCreateTenant() != nil && (o.Response.GetCreateTenant() != nil || o.Response.GetError().GetCode() == pb.Code_CODE_CONFLICT):
 			j.out = true
 			w.awaitTenant(j, s, request.Tenant(), o.Response.CloneVT())
-		case o.Response.GetResolved().GetMade() != nil && o.Response.GetResolved().IsCreation():
+		case o.Response.GetResolved() != nil && o.Response.GetResolved().IsCreation() && !request.GetResolve().Discard:
 			j.out = true
 			w.awaitTenant(j, s, o.Response.GetResolved().Tenant, o.Response.CloneVT())
 		case o.Response != nil:
