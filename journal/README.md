@@ -362,6 +362,8 @@ what that cost, which test shows it and who found it.
 - [190. A replaced shard used an old vouch, or its successor's takeover](bugs/190-a-replaced-shard-used-a-vouch-or-a-takeover.md)
 - [193. TLS held memory that nobody was charged for](bugs/193-tls-held-memory-that-nobody-was-charged-for.md)
 - [192. A shard's former machines wrote beside their successors](bugs/192-a-shards-former-machines-wrote-beside-their-successors.md)
+- [199. gRPC kept the buffers of a large refusal](bugs/199-grpc-kept-the-buffers-of-a-large-refusal.md)
+- [200. A revoked token kept its connections](bugs/200-a-revoked-token-kept-its-connections.md)
 
 ## Old words and new
 

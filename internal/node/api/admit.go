@@ -49,6 +49,9 @@ func (s *Server) authenticate(ctx context.Context, from *connection, authorizati
 		return auth.Hash{}, nil, refusal
 	}
 	hash, caller, refusal := s.identify(ctx, from, token)
+	if refusal == nil {
+		from.shown.Store(caller)
+	}
 	if refusal == nil && from.usedBy(caller.Name) {
 		// The rest of the request must not be served in the strangers' slot, and at their cost.
 		if from.pause(); !from.resume() {
@@ -56,6 +59,17 @@ func (s *Server) authenticate(ctx context.Context, from *connection, authorizati
 		}
 	}
 	return hash, caller, refusal
+}
+
+// revocationOf refuses a connection whose last token is no longer valid. Requests that need no token would otherwise keep it open for
+// good, among the connections of callers that have one.
+func (s *Server) revocationOf(from *connection) *pb.Error {
+	if shown := from.shown.Load(); shown != nil {
+		if refusal := s.keyring.Recheck(shown); refusal.GetCode() == pb.Code_CODE_UNAUTHENTICATED {
+			return refusal
+		}
+	}
+	return nil
 }
 
 // identify gives up the connection's turn if a gateway has to ask a node about the token.

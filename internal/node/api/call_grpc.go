@@ -17,6 +17,11 @@ const (
 	grpcStreamBytes = 16 << 10 // a stream's goroutines
 	// A refusal that gRPC makes by itself may quote a header, at four bytes for each of the header's own.
 	grpcRefusalBytes = 4 * limits.HeaderBytes
+	// gRPC encodes headers through two buffers, which have room to spare. usualHeadersBytes are part of connectionBytes.
+	headersCopies     = 3
+	usualHeadersBytes = 2 << 10
+	// gRPC would quote an unknown path, at nine bytes for each of its own. None that is known is as long as this.
+	longestPath = 256
 )
 
 // grpcCall is one stream of HTTP/2, for which its connection is charged as long as gRPC may hold anything of it.
@@ -102,9 +107,23 @@ func (c *grpcConnection) noteSent(p []byte) {
 			return
 		}
 		c.sentLeft, c.sentOfHeader = h.length(), 0
+		if h.kind() == http2.FrameHeaders || h.kind() == http2.FrameContinuation {
+			c.noteHeadersSent(h)
+		}
 		if h.kind() == http2.FrameRSTStream || h.kind() == http2.FrameHeaders && h.has(http2.FlagHeadersEndStream) {
 			c.endStream(h.stream(), false)
 		}
+	}
+}
+
+// noteHeadersSent charges for gRPC's buffers for headers, which never shrink.
+func (c *grpcConnection) noteHeadersSent(h *frameHeader) {
+	if h.kind() == http2.FrameHeaders {
+		c.sentBlock = 0
+	}
+	if c.sentBlock += h.length(); c.sentBlock > max(c.largestBlock, usualHeadersBytes) {
+		c.raw.hold(headersCopies * (c.sentBlock - c.largestBlock))
+		c.largestBlock = c.sentBlock
 	}
 }
 

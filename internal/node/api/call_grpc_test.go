@@ -265,3 +265,26 @@ func (c *rawCaller) isStuck(t *connections) bool {
 	}
 	return true
 }
+
+// gRPC quotes a header that it refuses, and never gives back the buffers in which it has encoded that.
+func TestAConnectionStaysChargedForItsLargestRefusal(t *testing.T) {
+	long := strings.Repeat("\x80", 15_000)
+	for name, call := range map[string]func(*rawCaller){
+		"a path":   func(c *rawCaller) { c.begin("/" + long + "/x") },
+		"a header": func(c *rawCaller) { c.begin(pb.Homeport_Get_FullMethodName, [2]string{"grpc-encoding", long}) },
+	} {
+		s, _ := start(t, &script{})
+		c, sent := newRawCaller(t, s), 0
+		call(c)
+		must(c.wire.WriteTo(c.conn))
+		for ended := false; !ended; {
+			if h := must(c.ReadFrame()).Header(); h.Type == http2.FrameHeaders || h.Type == http2.FrameContinuation {
+				sent, ended = sent+int(h.Length), h.Flags.Has(http2.FlagHeadersEndHeaders)
+			}
+		}
+		c.settle()
+		if held := s.connections.known.held.Load() + s.connections.strangers.held.Load(); held < int64(connectionBytes+2*sent) {
+			t.Errorf("the refusal of %s took %d bytes, and the connection is charged for %d", name, sent, held)
+		}
+	}
+}

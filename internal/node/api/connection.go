@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // connection is a caller's TCP connection, beneath any TLS. It is where callers meet the gate.
@@ -33,6 +34,9 @@ type connection struct {
 	// secured is set once a byte has come out of TLS, and undecrypted is what has been read since the last one did.
 	secured     atomic.Bool
 	undecrypted atomic.Int64
+
+	// shown is the credential of the last request that had one.
+	shown atomic.Pointer[pb.Credential]
 
 	probation
 

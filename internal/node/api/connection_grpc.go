@@ -93,6 +93,8 @@ type grpcConnection struct {
 	writing                sync.Mutex
 	sentHeader             frameHeader
 	sentOfHeader, sentLeft int
+	// sentBlock is the size of the headers that are being sent, and largestBlock that of the largest so far.
+	sentBlock, largestBlock int
 
 	mu      sync.Mutex
 	calls   int                  // that are charged for

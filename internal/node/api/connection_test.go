@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"net/http"
 	"runtime"
 	"slices"
 	"strings"
@@ -252,5 +253,32 @@ func TestNoBystanderIsClosedForWhatAFloodTookDuringAnEviction(t *testing.T) {
 	evicting.Wait()
 	if operator.isClosed() || !hog.isClosed() {
 		t.Errorf("closed: the operator's %v, the hog's %v", operator.isClosed(), hog.isClosed())
+	}
+}
+
+func TestRequestsThatNeedNoTokenKeepNoConnectionOfARevokedOne(t *testing.T) {
+	backend := answering(func(*pb.Request) *pb.Response { return record([]byte("1")) })
+	s, _ := start(t, backend)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go s.ServeHTTPOn(listener)
+	conn := must(net.Dial("tcp", listener.Addr().String()))
+	defer conn.Close()
+	closes := func(request string) bool {
+		must(io.WriteString(conn, request))
+		answer := must(http.ReadResponse(bufio.NewReader(conn), nil))
+		defer answer.Body.Close()
+		return answer.Close
+	}
+	overGRPC := dial(t, s)
+	must(pb.NewHomeportClient(overGRPC).Get(bearing(t, tenantToken), &pb.GetRequest{Tenant: "acme", Key: "k"}))
+	if closes("GET /v1/tenants/acme/records/k HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer "+tenantToken+"\r\n\r\n") || closes(probe) {
+		t.Fatal("the connection was closed while its token was valid")
+	}
+	backend.revoked.Store(true)
+	if !closes(probe) {
+		t.Error("the connection of HTTP was kept")
+	}
+	if err := overGRPC.Invoke(t.Context(), "/other/Method", &pb.GetRequest{}, &pb.GetResponse{}); codeOf(err) != pb.Code_CODE_UNAUTHENTICATED {
+		t.Errorf("a call that keeps the connection of gRPC from being idle got %v", err)
 	}
 }

@@ -111,12 +111,18 @@ func (s *Server) screen(ctx context.Context, call *tap.Info) (context.Context, e
 	if len(call.Header) > limits.HeaderFields {
 		return nil, statusOf(validate.TooLarge("a call's metadata may have %d names", limits.HeaderFields))
 	}
+	if len(call.FullMethodName) > longestPath {
+		return nil, statusOf(validate.TooLarge("a call's path may have %d bytes", longestPath))
+	}
 	// All that HTTP has in headers of its own is in the messages here.
 	none := func(string) bool { return false }
 	if refusal := cmp.Or(validate.Headers(call.Header, none), validate.Guards(call.Header, false, none)); refusal != nil {
 		return nil, statusOf(refusal)
 	}
 	if !strings.HasPrefix(call.FullMethodName, "/"+pb.Homeport_ServiceDesc.ServiceName+"/") {
+		if refusal := s.revocationOf(connectionOf(ctx).raw); refusal != nil { // so that the connection stays idle, and is closed for that
+			return nil, statusOf(refusal)
+		}
 		return s.tolerate(ctx)
 	}
 	token, _, refusal := s.authenticate(ctx, connectionOf(ctx).raw, strings.Join(call.Header.Get("authorization"), ","))

@@ -20,8 +20,14 @@ import (
 )
 
 func (s *Server) newHTTP() *http.Server {
+	routes := rest.Handler(overHTTP{s}, s.metricsHandler(), console.Handler(s.config.RemoteURLs))
 	return gated(&http.Server{
-		Handler:           rest.Handler(overHTTP{s}, s.metricsHandler(), console.Handler(s.config.RemoteURLs)),
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if s.revocationOf(httpConnectionOf(r.Context()).raw) != nil {
+				w.Header().Set("Connection", "close")
+			}
+			routes.ServeHTTP(w, r)
+		}),
 		MaxHeaderBytes:    limits.HeaderBytes,
 		ReadHeaderTimeout: limits.HeaderTime,
 		ReadTimeout:       limits.TransferTime,

@@ -1,0 +1,13 @@
+# 200. A revoked token kept its connections
+
+**How it showed.** A caller opened 1,200 connections, had its token revoked, and kept them alive with `/healthz`. They reached no data, but 343 of an honest application's were closed to make room.
+
+**Cause.** A connection belonged to the last credential that it had shown, and only streams were reviewed.
+
+**Fix.** If that credential is no longer valid, the next request over HTTP closes the connection. Over gRPC a call that needs no token is refused, and so leaves the connection idle (`revocationOf` in `node/api`).
+
+**Test.** `TestRequestsThatNeedNoTokenKeepNoConnectionOfARevokedOne` in `internal/node/api`.
+
+**Cost.** One more look at the credentials for each request over HTTP. A revoked token's connections still last until they have been idle for 2 minutes.
+
+**Found by** an independent tester of the front door, on real processes.
