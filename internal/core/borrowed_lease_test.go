@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // demandNoBorrowedLease has West take a tenant over, to re-seed the second East. The first East's machines then reach the second's, but not West.
@@ -146,4 +147,32 @@ func TestAShardThatWasNotReplacedGoesOnWithoutWest(t *testing.T) {
 			equal(c, "that a read is unconfirmed", c.must(east, get(tenant, "x", "")).GetUnconfirmed(), false)
 		})
 	}
+}
+
+// formerMachinesRejoinASurvivor has a shard's former machines reach a second East that has taken over. Their replicas are erased.
+func formerMachinesRejoinASurvivor(t *testing.T) (c *cluster, tenant string) {
+	c = newClusterOf(t, 6)
+	tenant, former := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.Run(5 * time.Second)
+	c.outliveTheDirectory(tenant, former)
+	c.kill(west)
+	c.Run(20 * time.Second)
+	c.must(east, put(tenant, "x", "1", ""))
+	c.heal()
+	c.Run(60 * time.Second)
+	return c, tenant
+}
+
+func TestASurvivorGoesOnWhenAShardsFormerMachinesReturn(t *testing.T) {
+	knownissue.Expect(t, 190, "that the survivor refuses a write")
+	c, tenant := formerMachinesRejoinASurvivor(t)
+	equal(c, "that the survivor refuses a write", c.do(east, put(tenant, "x", "2", "")).GetError() != nil, false)
+}
+
+func TestAVouchEndsTheWaitThatAShardsFormerMachinesCause(t *testing.T) {
+	c, tenant := formerMachinesRejoinASurvivor(t)
+	c.must(east, vouch("region"))
+	c.Run(5 * time.Second)
+	c.must(east, put(tenant, "x", "2", ""))
 }

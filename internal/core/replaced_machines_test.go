@@ -3,6 +3,7 @@ package core_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // replaceRunningMachines starts nodes of East on other machines and empty disks. Their former machines run on, and reach only those of reached.
@@ -87,9 +87,25 @@ func leadsDirectory(n *node) bool {
 	return slices.ContainsFunc(n.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.ID == replica.DirectoryGroup && r.Status.Leading })
 }
 
+// outliveSuccessors has a shard go on without some of its machines, on others that then die. The former ones reach nobody.
+func (c *cluster) outliveSuccessors(replaced int) (tenant string, former, seats []*node) {
+	tenant, machines := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.must(east, put(tenant, "x", `"old"`, ""))
+	c.Run(5 * time.Second)
+	former, seats = machines[:replaced], without(c.nodes[east], machines)
+	successors := c.replaceRunningMachines(former, new([]*node))
+	c.Run(30 * time.Second)
+	c.must(west, put(tenant, "x", `"new"`, ""))
+	c.Run(2 * time.Second)
+	for _, n := range successors {
+		n.kill()
+	}
+	return tenant, former, seats
+}
+
 // The directory takes the former machines for the members again, once their successors are down.
 func TestFormerMachinesDoNotWriteOnceTheirSuccessorsAreDown(t *testing.T) {
-	knownissue.Expect(t, 192, "the writes that former machines acknowledged after that")
 	c := newClusterOf(t, 6)
 	tenant, former := c.tenantApartFromTheDirectory(east)
 	c.create(tenant, east)
@@ -104,4 +120,139 @@ func TestFormerMachinesDoNotWriteOnceTheirSuccessorsAreDown(t *testing.T) {
 	}
 	reached = seats
 	c.demandOneHistory(tenant, former, 20*time.Second)
+}
+
+// Each former machine could catch up from the others, which have yet to hear the directory. It may also have restarted, before or after.
+func TestFormerMachinesThatReturnInTurnDoNotWrite(t *testing.T) {
+	for _, replaced := range []int{2, 3} {
+		for first := range replaced {
+			for _, restarts := range []string{"never", "before", "after", "reboot"} {
+				t.Run(fmt.Sprint(replaced, first, restarts), func(t *testing.T) {
+					c := newClusterOf(t, 6)
+					var returned []*node
+					tenant, former, seats := c.outliveSuccessors(replaced)
+					c.Blocked = func(from, to machine.Peer) bool {
+						linked := isAt(returned, from) && isAt(seats, to) || isAt(seats, from) && isAt(returned, to)
+						return isAt(former, from) != isAt(former, to) && !linked
+					}
+					for i := range former {
+						n := former[(first+i)%replaced]
+						switch restarts {
+						case "before":
+							n.crash()
+							c.startNode(east, n, n.disk)
+						case "reboot":
+							c.restartNode(east, n)
+						}
+						returned = append(returned, n)
+						c.demandNothingOf(tenant, former, 8*time.Second)
+						if restarts == "after" {
+							n.crash()
+							c.startNode(east, n, n.disk)
+						}
+					}
+					c.demandNothingOf(tenant, former, 10*time.Second)
+
+					c.nodes[east] = append(without(c.nodes[east], c.namesakesOf(former)), former...)
+					c.heal()
+					c.Run(40 * time.Second)
+					c.must(east, put(tenant, "y", "1", ""))
+					equal(c, "the successors' write", string(c.must(east, get(tenant, "x", "")).GetGet().GetValue()), `"new"`)
+				})
+			}
+		}
+	}
+}
+
+func (c *cluster) namesakesOf(former []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes[east]), func(n *node) bool {
+		return !slices.ContainsFunc(former, func(f *node) bool { return f.name == n.name })
+	})
+}
+
+// demandNothingOf asks former machines that reach neither West nor their successors' history for writes, and for a confirmed read.
+func (c *cluster) demandNothingOf(tenant string, former []*node, d time.Duration) {
+	c.Helper()
+	var acknowledged, confirmed bool
+	for end := c.Now() + d; c.Now() < end; c.Run(50 * time.Millisecond) {
+		for _, n := range former {
+			n.core.Submit("test", []*pb.Request{put(tenant, "y", "2", ""), get(tenant, "x", "")}, func(r *pb.Response) {
+				acknowledged = acknowledged || r.GetCommit() != nil
+				confirmed = confirmed || r.GetGet() != nil && string(r.GetGet().GetValue()) != `"new"` && !r.GetUnconfirmed()
+			})
+		}
+	}
+	equal(c, "that the former machines acknowledged a write", acknowledged, false)
+	equal(c, "that they gave a confirmed read of the old history", confirmed, false)
+}
+
+// The nodes of a shard move with their disks, one at a time, and then back. None has had a successor.
+func TestAShardThatMovesAndReturnsInACutNeedsNoOperator(t *testing.T) {
+	c := newClusterOf(t, 6)
+	tenant, machines := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.Run(5 * time.Second)
+	c.cut()
+	for _, readdress := range []func(string) string{
+		func(address string) string { return "later-" + address },
+		func(address string) string { return strings.TrimPrefix(address, "later-") },
+	} {
+		for _, n := range machines {
+			disk := n.synced()
+			n.kill()
+			n.peer.Address = readdress(n.peer.Address)
+			c.startNode(east, n, disk)
+			c.Run(10 * time.Second)
+			c.must(east, put(tenant, "x", "1", ""))
+		}
+	}
+}
+
+func TestTwoSetsOfMachinesAreNotReseededInTurn(t *testing.T) {
+	for _, delay := range []time.Duration{0, 30 * time.Second} {
+		t.Run(delay.String(), func(t *testing.T) {
+			c := newClusterOf(t, 6)
+			tenant, former := c.tenantApartFromTheDirectory(east)
+			c.create(tenant, east)
+			c.Run(5 * time.Second)
+			var reached []*node
+			c.replaceRunningMachines(former, &reached)
+			c.Run(delay)
+			reached = slices.Concat(without(c.nodes[east], c.namesakesOf(former)), c.nodes[west])
+			if delay == 0 {
+				reached = c.nodes[west] // or the directory would never hear the successors
+			}
+			c.Run(30 * time.Second)
+			losses := c.status(west).GetLossesOpen()
+			c.Run(20 * time.Second)
+			equal(c, "the loss windows", c.status(west).GetLossesOpen(), losses)
+			both := put(tenant, "x", "1", "")
+			both.GetCommit().Both = true
+			c.must(west, both)
+			c.demandOneHistory(tenant, former, time.Second)
+		})
+	}
+}
+
+// Only the former machines reach West. They surrender, while their successors have the tenant and the witness's lease.
+func TestWestDoesNotTakeOverForFormerMachines(t *testing.T) {
+	c := newClusterOf(t, 6)
+	tenant, former := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.Run(5 * time.Second)
+	var reached []*node
+	successors := c.replaceRunningMachines(former, &reached)
+	c.Run(30 * time.Second)
+	c.must(west, move(east, tenant))
+	c.awaitOwner(tenant, east)
+	c.Run(5 * time.Second)
+	c.Blocked = func(from, to machine.Peer) bool {
+		if from.Site != to.Site && (isAt(c.nodes[west], from) || isAt(c.nodes[west], to)) {
+			return isAt(successors, from) || isAt(successors, to)
+		}
+		return isAt(former, from) != isAt(former, to)
+	}
+	c.Run(30 * time.Second)
+	c.must(east, put(tenant, "x", "1", ""))
+	equal(c, "the owner, as West has it", c.tenant(west, tenant).GetOwner(), east)
 }

@@ -12,6 +12,10 @@ Until it has raised its epochs the lease does not cover it, so its reads are mar
 
 **Cost.** After a directory has lost power, a shard's reads are marked, and its writes wait, until the directory has found the shard and the shard has raised its epochs. A share has a new field.
 
+**Still open: a stop.** When the former machines meet their successors, their replicas are erased as a rival history. That may be a further loss, so the successors commit a lossy restart (`replica/rival.go`), and wait for the other region like any shard that may have lost writes.
+If that is dead, they wait for `vouch region`, which is then true (`TestAVouchEndsTheWaitThatAShardsFormerMachinesCause`). `TestASurvivorGoesOnWhenAShardsFormerMachinesReturn` is expected to fail.
+To go on unasked, the shard would have to know that the rival's epochs were all below its own. The erased replica does not say that, and no fix was tried.
+
 **Not covered,** by reading only. A new founding that goes on by a false word, while such machines run, has agreed no epoch bump by which they could tell.
 
 **Found by** an independent tester of the fix of bug 174, on real processes.

@@ -11,10 +11,13 @@ With three replaced, they wrote under epoch 1 while West wrote under 2. With two
 
 **Cost.** A node at a new address has no lease until the directory has recorded that. A shard whose machines were replaced waits about 5 s longer. The bulletin has a new field.
 
-**Still open.** If the successors are down when the former machines return, the directory takes those for the members again. They then write until they reach the other region. `TestFormerMachinesDoNotWriteOnceTheirSuccessorsAreDown` shows it.
-Two remedies were weighed, and neither was built. A process could stop on finding its name at another address, but after a restart it would look like a node that has moved. An epoch bump for every change of address would make a plain move during a cut need an operator.
-A fix would have the directory record, for each shard, that it has begun anew.
+**If the successors are down,** the directory takes the former machines for the members again, and at first they then wrote until they reached West. But each is sent the cluster map before its address is recorded, and so sees that its name has been elsewhere (`directory/former.go`).
+If so have most of a shard's voters, that replica counts again only after a lossy restart. The shard then waits for its peer shard, as after a power loss. A node that has only moved sees nothing of the kind.
+Three remedies were rejected. A process that stopped would look, after a restart, like one that has moved. An epoch bump for every change of address would make a move during a cut need an operator. And replicas that only compared logs again would catch up from each other, one at a time.
 
-Nor does the fix stop three former machines that reach West from taking turns with their successors as its peer shard. Each turn is a re-seed, and lists a loss. Stop one set, as the runbook says of two nodes with one name.
+**If both sets reached West,** they were re-seeded in turn without end. Worse, West took over for the former machines' surrender while the successors still wrote. A shard now prefers the peer that the other region's map has on record, and takes over for no other (`mirror/hello.go`).
+So the re-seed of a shard that has moved waits until the other region has its new addresses.
+
+**Not covered,** by reading only. A former machine does not see where its name has been if it has lost its saved map, or if `homeport node add` gives the directory its address before it has called. It could then lead the other former machines. Stop a node's machine before you replace it.
 
 **Found by** an independent tester of the fix of bug 174, on real processes.

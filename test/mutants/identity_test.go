@@ -104,13 +104,28 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: share the lease with a member's former machine",
-		[]edit{{"region/lease/service.go", "isElsewhere(s.directory.Near(), from.Name, from.Address)", "false"}},
+		[]edit{{"region/lease/service.go", "s.directory.Near().HasElsewhere(from.Name, from.Address)", "false"}},
 		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
 	},
 	{
 		"identity: go on before a former machine's share of the lease is over",
 		[]edit{{"region/lease/leadership.go", "now < s.addresses.formerUntil", "false"}},
 		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
+	},
+	{
+		"identity: take former machines back as if they had had no successors",
+		[]edit{{"region/directory/agent.go", "a.noticeSuccessors(earlier)", ""}},
+		catcher{"internal/core", "TestFormerMachinesDoNotWriteOnceTheirSuccessorsAreDown"},
+	},
+	{
+		"identity: let former machines catch up from each other",
+		[]edit{{"raft/replica/rival.go", "g.historian.noteFork(nil)", ""}},
+		catcher{"internal/core", "TestFormerMachinesThatReturnInTurnDoNotWrite"},
+	},
+	{
+		"identity: take over for the surrender of former machines",
+		[]edit{{"shard/mirror/hello.go", " || from.isFormerMachine()", ""}},
+		catcher{"internal/core", "TestWestDoesNotTakeOverForFormerMachines"},
 	},
 	{
 		"identity: confirm the reads of a shard from before its directory's restart",

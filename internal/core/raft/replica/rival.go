@@ -25,6 +25,22 @@ func (hs *historian) noteFork(winner *replicapb.Report) {
 	}
 }
 
+// HadSuccessors says that some nodes, this one among them, have run on other machines. A shard of which they are a majority may have gone on
+// there, so this replica counts again only after a Lossy Restart. To compare logs would not do, since the other voters may be former machines too.
+func (h *Host) HadSuccessors(hadOne func(node string) bool) {
+	for _, g := range h.sorted {
+		voters := g.membership().GetVoters()
+		stayed := slices.DeleteFunc(slices.Clone(voters), hadOne)
+		if g.id == DirectoryGroup || g.eraser.erasing || !slices.Contains(voters, h.name) || 2*len(stayed) >= len(voters) {
+			continue
+		}
+		g.historian.noteFork(nil)
+		if g.verifier.compared && !g.eraser.occupied() {
+			g.verifier.compareAgain()
+		}
+	}
+}
+
 // isOtherFounding reports whether this replica is of a directory that sat on other machines than the winner's. A Restart would list nothing
 // then, since a directory lists no losses. It would only make the winner wait to be confirmed, and so pass for a second founding itself.
 // If the other region has dealt with this replica's directory, it takes the winner over in any case (lease/founding.go).

@@ -71,13 +71,18 @@ func (h *Host) actOnSuccessor() (pending bool) {
 	for _, g := range h.sorted {
 		vf := &g.verifier
 		if pending = pending || vf.hadSuccessor(); vf.hadSuccessor() && vf.compared && !vf.suspectedLoss.lossy && !g.eraser.occupied() {
-			g.snapshotter.abortIncoming()
-			vf.suspect()
-			vf.renamed = true
-			g.publish()
+			vf.compareAgain()
 		}
 	}
 	return pending
+}
+
+// compareAgain takes a replica that has compared logs out of Raft, since it has heard of a later disk.
+func (vf *verifier) compareAgain() {
+	vf.snapshotter.abortIncoming()
+	vf.suspect()
+	vf.renamed = true
+	vf.publish()
 }
 
 func (h *Host) hearWitness(_ machine.Sender, latest *replicapb.Disk) {

@@ -107,10 +107,11 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 		return // A controller's feeds are its own. One of the two is about to resign.
 	}
 	a.sequence, a.heard, a.confirmed = u.Sequence, a.m.Now(), u.Revision
-	credentials := a.near.clusterMap.Credentials
+	earlier := a.near.clusterMap
 	if from.Name != a.name {
 		a.near.follow(u.Near)
 		a.remote.follow(u.Remote)
+		a.noticeSuccessors(earlier)
 	}
 	a.clusterMapsChanged()
 	near, remote := u.Editions.GetNear(), u.Editions.GetRemote()
@@ -122,7 +123,7 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 	}
 	missed := from.Name != a.name && (near != 0 && near != a.near.edition || remote != 0 && remote != a.remote.edition)
 	// The controller is waiting to acknowledge a change of credentials until this node reports that it has it.
-	if missed || fresh || !identical(credentials, a.near.clusterMap.Credentials) {
+	if missed || fresh || !identical(earlier.Credentials, a.near.clusterMap.Credentials) {
 		a.takeStock()
 		a.report(a.editions())
 	}

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"slices"
+	"strings"
 
 	"tidewell.dev/homeport/internal/core/region/placement"
 	"tidewell.dev/homeport/internal/machine"
@@ -38,6 +39,15 @@ func (a *Topology) DirectoryURLs() (urls []string) {
 		}
 	}
 	return urls
+}
+
+// HasElsewhere reports whether there is a member of that name at another address. The topology may be nil.
+func (a *Topology) HasElsewhere(name, address string) bool {
+	if a == nil {
+		return false
+	}
+	i, found := slices.BinarySearchFunc(a.Members, name, func(m Member, name string) int { return strings.Compare(m.Name, name) })
+	return found && a.Members[i].Peer.Address != "" && a.Members[i].Peer.Address != address
 }
 
 // Geography is where everything is, as far as a node knows. It is safe from any goroutine.

@@ -2,7 +2,6 @@ package lease
 
 import (
 	"slices"
-	"strings"
 
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/machine"
@@ -27,22 +26,16 @@ func (a *addresses) follow(now machine.Instant, near *directory.Topology) {
 	if near == a.near {
 		return
 	}
-	if slices.ContainsFunc(near.Members, func(m directory.Member) bool { return isElsewhere(a.near, m.Name, m.Peer.Address) }) {
+	if slices.ContainsFunc(near.Members, func(m directory.Member) bool { return a.near.HasElsewhere(m.Name, m.Peer.Address) }) {
 		a.formerUntil = now.Add(Longest.WaitOut())
 	}
 	a.near = near
 }
 
-// isElsewhere reports whether a topology, which may be nil, has a member of that name at another address.
-func isElsewhere(near *directory.Topology, name, address string) bool {
-	if near == nil {
-		return false
-	}
-	i, found := slices.BinarySearchFunc(near.Members, name, func(m directory.Member, name string) int { return strings.Compare(m.Name, name) })
-	return found && near.Members[i].Peer.Address != "" && near.Members[i].Peer.Address != address
-}
-
-// FormerMachineMayWrite reports whether a member has changed its address so lately that its former machine may hold the lease. Safe from any goroutine.
+// FormerMachineMayWrite reports whether a member has changed its address so lately that its former machine may hold the lease. Call it on the loop.
+// A node that is taking its name back gets no bulletin until it has, and so goes by its own cluster map too.
 func (s *Service) FormerMachineMayWrite() bool {
-	return s.published.Load().share.bulletin.GetReaddressed()
+	self, now := s.m.Self(), s.m.Now()
+	s.addresses.follow(now, s.directory.Near())
+	return s.view.share.bulletin.GetReaddressed() || s.addresses.near.HasElsewhere(self.Name, self.Address) || now < s.addresses.formerUntil
 }

@@ -238,7 +238,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 			s.view.link.leasedElsewhere = s.m.Now()
 		}
 		s.proposals[from.Name] = proposal{body.ShareAsk.GetSettings(), s.m.Now()}
-		if isElsewhere(s.directory.Near(), from.Name, from.Address) {
+		if s.directory.Near().HasElsewhere(from.Name, from.Address) {
 			return // see readdressed.go
 		}
 		offer := share.offer(s.m.Now(), body.ShareAsk)

@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/limits"
 )
 
 // helloPeriod is how often a stream greets, for as long as entries cannot flow.
@@ -52,8 +53,7 @@ func (s *stream) founding() uint64 {
 
 // hearHello takes its sender for the peer shard, and has the shard act on the peer shard's state.
 func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
-	// A lower Raft term is a replaced leader's, unless it is the peer shard itself, back from lost disks.
-	if h.RaftTerm < s.peerShardRaftTerm && from != s.peer && s.heardWithin(searchAfter) {
+	if s.keepsToPeer(from, h) {
 		return
 	}
 	peerShard, a := h.ShardState, s.shard.ShardState()
@@ -75,7 +75,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	s.hearInboxKey(peerShard.InboxKey)
 	s.recordRestart(peerShard)
 	reconcile := &shardpb.Reconcile{PeerShard: peerShard, Echo: h.Echo, UndoLost: s.shard.UndoLost()}
-	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding)
+	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding) || from.isFormerMachine() // whose surrender does not fence its successors
 	reconcile.LongBehind = s.beforeRestart.at != 0 && s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
 	s.holdReseedForEpochBump(reconcile)
@@ -95,6 +95,25 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 		// It is still committing what the last leader sent. Should that fail, it reports a gap.
 		s.next = max(s.next, h.Expected)
 	}
+}
+
+// keepsToPeer reports whether a hello is from another node than the one that the stream follows, which has the better claim and still speaks.
+//
+// A shard's former machines may run beside their successors. Their Raft terms say nothing of each other, and each re-seed of one set
+// would outdate the other, without end. So the set that its own directory has on record comes first.
+func (s *stream) keepsToPeer(from *peer, h *mirrorpb.Hello) bool {
+	if from == s.peer || s.peer == nil {
+		return false
+	}
+	if former := from.isFormerMachine(); former != s.peer.isFormerMachine() {
+		return former && s.heardWithin(limits.PeerShardLostAfter)
+	}
+	// A lower Raft term is a replaced leader's, unless it is the peer shard itself, back from lost disks.
+	return h.RaftTerm < s.peerShardRaftTerm && s.heardWithin(searchAfter)
+}
+
+func (p *peer) isFormerMachine() bool {
+	return p.mirror.geography.Remote().HasElsewhere(p.name, p.address.Address)
 }
 
 // recordRestart commits the incarnation of a peer shard that waits to be confirmed, and only then answers it.
