@@ -1,9 +1,9 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -73,24 +73,40 @@ func credentialRotateCommand() *cobra.Command {
 }
 
 // findCredential returns the credential of that name, if any, and a region that has it, or else one that answers.
+// It fails if the regions disagree on what the name may do, since a new token could then give its holder another's rights.
 func findCredential(s *session, name string) (*client.Client, *pb.Credential, error) {
 	lists, err := askForLists(s, (*client.Client).Credentials)
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, c := range allCredentials(lists) {
-		if c.value.Name == name {
-			return s.client.In(c.region), c.value, nil
-		}
+	named := credentialsByName(lists)[name]
+	if len(named) == 0 {
+		return s.client.In(lists[0].region), nil, nil
 	}
-	return s.client.In(lists[0].region), nil, nil
+	first, last := named[0], named[len(named)-1]
+	if !first.value.Revoked && !sameRights(first.value, last.value) {
+		return nil, nil, fmt.Errorf("the regions have different credentials named %s; see `homeport credential list`, and choose one with --region", name)
+	}
+	return s.client.In(first.region), first.value, nil
 }
 
-// allCredentials prefers a revocation, as the regions will when they next meet.
-func allCredentials(lists []answer[[]*pb.Credential]) []answer[*pb.Credential] {
-	all := union(lists, (*pb.Credential).GetName, func(later, first answer[*pb.Credential]) bool { return later.value.Revoked && !first.value.Revoked })
-	slices.SortStableFunc(all, func(a, b answer[*pb.Credential]) int { return cmp.Compare(a.value.Name, b.value.Name) })
-	return all
+// credentialsByName has what each region lists under a name. A revocation comes first, since it will prevail when the regions next meet.
+func credentialsByName(lists []answer[[]*pb.Credential]) map[string][]answer[*pb.Credential] {
+	byName := map[string][]answer[*pb.Credential]{}
+	for _, list := range lists {
+		for _, c := range list.value {
+			at := len(byName[c.Name])
+			if c.Revoked {
+				at = 0
+			}
+			byName[c.Name] = slices.Insert(byName[c.Name], at, answer[*pb.Credential]{region: list.region, value: c})
+		}
+	}
+	return byName
+}
+
+func sameRights(a, b *pb.Credential) bool {
+	return a.Role == b.Role && a.Tenant == b.Tenant && a.TenantCreation == b.TenantCreation
 }
 
 func issue(s *session, c *client.Client, credential *pb.Credential) error {
@@ -155,25 +171,37 @@ func credentialListCommand() *cobra.Command {
 	}
 	return remote(command, func(s *session, _ []string) error {
 		lists, err := askForLists(s, (*client.Client).Credentials)
-		activeIn := map[string]pb.Region{}
-		for _, list := range lists {
-			for _, c := range list.value {
-				if !c.Revoked {
-					activeIn[c.Name] = list.region
-				}
-			}
-		}
-		table := s.table("NAME", "ROLE", "TENANT", "CREATED", "STATE")
-		for _, item := range allCredentials(lists) {
-			c, state := item.value, "active"
-			if region, active := activeIn[c.Name]; c.Revoked && active {
-				state = "revoked in " + item.region.Name() + " only"
-				s.note("%s has not heard that %s is revoked, and may honour its token until the link heals. `homeport credential revoke %[2]s` tells it now.", region.Name(), c.Name)
-			} else if c.Revoked {
-				state = "revoked"
-			}
-			table.row(c, c.Name, c.Role, c.Tenant, moment(c.CreatedUnixMs), state)
+		table, byName := s.table("NAME", "ROLE", "TENANT", "CREATED", "STATE"), credentialsByName(lists)
+		for _, name := range slices.Sorted(maps.Keys(byName)) {
+			listCredential(s, table, byName[name])
 		}
 		return table.end(noneIn(s, lists, "There are no credentials but the nodes' own admin token"), err)
 	})
+}
+
+// listCredential gives a name one row, or two if each region has made or rotated it unknown to the other.
+func listCredential(s *session, table *table, named []answer[*pb.Credential]) {
+	first, last := named[0], named[len(named)-1]
+	oneToken := sameRights(first.value, last.value) && first.value.CreatedUnixMs == last.value.CreatedUnixMs
+	if oneToken {
+		named = named[:1]
+	}
+	agreed := first.value.Revoked == last.value.Revoked && (oneToken || first.value.Revoked)
+	switch {
+	case agreed:
+	case first.value.Revoked:
+		s.note("%s has not heard that %s is revoked, and may honour its token until the link heals. `homeport credential revoke %[2]s` tells it now.", last.region.Name(), first.value.Name)
+	default:
+		s.note("The regions honour different tokens named %s. Once the link heals, only the later is valid.", first.value.Name)
+	}
+	for _, item := range named {
+		c, state := item.value, "active"
+		if c.Revoked {
+			state = "revoked"
+		}
+		if !agreed {
+			state += " in " + item.region.Name() + " only"
+		}
+		table.row(c, c.Name, c.Role, c.Tenant, moment(c.CreatedUnixMs), state)
+	}
 }

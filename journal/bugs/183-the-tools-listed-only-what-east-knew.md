@@ -8,6 +8,9 @@
 **Fix.** The commands merge both lists (`askForLists` in `cmd/homeport/regions.go`), and name a region that did not answer. A loss is open while either region lists it so, and is cleared in each that does.
 A credential that one region has revoked is shown as revoked there only.
 
+**A hole in the first fix.** It merged credentials by name. If each region had made or rotated one name in the cut, only East's was listed, though West's might be an admin's. Such a name now has a row for each region.
+`credential rotate` took East's role too. If the roles or tenants differ, it now asks for `--region`.
+
 **Test.** `test/commands/testdata/lists-in-a-cut.txtar`, and `TestALossIsOpenWhileEitherRegionListsItSo`.
 
 **Cost.** `takeovers` too may wait 5 s for a region that cannot answer. Clearing a loss is recorded in both audit trails.
