@@ -7,7 +7,6 @@ import (
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories each replica in East has lost both copies of another page of its index, and the shard mends itself.
@@ -117,7 +116,6 @@ func TestAMergedShardCanUndoItsWrites(t *testing.T) {
 // The second replica misses a checkpoint, so it must advance to the first's. The undo reaches its lost page before that, unless
 // the shard is slow to elect a leader, hence the several starts.
 func TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded(t *testing.T) {
-	knownissue.Expect(t, 184, "the shard was re-seeded")
 	missACheckpoint := func(c *cluster) {
 		second := c.nodes[east][1]
 		second.kill()

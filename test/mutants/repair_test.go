@@ -193,6 +193,11 @@ var repairMutants = []mutant{
 		catcher{"internal/core", "TestAReplicaAdvancesToAnothersCheckpointBeforeTheyMerge"},
 	},
 	{
+		"repair: go back to the durable checkpoint, and keep the keys of a later one",
+		[]edit{{"raft/replica/merge.go", "rr.keys.DropUnsaved()", ""}},
+		catcher{"internal/core", "TestAShardThatUndoesItsWritesBeforeItIsMergedIsNotReseeded"},
+	},
+	{
 		"repair: merge runs that overlap",
 		[]edit{{"shard/runs.go", "in.from(offsetOf(previous) + 1)", "in.items"}},
 		catcher{"internal/core", "TestAMergedShardCanUndoItsWrites"},

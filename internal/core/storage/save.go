@@ -120,11 +120,16 @@ func (s *Space) Replace(with *segments.Builder) error {
 	if err := s.saved.Replace(with); err != nil {
 		return err
 	}
+	s.DropUnsaved()
+	return nil
+}
+
+// DropUnsaved forgets all that the engine does not have, sealed or not, as a crash would. Nothing may write or Save meanwhile.
+func (s *Space) DropUnsaved() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.follow(0)
 	for len(s.memtables) > 1 {
 		s.dropOldest()
 	}
-	return nil
 }

@@ -28,6 +28,8 @@ type checkpointer struct {
 	sealed  checkpoint
 	saved   uint64 // the index of the last checkpoint that is durable
 	sorting bool
+	// savesBegun and savesEnded count the attempts to make what is sealed durable. One that fails may have saved some of it.
+	savesBegun, savesEnded uint64
 	// retryAt is set while a checkpoint waits for room. Nobody can tell what an entry will leave to save until it is applied,
 	// so this can happen however carefully the replica takes entries. What it has applied stays in memory and in its log
 	// meanwhile, and awaitsCheckpoints bounds that.
@@ -187,6 +189,7 @@ func (h *Host) saveSealed(groups []*Group, done func()) {
 	errs, sealed := make([]error, len(groups)), make([]uint64, len(groups))
 	for i, g := range groups {
 		sealed[i] = g.checkpointer.sealed.applied.Index
+		g.checkpointer.savesBegun++
 	}
 	h.offLoop(func() error {
 		for i, g := range groups {
@@ -195,6 +198,7 @@ func (h *Host) saveSealed(groups []*Group, done func()) {
 		return nil
 	}, func(error) {
 		for i, g := range groups {
+			g.checkpointer.savesEnded++
 			if g.checkpointer.noteRoom(errs[i]); !g.checkpointer.awaitsRoom() && g.holder.survives(errs[i], "saving a checkpoint") {
 				g.checkpointer.saved = min(max(g.checkpointer.saved, sealed[i]), g.checkpointer.sealed.applied.Index) // a snapshot may have come between
 			}

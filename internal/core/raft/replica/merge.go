@@ -68,7 +68,7 @@ func (round *repairRound) mergeOrAdvance() bool {
 		case reply.GetSaved() == nil || reply.Abandoned:
 		case sameState(own, reply.Saved):
 			level = append(level, node)
-		case reply.Saved.Index > g.checkpointer.sealed.applied.Index && g.log.holds(position{reply.Saved.Term, reply.Saved.Index}) && (reply.Held || g.holder.held != nil):
+		case round.mayStopAt(reply.Saved.Index) && g.log.holds(position{reply.Saved.Term, reply.Saved.Index}) && (reply.Held || g.holder.held != nil):
 			ahead = append(ahead, reply.Saved.Index) // Two that both serve would only chase each other.
 		}
 	}
@@ -76,9 +76,22 @@ func (round *repairRound) mergeOrAdvance() bool {
 	case len(level) > 0 && r.mayTry(g.host.now, fmt.Sprint("merge ", own.Index, level)):
 		g.repairer.mergeWith(level, own)
 	case len(ahead) > 0 && r.mayTry(g.host.now, fmt.Sprint("advance ", slices.Min(ahead))):
-		g.repairer.advanceTo(slices.Min(ahead))
+		g.repairer.advanceTo(slices.Min(ahead), own)
 	}
 	return g.repairer.merging()
+}
+
+// mayStopAt reports whether the replica can go back to before an index, so as to make a checkpoint there.
+//
+// A checkpoint that changes a lost page is sealed, but can never be saved. If it lies past the index, the replica must drop it, as a restart would.
+// It does so only while it is held, with all the entries since its durable checkpoint in memory, and if no save can have replaced that one since it was read.
+func (round *repairRound) mayStopAt(index uint64) bool {
+	g, cp, own := round.group, &round.group.checkpointer, round.saved
+	if index >= cp.sealed.applied.Index {
+		return index > cp.sealed.applied.Index
+	}
+	return index > own.Index && g.holder.held != nil && !g.busy() && cp.saved == own.Index && cp.savesBegun == round.savesEnded &&
+		g.log.holds(position{own.Term, own.Index}) && g.log.firstRecent() <= own.Index+1
 }
 
 func (rr *repairer) merging() bool { return rr.merge != nil || rr.holder.stopAt != 0 }
@@ -96,7 +109,11 @@ func (r *repair) mayTry(now ticks, attempt string) bool {
 }
 
 // advanceTo applies the log again from the last checkpoint, and stops at an index to make another.
-func (rr *repairer) advanceTo(index uint64) {
+func (rr *repairer) advanceTo(index uint64, durable *replicapb.Applied) {
+	if index < rr.checkpointer.sealed.applied.Index {
+		rr.keys.DropUnsaved()
+		rr.checkpointer.sealed.applied = durable
+	}
 	rr.logger().Info("applying the log up to another replica's checkpoint, to merge the two", "from", rr.checkpointer.sealed.applied.Index, "to", index)
 	rr.holder.holding = holding{spoiled: true, shown: rr.holder.shown, stopAt: index}
 	rr.publish()

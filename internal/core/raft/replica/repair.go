@@ -91,6 +91,7 @@ type repairRound struct {
 	remote       []machine.Peer
 	replies      map[string]*replicapb.RepairReply // from this region
 	saved        *replicapb.Applied                // this replica's last checkpoint, if it is in trouble and can read which that is
+	savesEnded   uint64                            // before that was read
 	// searching says that no store had some values, and the replicas are being asked again, to search their logs.
 	searching bool
 	// searched has the nodes of this region that have answered that.
@@ -384,6 +385,7 @@ func (round *repairRound) save() {
 	var left []*engine.Damage
 	troubled := g.repairer.troubledSince != 0 || g.holder.unread()
 	stateless := g.holder.stateless
+	round.savesEnded = g.checkpointer.savesEnded
 	g.host.offLoop(func() error {
 		if stateless { // It repairs nothing, so a read that was refused once would keep it from ever counting as stuck.
 			g.keys.RecheckRefused()
