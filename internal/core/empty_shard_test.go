@@ -1,15 +1,18 @@
 package core_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // shardApart is a cluster with a written tenant, whose shard shares no machine with either directory.
@@ -22,7 +25,11 @@ type shardApart struct {
 }
 
 func newShardApart(t *testing.T, configure ...func(*core.Config)) shardApart {
-	c := shardApart{cluster: newClusterOf(t, 6, configure...), machines: map[pb.Region][]*node{}}
+	return newShardApartAmong(t, 6, configure...)
+}
+
+func newShardApartAmong(t *testing.T, nodes int, configure ...func(*core.Config)) shardApart {
+	c := shardApart{cluster: newClusterOf(t, nodes, configure...), machines: map[pb.Region][]*node{}}
 	c.name = tenantApartFrom(c.cluster, east, nodesHolding(c.cluster, east, replica.DirectoryGroup))
 	c.shard = pb.ShardOf(c.name, c.config.Shards)
 	for _, region := range []pb.Region{east, west} {
@@ -122,6 +129,56 @@ func TestAShardThatLosesItsDisksInBothRegionsListsALoss(t *testing.T) {
 			c.wantListedAndRaised()
 		})
 	}
+}
+
+// Only machines that have neither the shard nor a directory keep their disks. They have a cluster map, or only another shard's replicas.
+func TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss(t *testing.T) {
+	for _, mapIsLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("the cluster map is lost: ", mapIsLost), func(t *testing.T) {
+			c := newShardApartAmong(t, 9, func(config *core.Config) { config.Shards = 3 })
+			for _, region := range []pb.Region{east, west} {
+				c.machines[region] = append(c.machines[region], nodesHolding(c.cluster, region, replica.DirectoryGroup)...)
+				for _, n := range without(c.nodes[region], c.machines[region]) {
+					if mapIsLost {
+						n.kill()
+						n.disk = n.synced()
+						equal(c.cluster, "the error", n.disk.Remove("data/charts"), nil)
+					}
+				}
+			}
+			c.loseDisks(east, west)
+			c.startTheDead()
+			c.wantListedAndRaised()
+		})
+	}
+}
+
+// The cluster starts from nothing. The shard's machines have a share of the lease before they meet their peers, and their word that it serves reaches no directory.
+func TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss(t *testing.T) {
+	knownissue.Expect(t, 185, "is silent about the log")
+	c := newShardApart(t)
+	c.kill(east)
+	c.kill(west)
+	c.bootWitnessAgain()
+	namesTheShard := func(bits byte) bool { return bits&(1<<c.shard) != 0 }
+	var mayMeet, dropped bool
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, message []byte) {
+		var e leasepb.Envelope
+		hello := topic == machine.TopicMirror || topic == machine.TopicMirrorBeat
+		dropped = hello && !mayMeet || topic == machine.TopicLease && e.UnmarshalVT(message) == nil && slices.ContainsFunc(e.GetShareAsk().GetServedShards(), namesTheShard)
+	}
+	c.Blocked = func(from, _ machine.Peer) bool {
+		return dropped && isAt(slices.Concat(c.machines[east], c.machines[west]), from)
+	}
+	c.restartWith(east, nil)
+	c.restartWith(west, nil)
+	c.Run(20 * time.Second)
+	mayMeet = true
+	c.eventually("the tenant is created", func() bool { return c.do(east, creation(c.name, east)).GetError() == nil })
+	c.epoch = c.epochOfAWrite(east, c.name)
+	c.loseDisks(east, west)
+	c.heal()
+	c.wantListedAndRaised()
 }
 
 func (c shardApart) startTheDead() {

@@ -1,5 +1,7 @@
 # 185. A shard that was empty in both regions passed for new
 
+Still open in part.
+
 **How it showed.** One shard lost its disks in both regions, while the directories stayed up. Its tenants vanished with no loss listed and no alarm. A tenant that was created again got epoch 1 and `seq` 1 a second time.
 
 **Cause.** A shard that formed from nothing listed no loss and asked for no epoch bump: either the cluster was new, or a re-seed would report it. But two such shards confirm each other, and no re-seed follows.
@@ -8,11 +10,17 @@
 writes only after an epoch bump (`StartsAfresh` in `shard/takeover.go`). An empty shard does not start until its node has heard the directory's leader. The note is made only after the shard has
 committed its first start, so a slow or interrupted first start lists nothing. One directory that remembers is enough.
 
-**What remains.** Nothing is listed if both directories were lost too, or if the disks were lost in the moment between the shard's first start and the note. After a `vouch region`, which is false for
-empty disks, the loss is listed, but no epoch bump can be agreed.
+**A hole in that fix.** Nothing was listed if both directories were lost too, though other machines had kept their disks. A directory that begins from nothing now looks whether any node has a cluster map or a shard's replica.
+If one does, it takes every shard for one that has served (`Refounded` in `directory/census.go`).
 
-**Tests.** `internal/core/empty_shard_test.go`, and three planted bugs.
+**Still open.** Nothing is listed if the disks are lost between the shard's first start and the note. That takes a heartbeat, or at most the rest of a lease if its nodes cannot reach the directory.
+`TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss` is expected to fail. To note a shard before it starts would list a loss in every first start. A fix would hold back its writes until the note is durable.
+That was not built: it would make every shard's writes depend on the note, to cover one moment in a cluster's life.
 
-**Cost.** A bit for each shard in the lease record and in two messages, and a few commits of the directory at the first start.
+**What is no bug.** If every disk of both regions is empty, the cluster is a new one, and no node can know otherwise. After a `vouch region` the loss is listed, but no epoch bump can be agreed. That word is false for empty disks.
+
+**Tests.** `internal/core/empty_shard_test.go`, and five planted bugs.
+
+**Cost.** A bit for each shard in the lease record and in two messages, and a few commits of the directory at the first start. A flag in the cluster map. A directory that loses its disks during the cluster's first start may have a loss listed, though nothing was written.
 
 **Found by** an independent tester of the operator's tools, on real processes.

@@ -824,6 +824,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
 	},
 	{
+		"take the shards of a recalled cluster map for new",
+		[]edit{{"region/directory/census.go", " || len(st.clusterMap().Groups) == 0", ""}},
+		catcher{"internal/core", "TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss"},
+	},
+	{
+		"take the shards for new in a region that is founded over their replicas",
+		[]edit{{"region/directory/census.go", " || st.sighting(uint32(id)).replicas > 0", " && id > 0"}},
+		catcher{"internal/core", "TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss"},
+	},
+	{
 		"let a directory forget which shards have served",
 		[]edit{{"region/lease/amend.go", "case !slices.Equal(k.servedShards(),", "case false && !slices.Equal(k.servedShards(),"}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},

@@ -96,6 +96,7 @@ func (st *controller) unreported() (names []string) {
 func (st *controller) restore(later *clusterMap) *clusterMap {
 	st.m.Log().Warn("the directory has forgotten changes; recalling them from a node", "has", st.clusterMap().Version, "recalls", later.Version)
 	change := &clusterMap{Version: later.Version, Credentials: newer(st.clusterMap().Credentials, later.Credentials)}
+	change.Refounded = later.Refounded || len(st.clusterMap().Groups) == 0
 	had, recalled := levelsOf(st.clusterMap()), levelsOf(later)
 	change.Levels = levels{recalled.offered, max(had.required, recalled.required), max(had.inUse, recalled.inUse)}.stored()
 	for _, m := range later.Members {
@@ -124,6 +125,7 @@ func (st *controller) found() *clusterMap {
 	change.Levels = &directorypb.Levels{Offered: uint32(lowest(change.Members, (*member).GetNewestLevel))}
 	for id, names := range placement.Arrange(nodes, make([][]string, st.config.Shards)) {
 		change.Groups = append(change.Groups, &group{Id: uint32(id), Nodes: names, Unsure: true})
+		change.Refounded = change.Refounded || st.sighting(uint32(id)).replicas > 0
 	}
 	change.Groups = append(change.Groups, &group{Id: uint32(replica.DirectoryGroup), Nodes: st.seats(), Unsure: true})
 	return change

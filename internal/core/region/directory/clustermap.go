@@ -47,6 +47,7 @@ func amended(c, change *clusterMap) *clusterMap {
 		Groups:      overlay(c.Groups, change.GetGroups(), byID),
 		Credentials: overlay(c.Credentials, change.GetCredentials(), byNameAndHash),
 		Levels:      cmp.Or(change.GetLevels(), c.Levels),
+		Refounded:   change.GetRefounded() || c.Refounded,
 	}
 }
 
@@ -56,7 +57,7 @@ func difference(c, next *clusterMap) (change *clusterMap, ok bool) {
 	members, removed := compare(c.Members, next.Members, byName, sameMember)
 	groups, lostGroups := compare(c.Groups, next.Groups, byID, sameGroup)
 	credentials, lostCredentials := compare(c.Credentials, next.Credentials, byNameAndHash, sameCredential)
-	change = &clusterMap{Version: next.Version, Members: members, Groups: groups, Credentials: credentials}
+	change = &clusterMap{Version: next.Version, Members: members, Groups: groups, Credentials: credentials, Refounded: next.Refounded && !c.Refounded}
 	if l := levelsOf(next); l != levelsOf(c) {
 		change.Levels = l.stored()
 	}
@@ -68,7 +69,7 @@ func difference(c, next *clusterMap) (change *clusterMap, ok bool) {
 
 func isEmpty(change *clusterMap) bool {
 	return len(change.GetMembers())+len(change.GetGroups())+len(change.GetCredentials())+len(change.GetRemoved()) == 0 &&
-		change.GetLevels() == nil
+		change.GetLevels() == nil && !change.GetRefounded()
 }
 
 func memberIndex(c *clusterMap, name string) (int, bool) {

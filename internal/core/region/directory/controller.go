@@ -127,7 +127,7 @@ func (st *controller) publish() {
 // observed returns the committed cluster map with who is down, and who really holds and leads each group.
 func (st *controller) observed() *clusterMap {
 	c := st.clusterMap()
-	seen := &clusterMap{Version: c.Version, Members: slices.Clone(c.Members), Groups: slices.Clone(c.Groups), Credentials: c.Credentials, Levels: c.Levels}
+	seen := &clusterMap{Version: c.Version, Members: slices.Clone(c.Members), Groups: slices.Clone(c.Groups), Credentials: c.Credentials, Levels: c.Levels, Refounded: c.Refounded}
 	for i, m := range c.Members {
 		if !st.up(m.Name) {
 			seen.Members[i] = m.CloneVT()

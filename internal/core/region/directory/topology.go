@@ -16,6 +16,8 @@ type Topology struct {
 	Shards [][]int
 	// Directory has the same for the directory's own group.
 	Directory []int
+	// Refounded says that the region's shards are older than its directory, which therefore cannot tell which of them have served.
+	Refounded bool
 }
 
 // Member is a node of a region.
@@ -63,7 +65,7 @@ func newTopology(c *clusterMap, site machine.Site, shards int) *Topology {
 	if len(c.Groups) != shards+1 {
 		return nil
 	}
-	a := &Topology{Members: make([]Member, len(c.Members))}
+	a := &Topology{Members: make([]Member, len(c.Members)), Refounded: c.Refounded}
 	index := make(map[string]int, len(c.Members))
 	for i, m := range c.Members {
 		index[m.Name] = i

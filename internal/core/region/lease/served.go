@@ -37,10 +37,14 @@ func (s *Service) ShardServes(shard uint32) {
 	}
 }
 
-// HasServed reports whether the directory has noted that. It is not known until the node has heard the directory's leader. Call it on the loop.
+// HasServed reports whether the directory has noted that, or may have lost the note with its disks. It is not known until the node has
+// heard the directory's leader. Call it on the loop.
 func (s *Service) HasServed(shard uint32) (served, known bool) {
-	bulletin := s.view.share.bulletin
-	return shardSet(bulletin.GetServedShards()).has(shard), bulletin != nil
+	bulletin, near := s.view.share.bulletin, s.directory.Near()
+	if bulletin == nil || near == nil {
+		return false, false
+	}
+	return near.Refounded || shardSet(bulletin.GetServedShards()).has(shard), true
 }
 
 // servedShards returns those in the lease record, and those that are yet to be put there.

@@ -88,7 +88,9 @@ type ClusterMap struct {
 	// In a change: the members that are no more.
 	Removed []string `protobuf:"bytes,5,rep,name=removed,proto3" json:"removed,omitempty"`
 	// Unset in a change that leaves them as they are.
-	Levels        *Levels `protobuf:"bytes,6,opt,name=levels,proto3" json:"levels,omitempty"`
+	Levels *Levels `protobuf:"bytes,6,opt,name=levels,proto3" json:"levels,omitempty"`
+	// The directory once began from nothing in a region that had shards already, so none of those is new. It is never unset.
+	Refounded     bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +165,13 @@ func (x *ClusterMap) GetLevels() *Levels {
 		return x.Levels
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetRefounded() bool {
+	if x != nil {
+		return x.Refounded
+	}
+	return false
 }
 
 // Levels are the cluster's feature levels, as one region has them. Zero stands for the first. See level.go.
@@ -1675,8 +1684,10 @@ type Counters struct {
 	DocumentVersion   uint64                 `protobuf:"varint,2,opt,name=document_version,json=documentVersion,proto3" json:"document_version,omitempty"`
 	AuditRecords      uint64                 `protobuf:"varint,3,opt,name=audit_records,json=auditRecords,proto3" json:"audit_records,omitempty"`
 	// Of the last restart in which no voter stayed up, and the disks were not proved current.
-	RestartNonce  uint64  `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
-	Levels        *Levels `protobuf:"bytes,5,opt,name=levels,proto3" json:"levels,omitempty"`
+	RestartNonce uint64  `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
+	Levels       *Levels `protobuf:"bytes,5,opt,name=levels,proto3" json:"levels,omitempty"`
+	// As in the cluster map.
+	Refounded     bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1746,11 +1757,18 @@ func (x *Counters) GetLevels() *Levels {
 	return nil
 }
 
+func (x *Counters) GetRefounded() bool {
+	if x != nil {
+		return x.Refounded
+	}
+	return false
+}
+
 var File_internal_core_region_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\x98\x02\n" +
+	":internal/core/region/directory/directorypb/directory.proto\x12\x12homeport.directory\x1a\x1cproto/homeportv1/admin.proto\"\xb7\x02\n" +
 	"\n" +
 	"ClusterMap\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x124\n" +
@@ -1758,7 +1776,8 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06groups\x18\x03 \x03(\v2\x19.homeport.directory.GroupR\x06groups\x129\n" +
 	"\vcredentials\x18\x04 \x03(\v2\x17.homeport.v1.CredentialR\vcredentials\x12\x18\n" +
 	"\aremoved\x18\x05 \x03(\tR\aremoved\x122\n" +
-	"\x06levels\x18\x06 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\"U\n" +
+	"\x06levels\x18\x06 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\x12\x1d\n" +
+	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\"U\n" +
 	"\x06Levels\x12\x18\n" +
 	"\aoffered\x18\x01 \x01(\rR\aoffered\x12\x1a\n" +
 	"\brequired\x18\x02 \x01(\rR\brequired\x12\x15\n" +
@@ -1873,13 +1892,14 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06_value\":\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xe3\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x82\x02\n" +
 	"\bCounters\x12.\n" +
 	"\x13cluster_map_version\x18\x01 \x01(\x04R\x11clusterMapVersion\x12)\n" +
 	"\x10document_version\x18\x02 \x01(\x04R\x0fdocumentVersion\x12#\n" +
 	"\raudit_records\x18\x03 \x01(\x04R\fauditRecords\x12#\n" +
 	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce\x122\n" +
-	"\x06levels\x18\x05 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels*=\n" +
+	"\x06levels\x18\x05 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\x12\x1d\n" +
+	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded*=\n" +
 	"\x04Duty\x12\x10\n" +
 	"\fDUTY_SERVING\x10\x00\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x01\x12\x10\n" +

@@ -28,6 +28,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r := new(ClusterMap)
 	r.Version = m.Version
 	r.Levels = m.Levels.CloneVT()
+	r.Refounded = m.Refounded
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -586,6 +587,7 @@ func (m *Counters) CloneVT() *Counters {
 	r.AuditRecords = m.AuditRecords
 	r.RestartNonce = m.RestartNonce
 	r.Levels = m.Levels.CloneVT()
+	r.Refounded = m.Refounded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -626,6 +628,18 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Refounded {
+		i--
+		if m.Refounded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.Levels != nil {
 		size, err := m.Levels.MarshalToSizedBufferVT(dAtA[:i])
@@ -2138,6 +2152,18 @@ func (m *Counters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Refounded {
+		i--
+		if m.Refounded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.Levels != nil {
 		size, err := m.Levels.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2214,6 +2240,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 	if m.Levels != nil {
 		l = m.Levels.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Refounded {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2826,6 +2855,9 @@ func (m *Counters) SizeVT() (n int) {
 		l = m.Levels.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Refounded {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3056,6 +3088,26 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 185:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6426,6 +6478,26 @@ func (m *Counters) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 185:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refounded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Refounded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
