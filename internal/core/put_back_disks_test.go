@@ -860,3 +860,51 @@ func (c *cluster) putEastOn(rehearsed []*memfs.FS) {
 	c.do(east, confirmDown(west))
 	c.wantTheLaterWriteInForce()
 }
+
+// West never restarts as a whole. But only its leaders knew that they had met East since the rehearsal, and they stop before a command has recorded that.
+func TestTheDisksOfARehearsalUndoNoWriteThoughLeadersChangeBeforeAMeetingIsRecorded(t *testing.T) {
+	knownissue.Expect(t, 126, "is in force is false")
+	c := newCluster(t, twoSites)
+	rehearsed := c.rehearse(func(c *cluster) {
+		shareAWriteOfWest(c)
+		c.shareAWriteOfEast()
+		c.Run(6 * time.Minute) // so that its next command is minutes away
+	})
+	c.kill(east)
+	for _, n := range c.nodes[west] {
+		n.kill()
+		c.Run(3 * time.Second)
+		c.startNode(west, n, n.disk)
+		c.Run(3 * time.Second)
+	}
+	c.putEastOn(rehearsed)
+}
+
+// The later history has more epoch bumps, since the witness remembered the lost one. But the dates are asked first.
+func TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBackBesideAWitness(t *testing.T) {
+	knownissue.Expect(t, 126, "is in force is false")
+	c := newCluster(t)
+	c.calendar = rightCalendar
+	former := c.goOnFromOldDisks(east, func(c *cluster) {
+		bumpEpochs(c)
+		c.calendar = c.calendar.Add(-time.Hour)
+	})
+	c.kill(west)
+	c.restartWith(east, former)
+	c.start(west)
+	c.wantTheLaterWriteInForce()
+}
+
+// West has stayed up since the later write, but by the calendars its machines are former ones that were left running.
+func TestDisksThatArePutBackUndoNoWriteOfARegionThatStayedUpThoughTheCalendarsWentBack(t *testing.T) {
+	knownissue.Expect(t, 126, "is in force is false")
+	c := newCluster(t, twoSites)
+	c.calendar = rightCalendar
+	c.restartWith(east, c.goOnFromOldDisks(east, func(c *cluster) {
+		bumpEpochs(c)
+		c.kill(east)
+		c.kill(west)
+		c.calendar = c.calendar.Add(-time.Hour)
+	}))
+	c.wantTheLaterWriteInForce()
+}

@@ -32,7 +32,7 @@ The tests of all three are in `internal/core/put_back_disks_test.go`.
 
 **Their cost.** Each replica of such a shard reads it once at the switch, and needs room for the writes with no dictionary. Its items are `outcome_unknown`, have no token, and are replayed only by force. It asks for an epoch bump, since the survivor is not shown its epochs.
 A put that was overwritten, and whose entry was trimmed, is not filed. The writes of a replica whose own file fails rest on the other two until they are filed. A log's description has two new fields.
-And where both histories have a bump and both regions have restarted, a calendar that has gone back past the lost bump now misleads, though the witness remembered the counts.
+And where both histories have a bump and both regions have restarted, a calendar that has gone back past the lost bump now misleads, though the witness remembered the counts (`TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBackBesideAWitness`, expected to fail).
 
 **Former machines that never rebooted.** Their restart is proved, which shows only that they ran nothing since. They were known to be current, so they beat a later history whose region had lost power: 12 of 12 `both` writes went to the ledger.
 A shard now notes where its inbox stood at a proved restart. Until it has had more from the other region, it gives way to a history that has other entries of its log and a later epoch bump (`onFormerMachines`), even if it has gone on alone or taken over.
@@ -49,7 +49,7 @@ A shard now gives way, even after a takeover, if its peer shard has an epoch bum
 or has given up the other region's writes on `vouch disks`. The tests are `TestFormerMachinesThatWereLeftRunning…`.
 
 It costs a date in a shard's state, and a command to reconcile that is already in a Raft log is judged by the new rule. What such machines have written since goes to the ledger, however long they have served.
-And between two sites, to have stayed up no longer protects a region from wrong calendars: if the lost history had at least as many bumps, and both regions' calendars stayed behind its last one, the former disks win.
+And between two sites, to have stayed up no longer protects a region from wrong calendars: if the lost history had at least as many bumps, and both regions' calendars stayed behind its last one, the former disks win (`TestDisksThatArePutBackUndoNoWriteOfARegionThatStayedUpThoughTheCalendarsWentBack`, expected to fail).
 That run looks like one in which machines were left running and the calendars were right, and we chose to be right in the latter.
 
 **A true vouch.** A survivor that had gone on by `vouch region` took any entry that it lacked for proof that the word was false, even one that only former disks had. It no longer does
@@ -74,7 +74,7 @@ Between two sites, former machines that were left running still win if their his
 `TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem` is expected to fail. The two shards then have the same states as in a run with a witness in which the calendars went back,
 and there the shard that stayed up is the later. Dropping the test of the counts made that run undo `both` writes (`TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRemembers`). Stopping the former machines avoids it.
 
-Disks from a rehearsal still win, by their epoch bump, if the region that ran on has restarted too (`TestTheDisksOfARehearsalUndoNoWriteThoughBothRegionsRestart`, expected to fail), or if a shard of it loses its leader after the other region has stopped, and before any meeting since the rehearsal is recorded.
+Disks from a rehearsal still win, by their epoch bump, if the region that ran on has restarted too (`TestTheDisksOfARehearsalUndoNoWriteThoughBothRegionsRestart`, expected to fail), or if a shard of it loses its leader after the other region has stopped, and before any meeting since the rehearsal is recorded (`TestTheDisksOfARehearsalUndoNoWriteThoughLeadersChangeBeforeAMeetingIsRecorded`, likewise).
 To let a meeting's date outweigh the counts there would let a wrong calendar overrule a witness. And a survivor that was truly vouched for gives way to former disks if the calendars went back past their last meeting
 (`TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayThoughTheCalendarsWentBack`, expected to fail). Its shards then look just as they do after the false vouch above.
 

@@ -10,6 +10,8 @@ Since [bug 185](185-a-shard-that-was-empty-in-both-regions-passed-for-new.md) th
 **Not done.** `vouch disks` could let the shard take over with nothing. But that word covers a whole region, and is also given for shards whose disks are current. If West then returned, writes that both
 regions had could go to the ledger, where waiting would have kept them in force.
 
+The wait breaks no promise. East has none of the shard's data, and West, which may have it, is still down. The wait ends as soon as West's nodes start, on any disks.
+
 **Test.** `TestAnEmptyShardWhosePeerIsDeadNamesACureThatWorks` in `internal/core`.
 
 **Cost.** None. As before, the shard waits for West's machines, and a backup of all tenants fails meanwhile.

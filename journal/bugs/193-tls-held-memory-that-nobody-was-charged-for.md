@@ -8,6 +8,6 @@
 
 **Test.** Both of `internal/node/api/connection_tls_test.go`.
 
-**Cost.** A read beneath TLS takes 20 KiB at most. Some tens of kilobytes for each connection can still go uncharged.
+**Cost.** A read beneath TLS takes 20 KiB at most. Some tens of kilobytes for each connection can still go uncharged. The promise allows a quarter above the budget, and a node of 512 MiB holds about 2,600 connections, so that leaves 50 KiB for each. No attack is known that passes it this way.
 
 **Found by** an independent tester of the front door, on real processes.

@@ -8,6 +8,6 @@
 
 **Test.** `TestRequestsThatNeedNoTokenKeepNoConnectionOfARevokedOne` in `internal/node/api`.
 
-**Cost.** One more look at the credentials for each request over HTTP. A revoked token's connections still last until they have been idle for 2 minutes.
+**Cost.** One more look at the credentials for each request over HTTP. A revoked token's connections still last until they have been idle for 2 minutes. That breaks no promise: they are served nothing, are charged for as before, and are closed when their credential holds most of a full pool.
 
 **Found by** an independent tester of the front door, on real processes.
