@@ -338,7 +338,15 @@ func TestAShardThatNeitherRegionCanMendGivesItsRecordsToTheLedgerAtAWord(t *test
 		}
 		return nil
 	})
-	if answer := s.Do("east-0", http.MethodGet, "/v1/losses", ""); !strings.Contains(answer.Body, `"window"`) {
-		t.Fatalf("the losses are %s", answer.Body)
+	// East's replicas may still be taking snapshots. The first answer that is not `unavailable` is judged.
+	var losses harness.Answer
+	harness.Eventually(t, "East answers", func() error {
+		if losses = s.Do("east-0", http.MethodGet, "/v1/losses", ""); losses.Status == http.StatusServiceUnavailable {
+			return errors.New(losses.Body)
+		}
+		return nil
+	})
+	if !strings.Contains(losses.Body, `"window"`) {
+		t.Fatalf("the losses are %s", losses.Body)
 	}
 }
