@@ -101,3 +101,19 @@ func TestADryRunNamesATenantThatARestoreCouldNotCreate(t *testing.T) {
 		t.Errorf("no tenant can be created above the backup's epoch, and the dry run said:\n%s", output)
 	}
 }
+
+func TestAnExportInACutHasTheHomeThatTheOwnerHas(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{NoWitness: true})
+	homeport(t, c, "tenant", "create", "shop", "--home", "east")
+	homeport(t, c, "put", "shop", "k", "1", "--both")
+	c.Must(c.Kill("east"))
+	homeport(t, c, "failover", "--from", "east", "--confirm-down", "--yes")
+	c.Must(c.Start("east"))
+	homeport(t, c, "status", "--wait", "2m")
+	c.Must(c.Cut())
+	homeport(t, c, "move", "shop", "--to", "west")
+	if exported := homeport(t, c, "export"); !bytes.Contains(exported, []byte(`"home":"west"`)) {
+		t.Errorf("the tenant's home is West, and the export is:\n%s", exported)
+	}
+}

@@ -86,7 +86,9 @@ func (c Cluster) sources(ctx context.Context, names []string) (map[string]source
 			return nil, fmt.Errorf("%s: %w", region.Name(), err)
 		}
 		for _, t := range tenants {
-			if known := sources[t.Name].tenant; cmp.Or(cmp.Compare(t.Epoch, known.GetEpoch()), cmp.Compare(t.Seq, known.GetSeq())) > 0 {
+			known := sources[t.Name].tenant
+			// A change of home raises neither number, and the owner has it first.
+			if order := cmp.Or(cmp.Compare(t.Epoch, known.GetEpoch()), cmp.Compare(t.Seq, known.GetSeq())); order > 0 || order == 0 && t.Owner == region {
 				sources[t.Name] = source{t, reader}
 			}
 		}
