@@ -14,6 +14,7 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api/gate"
+	"tidewell.dev/homeport/internal/node/api/lean"
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/system/clock"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -133,11 +134,11 @@ func (e *exchange) receive() {
 	var encoded [][]byte
 	_, alone := e.wire.(*frameWire) // A connection's charge covers small buffers for one stream, and gRPC's may have hundreds.
 	for e.awaitRoom() {
-		if err := e.wire.receive(&frame); errors.Is(err, io.EOF) {
+		if err := e.wire.receive(&frame); errors.Is(err, io.EOF) && !alone {
 			e.close()
 			return
 		} else if err != nil {
-			e.end(err)
+			e.end(err) // Over plain frames, EOF is how a hang-up looks. A gateway must then make no further attempt at what is open.
 			return
 		}
 		if !e.from.begin(e.turn) {
@@ -178,6 +179,10 @@ func (e *exchange) awaitRoom() bool {
 		case <-e.room:
 		case <-e.ctx.Done():
 			return false
+		case <-time.After(lean.WatchDelay):
+			if hasHungUp(e.from.socket) { // Nothing reads meanwhile, so nothing else would notice.
+				e.end(io.EOF)
+			}
 		}
 	}
 }

@@ -32,3 +32,17 @@ func TestAGatewayGivesUpTheWritesOfACallerThatPipelinedAndHungUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayGivesUpTheWritesOfAGoClientThatHungUp(t *testing.T) {
+	forwarded := make(chan (<-chan struct{}), 1)
+	s, _ := startGateway(t, scriptedUpstream{&script{serve: func(*pb.Request, func(*pb.Response)) {}}, forwarded}, true)
+	caller := dialFrames(t, s, tenantToken)
+	caller.send(&pb.Request{Id: 1, Body: &pb.Request_Commit{Commit: &pb.CommitRequest{Tenant: "acme", Ops: []*pb.Op{{Key: "k", Value: []byte("1")}}}}})
+	gone := <-forwarded
+	must(0, caller.Close())
+	select {
+	case <-gone:
+	case <-time.After(20 * time.Second):
+		t.Error("the write is still held")
+	}
+}
