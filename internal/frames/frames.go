@@ -28,8 +28,8 @@ const (
 	HeaderBytes = 4
 
 	errorBit = 1 << 31
-	// firstRoom is made for a frame before any of it has come.
-	firstRoom = 64 << 10
+	// firstRoom is made for a frame before any of it has come. Nobody is charged for it.
+	firstRoom = 4 << 10
 )
 
 // Seal fills in the header of a frame that was built behind HeaderBytes of room.

@@ -34,6 +34,7 @@ type connection struct {
 	// secured is set once a byte has come out of TLS, and undecrypted is what has been read since the last one did.
 	secured     atomic.Bool
 	undecrypted atomic.Int64
+	handshake   handshake
 
 	// shown is the credential of the last request that had one.
 	shown atomic.Pointer[pb.Credential]
@@ -115,6 +116,7 @@ func (c *connection) Read(p []byte) (int, error) {
 	}
 	n, err := c.readSocket(p)
 	c.noteRead(n)
+	c.noteHello(p[:n])
 	// One that closes without a word takes a turn too. Its memory is held until then, which slows the accepting of others.
 	if (n > 0 || !c.wasRead) && !c.handled.Load() {
 		if c.wasRead = true; !c.resume() {
@@ -134,6 +136,7 @@ func (c *connection) Write(p []byte) (int, error) {
 	if c.onProbation() {
 		c.postponeDeadlines(limits.HeaderTime)
 	}
+	c.chargeForHello()
 	began := time.Now()
 	c.writing.Store(true)
 	n, err := c.Conn.Write(p)

@@ -101,6 +101,7 @@ type grpcConnection struct {
 	streams map[uint32]*grpcCall // those of them that have not ended on the wire
 	// stopWatch ends the wait for a freeze, which begins with the first call that is accepted.
 	stopWatch func() bool
+	review    *time.Timer
 }
 
 // countingCredentials puts a grpcConnection above each handshake, or serves the connection itself if it speaks plain frames.
@@ -129,7 +130,28 @@ func (c countingCredentials) ServerHandshake(raw net.Conn) (net.Conn, credential
 	counted := &grpcConnection{securedConnection: secured, AuthInfo: info, frameLeft: len(http2.ClientPreface), streams: map[uint32]*grpcCall{}}
 	counted.unfrozenPeriod, counted.mayBeOld = c.server.thaw.unfrozenPeriod.Load(), c.server.thaw.recent()
 	counted.reader = bufio.NewReaderSize(readerFunc(counted.fill), readBufferBytes)
+	counted.reviewToken(c.server, false)
 	return counted, counted, nil
+}
+
+// revokedGrace is how long a connection whose last token is no longer valid has to show another, and to take its answers.
+const revokedGrace = 5 * time.Second
+
+// reviewToken closes the connection once that has passed. Idleness would not do: a caller can keep a call open for good, if it
+// never sends the message or never takes the answer.
+func (c *grpcConnection) reviewToken(s *Server, wasRevoked bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.raw.isClosed() {
+		return
+	}
+	c.review = time.AfterFunc(revokedGrace, func() {
+		if revoked := s.revocationOf(c.raw) != nil; revoked && wasRevoked {
+			_ = c.raw.Close()
+		} else {
+			c.reviewToken(s, revoked)
+		}
+	})
 }
 
 // connectionOf returns the connection of a gRPC call.
@@ -162,6 +184,9 @@ func (c *grpcConnection) Close() error {
 	defer c.mu.Unlock()
 	if c.stopWatch != nil {
 		c.stopWatch()
+	}
+	if c.review != nil {
+		c.review.Stop()
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -20,6 +21,15 @@ func headersBytes(headers map[string][]string) (size int) {
 		for _, value := range values {
 			size += parsedHeaderBytes + len(name) + len(value)
 		}
+	}
+	return size
+}
+
+// requestBytes is what net/http holds for a request, other than its body. The path is kept as it came, unescaped, and as parameters.
+func requestBytes(r *http.Request) int {
+	size := 3*len(r.RequestURI) + len(r.Method) + len(r.Host) + headersBytes(r.Header) + headersBytes(r.Trailer)
+	for announced := range r.Trailer {
+		size += parsedHeaderBytes + len(announced)
 	}
 	return size
 }
@@ -101,23 +111,31 @@ func (c *httpConnection) CloseWrite() error {
 
 // handle runs a handler in the connection's turn. Requests that were sent together come out of one read, and take a turn each.
 func (c *httpConnection) handle(handler http.Handler, w http.ResponseWriter, r *http.Request) {
-	size := 3*len(r.RequestURI) + headersBytes(r.Header) // The path is kept as it came, unescaped, and as parameters.
 	c.raw.handled.Store(true)
-	c.recount(func() { c.headers = size })
+	c.chargeFor(r)
 	defer func() {
 		c.consumed()
-		c.recount(func() { c.headers = c.lastRead }) // The last read may have had the start of the next request.
 		c.raw.handled.Store(false)
 	}()
 	if r.Body != http.NoBody {
+		body := &countedBody{ReadCloser: r.Body, of: c, request: r}
+		w = afterBody{w, body}
 		r = new(*r) // net/http looks at the type of its own request's body
-		r.Body = &countedBody{ReadCloser: r.Body, of: c}
+		r.Body = body
 	}
 	if !c.raw.resume() {
 		panic(http.ErrAbortHandler)
 	}
 	handler.ServeHTTP(w, r)
 }
+
+func (c *httpConnection) chargeFor(r *http.Request) {
+	c.recount(func() { c.headers = requestBytes(r) })
+}
+
+// Answered ends a request's charge. That is later than its handler returns, since the server keeps it while it waits for the
+// caller to take the answer, or to send the rest of the body. The last read may have had the start of the next request.
+func (c *httpConnection) Answered() { c.recount(func() { c.headers = c.lastRead }) }
 
 func (c *httpConnection) recount(change func()) {
 	c.mu.Lock()
@@ -132,6 +150,8 @@ func (c *httpConnection) recount(change func()) {
 type countedBody struct {
 	io.ReadCloser
 	of         *httpConnection
+	request    *http.Request
+	ended      bool // it has been read to its end, or given up
 	discarding bool
 }
 
@@ -145,6 +165,10 @@ func (b *countedBody) Read(p []byte) (int, error) {
 		b.of.body += 2 * n
 		c.arrived(2 * n)
 	}
+	if errors.Is(err, io.EOF) {
+		b.ended = true
+		b.of.chargeFor(b.request) // which now has its trailers
+	}
 	return n, err
 }
 
@@ -153,6 +177,41 @@ func (b *countedBody) Discard() {
 	b.discarding = true
 	b.of.consumed()
 }
+
+// mostSkipped is how much of a body is read only to keep its connection. It is net/http's limit too.
+const mostSkipped = 256 << 10
+
+// afterBody reads past the request's body before an answer begins, or has the connection closed after it. Otherwise net/http would
+// wait for that body in the handler's turn. The wait would count as the node's time, and so the lobby could not end it.
+type afterBody struct {
+	http.ResponseWriter
+	body *countedBody
+}
+
+func (w afterBody) skipBody() {
+	b := w.body
+	if !b.ended && b.request.ContentLength < mostSkipped && b.request.Header.Get("Expect") == "" {
+		b.Discard()
+		_, _ = io.CopyN(io.Discard, b, mostSkipped) // If that fails, the body has not ended.
+	}
+	if !b.ended {
+		w.Header().Set("Connection", "close")
+		b.ended = true
+	}
+}
+
+func (w afterBody) WriteHeader(status int) {
+	w.skipBody()
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w afterBody) Write(p []byte) (int, error) {
+	w.skipBody()
+	return w.ResponseWriter.Write(p)
+}
+
+// Unwrap is for [http.ResponseController].
+func (w afterBody) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 
 // consumed notes that the body has been admitted or refused.
 func (c *httpConnection) consumed() {
@@ -173,6 +232,11 @@ func gated(server *http.Server) *http.Server {
 		return context.WithValue(ctx, connectionKey{}, conn.(*httpConnection))
 	}
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { httpConnectionOf(r.Context()).handle(handler, w, r) })
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
+		if state == http.StateIdle {
+			conn.(*httpConnection).Answered()
+		}
+	}
 	server.DisableGeneralOptionsHandler = true
 	return server
 }

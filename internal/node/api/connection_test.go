@@ -4,9 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -280,5 +282,21 @@ func TestRequestsThatNeedNoTokenKeepNoConnectionOfARevokedOne(t *testing.T) {
 	}
 	if err := overGRPC.Invoke(t.Context(), "/other/Method", &pb.GetRequest{}, &pb.GetResponse{}); codeOf(err) != pb.Code_CODE_UNAUTHENTICATED {
 		t.Errorf("a call that keeps the connection of gRPC from being idle got %v", err)
+	}
+}
+
+func TestACallThatNeverEndsKeepsNoConnectionOfARevokedToken(t *testing.T) {
+	backend := &script{}
+	s, _ := start(t, backend)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go s.ServeGRPCOn(listener)
+	caller := must(net.Dial("tcp", listener.Addr().String()))
+	defer caller.Close()
+	beginCommit(caller)
+	await(func() bool { return s.connections.known.held.Load() >= connectionBytes+grpcCallBytes })
+	backend.revoked.Store(true)
+	must(0, caller.SetReadDeadline(time.Now().Add(time.Minute)))
+	if _, err := io.Copy(io.Discard, caller); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the connection was left open")
 	}
 }

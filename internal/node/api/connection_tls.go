@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"net"
+	"sync/atomic"
 )
 
 // Once a connection has been judged, bytes are charged for as they come out of TLS. But TLS keeps a message of its own until it is whole,
@@ -11,6 +12,35 @@ import (
 const recordBytes = 20 << 10
 
 var errKeptByTLS = errors.New("the caller has sent a large message that is only for TLS")
+
+// TLS keeps a parsed hello until the handshake ends. A list of tiny items takes parsedHelloBytes for each of its bytes.
+// An honest hello has about usualHelloBytes, and is part of connectionBytes.
+const (
+	handshakeRecord  = 22
+	parsedHelloBytes = 12
+	usualHelloBytes  = 2 << 10
+)
+
+// handshake is what a caller has sent, if it began with a hello and nothing has yet come out of TLS.
+type handshake struct {
+	begun            atomic.Bool
+	arrived, charged atomic.Int64
+}
+
+func (c *connection) noteHello(read []byte) {
+	if len(read) > 0 && !c.secured.Load() && (c.handshake.begun.Load() || !c.wasRead && read[0] == handshakeRecord) {
+		c.handshake.begun.Store(true)
+		c.handshake.arrived.Add(int64(len(read)))
+	}
+}
+
+// chargeForHello is called before each write. TLS answers only what it has parsed, so a first request that is arriving is not taken for a hello.
+func (c *connection) chargeForHello() {
+	if c.handshake.begun.Load() && !c.secured.Load() {
+		due := parsedHelloBytes * max(0, c.handshake.arrived.Load()-usualHelloBytes)
+		c.hold(int(due - c.handshake.charged.Swap(due)))
+	}
+}
 
 // decrypted is a connection above TLS.
 type decrypted struct {
@@ -23,6 +53,7 @@ func (c decrypted) Read(p []byte) (int, error) {
 	if n > 0 {
 		if !c.raw.secured.Swap(true) {
 			c.raw.buffered.Store(0) // TLS never gives back the room that a large hello took, so the charge for that stays.
+			c.raw.hold(-int(c.raw.handshake.charged.Swap(0)))
 		}
 		c.raw.undecrypted.Store(0)
 	}

@@ -80,3 +80,29 @@ func TestTheChargeForALargeHelloOutlastsTheFirstRequest(t *testing.T) {
 		t.Errorf("the connection is charged for %d bytes", held)
 	}
 }
+
+// deaf is a connection on which a handshake gets no further than the server's first answer.
+type deaf struct{ net.Conn }
+
+func (d deaf) Read(p []byte) (int, error) {
+	must(d.Conn.Read(p))
+	return 0, io.ErrClosedPipe
+}
+
+func (deaf) Close() error { return nil }
+
+func TestAHelloIsChargedAsItIsKeptUntilTheHandshakeEnds(t *testing.T) {
+	const names = 10_000 // of 2 bytes on the wire, and 16 once parsed
+	config := &tls.Config{NextProtos: slices.Repeat([]string{"p"}, names)}
+	s, finished := probedOverTLS(t, config)
+	before := s.connections.strangers.held.Load()
+	if before > connectionBytes+names*8 {
+		t.Errorf("after its handshake a connection is charged for %d bytes", before)
+	}
+	conn := must(net.Dial("tcp", finished.RemoteAddr().String()))
+	defer conn.Close()
+	_ = tls.Client(deaf{conn}, config).Handshake()
+	if held := s.connections.strangers.held.Load() - before; held < connectionBytes+names*16 {
+		t.Errorf("in its handshake a connection is charged for %d bytes", held)
+	}
+}

@@ -68,6 +68,7 @@ func (c *connection) serve() (unread []byte) {
 		if !c.answer(request) {
 			break
 		}
+		c.conn.Answered()
 	}
 	return nil
 }

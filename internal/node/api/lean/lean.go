@@ -20,6 +20,8 @@ type Conn interface {
 	net.Conn
 	// Unread has the next reads return these bytes first.
 	Unread([]byte)
+	// Answered is called when nothing is kept of the last request.
+	Answered()
 }
 
 // Server is safe from any goroutine.
