@@ -364,6 +364,10 @@ what that cost, which test shows it and who found it.
 - [192. A shard's former machines wrote beside their successors](bugs/192-a-shards-former-machines-wrote-beside-their-successors.md)
 - [199. gRPC kept the buffers of a large refusal](bugs/199-grpc-kept-the-buffers-of-a-large-refusal.md)
 - [200. A revoked token kept its connections](bugs/200-a-revoked-token-kept-its-connections.md)
+- [202. A withheld body locked operators out](bugs/202-a-withheld-body-locked-operators-out.md)
+- [203. net/http kept requests that nobody was charged for](bugs/203-net-http-kept-requests-that-nobody-was-charged-for.md)
+- [204. A gateway retried for a Go client that had died](bugs/204-a-gateway-retried-for-a-go-client-that-had-died.md)
+- [205. A backup in a cut had a former home](bugs/205-a-backup-in-a-cut-had-a-former-home.md)
 
 ## Old words and new
 
