@@ -116,6 +116,13 @@ func TestAShardThatLosesItsDisksInBothRegionsListsALoss(t *testing.T) {
 			c.loseDisks(west)
 			c.heal()
 		},
+		"in turn, each with its directory": func(c shardApart) {
+			c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicSeed })
+			c.restartWith(east, nil)
+			c.Run(20 * time.Second)
+			c.restartWith(west, nil)
+			c.heal()
+		},
 		"and its nodes hear the directories late": func(c shardApart) {
 			c.dropShares()
 			c.loseDisks(east, west)

@@ -12,6 +12,7 @@ committed its first start, so a slow or interrupted first start lists nothing. O
 
 **A hole in that fix.** Nothing was listed if both directories were lost too, though other machines had kept their disks. A directory that begins from nothing now looks whether any node has a cluster map or a shard's replica.
 If one does, it takes every shard for one that has served (`Refounded` in `directory/census.go`).
+A tester also wiped each region in turn, the second during the re-seed, and only the second's log was listed. A shard is now noted as soon as its peer shard shows that it has entries of its log.
 
 **Still open.** Nothing is listed if the disks are lost between the shard's first start and the note. That takes a heartbeat, or at most the rest of a lease if its nodes cannot reach the directory.
 `TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss` is expected to fail. To note a shard before it starts would list a loss in every first start. A fix would hold back its writes until the note is durable.
@@ -19,7 +20,7 @@ That was not built: it would make every shard's writes depend on the note, to co
 
 **What is no bug.** If every disk of both regions is empty, the cluster is a new one, and no node can know otherwise. After a `vouch region` the loss is listed, but no epoch bump can be agreed. That word is false for empty disks.
 
-**Tests.** `internal/core/empty_shard_test.go`, and five planted bugs.
+**Tests.** `internal/core/empty_shard_test.go`, and six planted bugs.
 
 **Cost.** A bit for each shard in the lease record and in two messages, and a few commits of the directory at the first start. A flag in the cluster map. A directory that loses its disks during the cluster's first start may have a loss listed, though nothing was written.
 

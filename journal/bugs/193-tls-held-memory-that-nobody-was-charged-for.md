@@ -11,6 +11,6 @@ A hello is now charged at that rate beyond its first 2 KiB, and an announced fra
 
 **Test.** Those of `internal/node/api/connection_tls_test.go`.
 
-**Cost.** A read beneath TLS takes 20 KiB at most. Some tens of kilobytes for each connection can still go uncharged. The promise allows a quarter above the budget, and a node of 512 MiB holds about 2,600 connections, so that leaves 50 KiB for each. No attack is known that passes it this way.
+**Cost.** A read beneath TLS takes 20 KiB at most. Some tens of kilobytes for each connection can still go uncharged. The promise allows a quarter above the budget, and a node of 512 MiB holds about 2,600 connections, so that leaves 50 KiB for each.
 
 **Found by** an independent tester of the front door, on real processes.

@@ -829,6 +829,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
 	},
 	{
+		"take an empty shard for new though its peer shard had its entries",
+		[]edit{{"shard/mirror/hello.go", "if peerShard.Inbox.End > 0 {", "if peerShard.Inbox.End > 0 && !a.Hollow {"}},
+		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
+	},
+	{
 		"take the shards of a recalled cluster map for new",
 		[]edit{{"region/directory/census.go", " || len(st.clusterMap().Groups) == 0", ""}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss"},

@@ -79,6 +79,9 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	reconcile.LongBehind = s.beforeRestart.at != 0 && s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
 	s.holdReseedForEpochBump(reconcile)
+	if peerShard.Inbox.End > 0 {
+		s.mirror.lease.ShardServes(s.shard.ID) // This region may have lost its disks, and the other may lose its own before the re-seed ends.
+	}
 	served, known := s.mirror.lease.HasServed(s.shard.ID)
 	reconcile.HasServed = served && a.Hollow
 	verdict := shard.Judge(a, reconcile)
