@@ -256,3 +256,64 @@ func TestWestDoesNotTakeOverForFormerMachines(t *testing.T) {
 	c.must(east, put(tenant, "x", "1", ""))
 	equal(c, "the owner, as West has it", c.tenant(west, tenant).GetOwner(), east)
 }
+
+// A follower of the directory that cannot reach its leader gets the lease from the third seat, but no cluster map.
+func TestANodeWithAnOldClusterMapGivesFormerMachinesNoLease(t *testing.T) {
+	for _, replaced := range []int{2, 3} {
+		t.Run(fmt.Sprint(replaced), func(t *testing.T) {
+			c := newClusterOf(t, 6)
+			tenant, machines := c.tenantApartFromTheDirectory(east)
+			c.create(tenant, east)
+			c.Run(5 * time.Second)
+			seats, former := without(c.nodes[east], machines), machines[:replaced]
+			leader := seats[slices.IndexFunc(seats, leadsDirectory):][:1]
+			follower := without(seats, leader)[:1]
+			c.replaceRunningMachines(former, &follower)
+			apart := c.Blocked
+			c.Blocked = func(from, to machine.Peer) bool {
+				return apart(from, to) || isAt(leader, from) && isAt(follower, to) || isAt(follower, from) && isAt(leader, to)
+			}
+			c.demandOneHistory(tenant, former, 30*time.Second)
+			equal(c, "that the former machines have the lease", holdsLease(former), false)
+			equal(c, "that the follower has the lease", holdsLease(follower), true)
+		})
+	}
+}
+
+func TestFormerMachinesGetNoLeaseOnceTheirNodesAreRemoved(t *testing.T) {
+	c := newClusterOf(t, 6)
+	tenant, former := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.Run(5 * time.Second)
+	seats := without(c.nodes[east], former)
+	var reached []*node
+	successors := c.replaceRunningMachines(former, &reached)
+	c.Run(30 * time.Second)
+	for _, n := range successors {
+		for _, change := range []string{"drain", "remove"} {
+			order := &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: n.name, Change: change}}}
+			c.poll(east, order, func(r *pb.Response) bool { return r.GetDone() != nil })
+			c.Run(10 * time.Second)
+		}
+		n.kill()
+	}
+	epoch := c.must(west, put(tenant, "x", "1", "")).GetCommit().GetEpoch()
+	reached = seats
+	c.demandNoEpochBelow(epoch, tenant, former)
+}
+
+// demandNoEpochBelow writes through former machines, which may pass the writes on.
+func (c *cluster) demandNoEpochBelow(epoch uint64, tenant string, former []*node) {
+	c.Helper()
+	stale := 0
+	for end := c.Now() + 20*time.Second; c.Now() < end; c.Run(100 * time.Millisecond) {
+		for _, n := range former {
+			n.core.Submit("test", []*pb.Request{put(tenant, "y", "1", "")}, func(r *pb.Response) {
+				if r.GetCommit() != nil && r.GetCommit().GetEpoch() < epoch {
+					stale++
+				}
+			})
+		}
+	}
+	equal(c, "the writes that former machines acknowledged under an older epoch", stale, 0)
+}

@@ -104,13 +104,23 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: share the lease with a member's former machine",
-		[]edit{{"region/lease/service.go", "s.directory.Near().HasElsewhere(from.Name, from.Address)", "false"}},
+		[]edit{{"region/lease/service.go", "near.HasElsewhere(from.Name, from.Address)", "false"}, {"region/lease/service.go", "near.Lacks(from.Name, from.Address)", "false"}},
 		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
 	},
 	{
 		"identity: go on before a former machine's share of the lease is over",
 		[]edit{{"region/lease/readdressed.go", "a.formerUntil = now.Add(Longest.WaitOut())", "a.formerUntil = 0"}},
 		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
+	},
+	{
+		"identity: share the lease with a machine that is no member",
+		[]edit{{"region/lease/service.go", "near.Lacks(from.Name, from.Address)", "false"}},
+		catcher{"internal/core", "TestFormerMachinesGetNoLeaseOnceTheirNodesAreRemoved"},
+	},
+	{
+		"identity: pass the lease on by an old cluster map",
+		[]edit{{"region/lease/readdressed.go", "min(share.passesUntil, passed)", "max(share.passesUntil, passed)"}},
+		catcher{"internal/core", "TestANodeWithAnOldClusterMapGivesFormerMachinesNoLease"},
 	},
 	{
 		"identity: take former machines back as if they had had no successors",

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"hash/fnv"
 	"slices"
 	"strings"
 
@@ -18,6 +19,7 @@ type Topology struct {
 	Directory []int
 	// Refounded says that the region's shards are older than its directory, which therefore cannot tell which of them have served.
 	Refounded bool
+	digest    uint64
 }
 
 // Member is a node of a region.
@@ -45,11 +47,29 @@ func (a *Topology) DirectoryURLs() (urls []string) {
 
 // HasElsewhere reports whether there is a member of that name at another address. The topology may be nil.
 func (a *Topology) HasElsewhere(name, address string) bool {
+	known := a.addressOf(name)
+	return known != "" && known != address
+}
+
+// Lacks reports whether there is no member of that name at that address. A nil topology lacks nobody.
+func (a *Topology) Lacks(name, address string) bool { return a != nil && a.addressOf(name) != address }
+
+func (a *Topology) addressOf(name string) string {
 	if a == nil {
-		return false
+		return ""
 	}
-	i, found := slices.BinarySearchFunc(a.Members, name, func(m Member, name string) int { return strings.Compare(m.Name, name) })
-	return found && a.Members[i].Peer.Address != "" && a.Members[i].Peer.Address != address
+	if i, found := slices.BinarySearchFunc(a.Members, name, func(m Member, name string) int { return strings.Compare(m.Name, name) }); found {
+		return a.Members[i].Peer.Address
+	}
+	return ""
+}
+
+// MembersDigest is a hash of the members' names and addresses. That of a nil topology is zero.
+func (a *Topology) MembersDigest() uint64 {
+	if a == nil {
+		return 0
+	}
+	return a.digest
 }
 
 // Geography is where everything is, as far as a node knows. It is safe from any goroutine.
@@ -67,10 +87,13 @@ func newTopology(c *clusterMap, site machine.Site, shards int) *Topology {
 	}
 	a := &Topology{Members: make([]Member, len(c.Members)), Refounded: c.Refounded}
 	index := make(map[string]int, len(c.Members))
+	digest := fnv.New64a()
 	for i, m := range c.Members {
+		_, _ = digest.Write([]byte(m.Name + "=" + m.Peer + ","))
 		index[m.Name] = i
 		a.Members[i] = Member{Name: m.Name, Peer: machine.Peer{Site: site, Address: m.Peer}, GRPC: m.Grpc, HTTP: m.Http, Down: m.Down}
 	}
+	a.digest = digest.Sum64()
 	groups := make([][]int, len(c.Groups))
 	all := make([]int, 0, placement.Replicas*len(c.Groups))
 	for i, g := range c.Groups {

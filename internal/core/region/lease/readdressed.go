@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/region/directory"
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 )
 
@@ -13,7 +14,18 @@ import (
 //  2. The shard is re-seeded, or goes on from its third replica. No failover term tells of that, and the directory has not restarted.
 //  3. The former machines reach the directory. If they got the lease, they would write beside their successors.
 //
-// So a node gives no share to a machine whose name its map has at another address. And step 2 waits out the last share that one may have got.
+// So a node gives the lease only to a machine that its map has as a member, at that address. And step 2 waits out the last share that
+// another may have got.
+
+// acceptShare takes another node's offer. A node that cannot reach the directory's leader gets the lease from others, but no cluster map, and
+// so may take a former machine for a member. It therefore passes on only what it got from a node that has the same members.
+func (s *Service) acceptShare(offer *leasepb.Share) {
+	share := &s.view.share
+	passed := share.passesUntil
+	if share.accept(offer); offer.GetMembers() != s.directory.Near().MembersDigest() {
+		share.passesUntil = min(share.passesUntil, passed)
+	}
+}
 
 // addresses follows where the region's members are.
 type addresses struct {

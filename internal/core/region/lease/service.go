@@ -238,17 +238,21 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 			s.view.link.leasedElsewhere = s.m.Now()
 		}
 		s.proposals[from.Name] = proposal{body.ShareAsk.GetSettings(), s.m.Now()}
-		if s.directory.Near().HasElsewhere(from.Name, from.Address) {
+		near := s.directory.Near()
+		if near.HasElsewhere(from.Name, from.Address) {
 			return // see readdressed.go
 		}
 		offer := share.offer(s.m.Now(), body.ShareAsk)
+		if offer.Members = near.MembersDigest(); near.Lacks(from.Name, from.Address) {
+			offer.Remaining = 0 // it waits to be added, or was removed
+		}
 		if l := s.leadership(); l != nil {
 			offer.Bulletin, offer.PlacedShards = share.bulletin, l.placedOn(from.Name, from.Address)
 		}
 		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Share{Share: offer}})
 	case *leasepb.Envelope_Share:
 		if s.stamped(body.Share.GetAsked()) {
-			share.accept(body.Share)
+			s.acceptShare(body.Share)
 		}
 	case *leasepb.Envelope_Nudge:
 		s.askShare(from.Peer)

@@ -17,6 +17,8 @@ type share struct {
 	// lastDeposedTerm is the last term in which the region was deposed. It never falls.
 	lastDeposedTerm uint64
 	expires         machine.Instant
+	// passesUntil is the end of as much of the lease as the node may pass on. See readdressed.go.
+	passesUntil machine.Instant
 	// heldAt is when the node last had a lease, and overlapUntil is how long it tells that that was too late. See overlap.go.
 	heldAt, overlapUntil machine.Instant
 	// inEffectAt is when the node first heard that its region's latest takeover was in effect, or zero.
@@ -64,7 +66,7 @@ func (s *share) learn(r *leasepb.FailoverTerm) {
 	}
 	s.failoverTerm, s.lastDeposedTerm = r.WithEpochBumps(s.failoverTerm.GetEpochBumps()), max(s.lastDeposedTerm, r.LastDeposedTerm(s.region))
 	if r.Deposed() == s.region {
-		s.expires = 0
+		s.expires, s.passesUntil = 0, 0
 	}
 	if another {
 		s.inEffectAt = 0
@@ -88,7 +90,7 @@ func (s *share) learnShardsTerm(term uint64) { s.shardsTerm = max(s.shardsTerm, 
 // extend takes a lease that counts from asked.
 func (s *share) extend(asked machine.Instant, lasts time.Duration) {
 	if lasts > 0 && s.failoverTerm.Deposed() != s.region {
-		s.expires = max(s.expires, asked.Add(lasts))
+		s.expires, s.passesUntil = max(s.expires, asked.Add(lasts)), max(s.passesUntil, asked.Add(lasts))
 	}
 }
 
@@ -97,7 +99,7 @@ func (s *share) extend(asked machine.Instant, lasts time.Duration) {
 func (s *share) offer(now machine.Instant, ask *leasepb.ShareAsk) *leasepb.Share {
 	offer := &leasepb.Share{
 		Asked: ask.GetStamp(), FailoverTerm: s.failoverTerm,
-		Remaining: int64(max(s.expires.Sub(now), 0)), ContinuousUptime: int64(max(s.continuousUptime.Sub(now), 0)),
+		Remaining: int64(max(s.passesUntil.Sub(now), 0)), ContinuousUptime: int64(max(s.continuousUptime.Sub(now), 0)),
 		OverlapShownFor: int64(max(s.overlapUntil.Sub(now), 0)), RestartEpochBumps: s.restartEpochBumps,
 	}
 	if s.proposal.count != 0 {

@@ -1749,7 +1749,9 @@ type Share struct {
 	// The highest that any lease record of the region is known to have had. It goes wherever the lease does.
 	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
 	// With a bulletin: the shards that the directory keeps on the node that asked. See placed.go.
-	PlacedShards  []uint32 `protobuf:"varint,190,rep,packed,name=placed_shards,json=placedShards,proto3" json:"placed_shards,omitempty"`
+	PlacedShards []uint32 `protobuf:"varint,190,rep,packed,name=placed_shards,json=placedShards,proto3" json:"placed_shards,omitempty"`
+	// The digest of the members in the sender's cluster map. See readdressed.go.
+	Members       uint64 `protobuf:"fixed64,192,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1894,6 +1896,13 @@ func (x *Share) GetPlacedShards() []uint32 {
 		return x.PlacedShards
 	}
 	return nil
+}
+
+func (x *Share) GetMembers() uint64 {
+	if x != nil {
+		return x.Members
+	}
+	return 0
 }
 
 // Bulletin is the part of a standing that only the directory's leader knows.
@@ -2387,7 +2396,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12$\n" +
 	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
-	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xc1\x05\n" +
+	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\"\xdc\x05\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
@@ -2405,7 +2414,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fdecided_term\x18\xb6\x02 \x01(\x04R\vdecidedTerm\x12\"\n" +
 	"\fdecision_age\x18\xb7\x02 \x01(\x03R\vdecisionAge\x12/\n" +
 	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x12$\n" +
-	"\rplaced_shards\x18\xbe\x01 \x03(\rR\fplacedShardsB\f\n" +
+	"\rplaced_shards\x18\xbe\x01 \x03(\rR\fplacedShards\x12\x19\n" +
+	"\amembers\x18\xc0\x01 \x01(\x06R\amembersB\f\n" +
 	"\n" +
 	"_vouch_age\"\x81\b\n" +
 	"\bBulletin\x12!\n" +

@@ -503,6 +503,7 @@ func (m *Share) CloneVT() *Share {
 	r.DecidedTerm = m.DecidedTerm
 	r.DecisionAge = m.DecisionAge
 	r.RestartEpochBumps = m.RestartEpochBumps
+	r.Members = m.Members
 	if rhs := m.VouchAge; rhs != nil {
 		tmpVal := *rhs
 		r.VouchAge = &tmpVal
@@ -2333,6 +2334,14 @@ func (m *Share) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Members != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Members))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x81
+	}
 	if len(m.PlacedShards) > 0 {
 		var pksize2 int
 		for _, num := range m.PlacedShards {
@@ -3514,6 +3523,9 @@ func (m *Share) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Members != 0 {
+		n += 10
 	}
 	if m.DisksVouchedIn != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DisksVouchedIn))
@@ -7934,6 +7946,16 @@ func (m *Share) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field PlacedShards", wireType)
 			}
+		case 192:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Members", wireType)
+			}
+			m.Members = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Members = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
