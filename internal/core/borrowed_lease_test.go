@@ -14,13 +14,16 @@ import (
 )
 
 // demandNoBorrowedLease has West take a tenant over, to re-seed the second East. The first East's machines then reach the second's, but not West.
-// They get its lease unless it has their names at other addresses.
+// They are added to it, and so get its lease, unless it has their names at other addresses.
 func (c *cluster) demandNoBorrowedLease(tenant string, first []*node, getLease bool) {
 	c.Helper()
 	apart := func(from, to machine.Peer) bool { return isAt(first, from) != isAt(first, to) }
 	c.Blocked = apart
 	c.awaitOwner(tenant, west)
 	c.Run(20 * time.Second)
+	if getLease {
+		c.addUnheard(first)
+	}
 	epoch := c.must(west, put(tenant, "x", "1", "")).GetCommit().GetEpoch()
 	c.Blocked = func(from, to machine.Peer) bool { return from.Site != to.Site && apart(from, to) }
 	var acknowledged, leased bool
@@ -35,6 +38,13 @@ func (c *cluster) demandNoBorrowedLease(tenant string, first []*node, getLease b
 	}
 	equal(c, "that the first East's machines got the second's lease", leased, getLease)
 	equal(c, "that they acknowledged a write under an older epoch than West's", acknowledged, false)
+}
+
+// addUnheard makes members of nodes that are out of reach.
+func (c *cluster) addUnheard(nodes []*node) {
+	for _, n := range nodes {
+		c.must(east, &pb.Request{Body: &pb.Request_ChangeNode{ChangeNode: &pb.ChangeNodeRequest{Name: n.name, Change: "add", Peer: n.peer.Address}}})
+	}
 }
 
 // Two of East's machines move during a cut. The second founding has their former addresses, and the third machine.
@@ -102,6 +112,7 @@ func TestAReplacedShardHasNoUseOfItsSuccessorsLease(t *testing.T) {
 					c.Run(2 * time.Second)
 				}
 				c.outliveTheDirectory(tenant, former)
+				c.addUnheard(former) // or they would get no lease
 				owner := west
 				if story == "survivor" {
 					c.kill(west)

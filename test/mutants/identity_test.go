@@ -104,7 +104,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: share the lease with a member's former machine",
-		[]edit{{"region/lease/service.go", "near.HasElsewhere(from.Name, from.Address)", "false"}, {"region/lease/service.go", "near.Lacks(from.Name, from.Address)", "false"}},
+		[]edit{{"region/lease/service.go", "near.HasElsewhere(from.Name, from.Address, body.ShareAsk.GetDisk())", "false"}, {"region/lease/service.go", "near.Lacks(from.Name, from.Address)", "false"}},
 		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
 	},
 	{
@@ -123,6 +123,26 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestANodeWithAnOldClusterMapGivesFormerMachinesNoLease"},
 	},
 	{
+		"identity: know a machine by its address alone",
+		[]edit{{"region/directory/topology.go", " || m.Disk > disk", ""}},
+		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},
+	},
+	{
+		"identity: go on before the share of a former machine at the same address is over",
+		[]edit{{"region/lease/readdressed.go", "was.Disk != m.Disk && now < expires", "now < expires && false"}},
+		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},
+	},
+	{
+		"identity: let a former machine take the session of its successor at the same address",
+		[]edit{{"region/directory/contacts.go", " || h.Disk < c.holdings.Disk", ""}},
+		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},
+	},
+	{
+		"identity: let a machine take its name back below its successor's disk",
+		[]edit{{"region/directory/former.go", "a.host.Outdate(is.Disk)", ""}},
+		catcher{"internal/core", "TestMachinesAtTheSameAddressesThatReturnInTurnDoNotWrite"},
+	},
+	{
 		"identity: take former machines back as if they had had no successors",
 		[]edit{{"region/directory/agent.go", "a.noticeSuccessors(earlier)", ""}},
 		catcher{"internal/core", "TestFormerMachinesDoNotWriteOnceTheirSuccessorsAreDown"},
@@ -134,7 +154,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: take over for the surrender of former machines",
-		[]edit{{"shard/mirror/hello.go", " || from.isFormerMachine()", ""}},
+		[]edit{{"shard/mirror/hello.go", " || from.isFormerMachine(h.Disk)", ""}},
 		catcher{"internal/core", "TestWestDoesNotTakeOverForFormerMachines"},
 	},
 	{

@@ -158,12 +158,22 @@ func (m *Machine) Send(to machine.Peer, topic machine.Topic, body []byte) {
 	if w.Sent != nil {
 		w.Sent(m.self, to, topic, body)
 	}
-	target := w.machines[to]
-	if target == nil || m.dead || to != m.self.Peer && w.Blocked != nil && w.Blocked(m.self.Peer, to) {
+	if w.Route == nil {
+		m.deliver(w.machines[to], topic, body)
+		return
+	}
+	for _, target := range w.Route(m, to) {
+		m.deliver(target, topic, body)
+	}
+}
+
+func (m *Machine) deliver(target *Machine, topic machine.Topic, body []byte) {
+	w := m.world
+	if target == nil || m.dead || target.self.Peer != m.self.Peer && w.Blocked != nil && w.Blocked(m.self.Peer, target.self.Peer) {
 		return
 	}
 	c := connection{target, topic.Lane()}
-	m.arrivals[c] = max(m.arrivals[c], w.now+w.Delay(m.self.Peer, to))
+	m.arrivals[c] = max(m.arrivals[c], w.now+w.Delay(m.self.Peer, target.self.Peer))
 	target.schedule(m.arrivals[c]-w.now, func() {
 		if receive := target.handlers[topic]; receive != nil {
 			receive(m.self, body)

@@ -16,6 +16,8 @@ type World struct {
 	Rand *rand.Rand
 	// Blocked, if set, says whether a message between two peers is lost.
 	Blocked func(from, to machine.Peer) bool
+	// Route, if set, says which machines a message reaches. It is for machines that share an address: see Vacate.
+	Route func(from *Machine, to machine.Peer) []*Machine
 	// Delay says how long a message takes. By default the sites are 70 ms of round trip apart.
 	Delay func(from, to machine.Peer) time.Duration
 	// Sent, if set, sees every message, lost or not.
@@ -44,6 +46,12 @@ func NewWorld(seed uint64) *World {
 	}
 	return w
 }
+
+// At returns the machine that was last started at an address, or nil.
+func (w *World) At(address machine.Peer) *Machine { return w.machines[address] }
+
+// Vacate lets another machine start at an address while the present one runs on, as when a DNS name is moved.
+func (w *World) Vacate(address machine.Peer) { delete(w.machines, address) }
 
 // Now returns the true time since the world began.
 func (w *World) Now() time.Duration { return w.now }

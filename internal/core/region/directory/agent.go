@@ -76,7 +76,7 @@ func (a *agent) seek(now machine.Instant) {
 }
 
 func (a *agent) hello(to machine.Peer) {
-	hello := &directorypb.Hello{Ticket: a.ticket, Editions: a.editions(), Version: a.near.clusterMap.Version, Instant: int64(a.m.Now())}
+	hello := &directorypb.Hello{Ticket: a.ticket, Editions: a.editions(), Version: a.near.clusterMap.Version, Instant: int64(a.m.Now()), Disk: a.Disk()}
 	a.send(to, &directorypb.Message{Body: &directorypb.Message_Hello{Hello: hello}})
 }
 
@@ -160,13 +160,13 @@ func (a *agent) takeStock() bool {
 		}
 	}
 	old, recorded := a.holdings, uint32(a.host.Level())
-	if old != nil && recorded == old.RecordedLevel && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, sameReplica) {
+	if old != nil && recorded == old.RecordedLevel && a.Disk() == old.Disk && slices.Equal(missed, old.Missed) && slices.EqualFunc(replicas, old.Replicas, sameReplica) {
 		return false
 	}
 	self := a.config
 	a.holdings = &directorypb.Holdings{
 		Revision: old.GetRevision() + 1, Zone: self.Zone, Grpc: self.GRPC, Http: self.HTTP, Missed: missed,
-		Version: self.Version, NewestLevel: uint32(self.NewestLevel), RecordedLevel: recorded,
+		Version: self.Version, NewestLevel: uint32(self.NewestLevel), RecordedLevel: recorded, Disk: a.Disk(),
 	}
 	for _, c := range replicas {
 		a.holdings.Replicas = append(a.holdings.Replicas, &directorypb.Replica{

@@ -24,7 +24,7 @@ func byNameAndHash(a, b *pb.Credential) int {
 }
 
 func sameMember(a, b *member) bool {
-	return a.Peer == b.Peer && a.Zone == b.Zone && a.Grpc == b.Grpc && a.Http == b.Http &&
+	return a.Peer == b.Peer && a.Disk == b.Disk && a.Zone == b.Zone && a.Grpc == b.Grpc && a.Http == b.Http &&
 		a.Duty == b.Duty && a.Away == b.Away && a.Down == b.Down &&
 		a.Version == b.Version && a.NewestLevel == b.NewestLevel && a.RecordedLevel == b.RecordedLevel
 }

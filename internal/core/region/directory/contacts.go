@@ -120,7 +120,7 @@ func (st *controller) hello(from machine.Sender, h *directorypb.Hello) {
 		return
 	}
 	c := st.contact(from.Name, from.Address)
-	if c.peer != from.Peer && st.reporting(c.name) != nil {
+	if st.reporting(c.name) != nil && (c.peer != from.Peer || h.Disk < c.holdings.Disk) {
 		if st.warning.due(st.m.Now(), time.Minute) {
 			st.m.Log().Warn("two nodes have one name", "node", c.name, "at", c.peer.Address, "and_at", from.Address)
 		}

@@ -19,7 +19,7 @@ func eligible(m *member) bool { return m.Duty == directorypb.Duty_DUTY_SERVING &
 func (c *contact) describe(m *member) *member {
 	h := c.holdings
 	return &member{
-		Name: m.Name, Duty: m.Duty, Peer: c.peer.Address, Zone: h.Zone, Grpc: h.Grpc, Http: h.Http,
+		Name: m.Name, Duty: m.Duty, Peer: c.peer.Address, Disk: h.Disk, Zone: h.Zone, Grpc: h.Grpc, Http: h.Http,
 		Version: h.Version, NewestLevel: h.NewestLevel, RecordedLevel: h.RecordedLevel,
 	}
 }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"encoding/binary"
 	"hash/fnv"
 	"slices"
 	"strings"
@@ -26,6 +27,8 @@ type Topology struct {
 type Member struct {
 	Name string
 	Peer machine.Peer
+	// Disk is the generation of its disk's ID. See former.go.
+	Disk uint64
 	GRPC string
 	HTTP string
 	// Down says that the directory has not heard from it lately.
@@ -45,26 +48,29 @@ func (a *Topology) DirectoryURLs() (urls []string) {
 	return urls
 }
 
-// HasElsewhere reports whether there is a member of that name at another address. The topology may be nil.
-func (a *Topology) HasElsewhere(name, address string) bool {
-	known := a.addressOf(name)
-	return known != "" && known != address
+// HasElsewhere reports whether there is a member of that name at another address, or on a later disk. The topology may be nil.
+func (a *Topology) HasElsewhere(name, address string, disk uint64) bool {
+	m := a.Member(name)
+	return m.Peer.Address != "" && (m.Peer.Address != address || m.Disk > disk)
 }
 
 // Lacks reports whether there is no member of that name at that address. A nil topology lacks nobody.
-func (a *Topology) Lacks(name, address string) bool { return a != nil && a.addressOf(name) != address }
-
-func (a *Topology) addressOf(name string) string {
-	if a == nil {
-		return ""
-	}
-	if i, found := slices.BinarySearchFunc(a.Members, name, func(m Member, name string) int { return strings.Compare(m.Name, name) }); found {
-		return a.Members[i].Peer.Address
-	}
-	return ""
+func (a *Topology) Lacks(name, address string) bool {
+	return a != nil && a.Member(name).Peer.Address != address
 }
 
-// MembersDigest is a hash of the members' names and addresses. That of a nil topology is zero.
+// Member returns the member of that name, or the zero value. The topology may be nil.
+func (a *Topology) Member(name string) Member {
+	if a == nil {
+		return Member{}
+	}
+	if i, found := slices.BinarySearchFunc(a.Members, name, func(m Member, name string) int { return strings.Compare(m.Name, name) }); found {
+		return a.Members[i]
+	}
+	return Member{}
+}
+
+// MembersDigest is a hash of the members' names, addresses and disks. That of a nil topology is zero.
 func (a *Topology) MembersDigest() uint64 {
 	if a == nil {
 		return 0
@@ -89,9 +95,9 @@ func newTopology(c *clusterMap, site machine.Site, shards int) *Topology {
 	index := make(map[string]int, len(c.Members))
 	digest := fnv.New64a()
 	for i, m := range c.Members {
-		_, _ = digest.Write([]byte(m.Name + "=" + m.Peer + ","))
+		_, _ = digest.Write(binary.BigEndian.AppendUint64([]byte(m.Name+"="+m.Peer), m.Disk))
 		index[m.Name] = i
-		a.Members[i] = Member{Name: m.Name, Peer: machine.Peer{Site: site, Address: m.Peer}, GRPC: m.Grpc, HTTP: m.Http, Down: m.Down}
+		a.Members[i] = Member{Name: m.Name, Peer: machine.Peer{Site: site, Address: m.Peer}, Disk: m.Disk, GRPC: m.Grpc, HTTP: m.Http, Down: m.Down}
 	}
 	a.digest = digest.Sum64()
 	groups := make([][]int, len(c.Groups))

@@ -1,8 +1,6 @@
 package lease
 
 import (
-	"slices"
-
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
@@ -34,20 +32,29 @@ type addresses struct {
 	formerUntil machine.Instant
 }
 
-func (a *addresses) follow(now machine.Instant, near *directory.Topology) {
+func (a *addresses) follow(now machine.Instant, near *directory.Topology, expires machine.Instant) {
 	if near == a.near {
 		return
 	}
-	if slices.ContainsFunc(near.Members, func(m directory.Member) bool { return a.near.HasElsewhere(m.Name, m.Peer.Address) }) {
-		a.formerUntil = now.Add(Longest.WaitOut())
+	for _, m := range near.Members {
+		switch was := a.near.Member(m.Name); {
+		case was.Peer.Address != "" && was.Peer != m.Peer:
+			a.formerUntil = now.Add(Longest.WaitOut())
+		case was.Disk != 0 && was.Disk != m.Disk && now < expires:
+			// Every reboot changes the disk. So this waits only for the lease that there is, which after a region's power loss is none.
+			a.formerUntil = max(a.formerUntil, now.Add(stretch(expires.Sub(now))))
+		}
 	}
 	a.near = near
 }
 
-// FormerMachineMayWrite reports whether a member has changed its address so lately that its former machine may hold the lease. Call it on the loop.
+// Disk returns the generation of this node's disk. Call it on the loop.
+func (s *Service) Disk() uint64 { return s.directory.Disk() }
+
+// FormerMachineMayWrite reports whether a member has changed its address or disk so lately that its former machine may hold the lease. Call it on the loop.
 // A node that is taking its name back gets no bulletin until it has, and so goes by its own cluster map too.
 func (s *Service) FormerMachineMayWrite() bool {
 	self, now := s.m.Self(), s.m.Now()
-	s.addresses.follow(now, s.directory.Near())
-	return s.view.share.bulletin.GetReaddressed() || s.addresses.near.HasElsewhere(self.Name, self.Address) || now < s.addresses.formerUntil
+	s.addresses.follow(now, s.directory.Near(), s.view.share.expires)
+	return s.view.share.bulletin.GetReaddressed() || s.addresses.near.HasElsewhere(self.Name, self.Address, s.Disk()) || now < s.addresses.formerUntil
 }

@@ -157,7 +157,7 @@ func (s *Service) publish() {
 func (s *Service) tick() {
 	now := s.m.Now()
 	s.proposals[s.m.Self().Name] = proposal{s.config.settings(), now}
-	s.addresses.follow(now, s.directory.Near())
+	s.addresses.follow(now, s.directory.Near(), s.view.share.expires)
 	s.logRefusal()
 	if l := s.leadership(); l != nil {
 		l.beat()
@@ -219,7 +219,7 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 }
 
 func (s *Service) askShare(peer machine.Peer) {
-	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm}
+	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm, Disk: s.Disk()}
 	ask.Settings, ask.WantedEpochBumps = s.config.settings(), s.view.share.wantedEpochBumps
 	ask.RemoteHoldsLease, ask.ServedShards = s.view.link.remoteHoldsLease(s.m.Now()), s.view.share.servedShards
 	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
@@ -239,7 +239,7 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 		}
 		s.proposals[from.Name] = proposal{body.ShareAsk.GetSettings(), s.m.Now()}
 		near := s.directory.Near()
-		if near.HasElsewhere(from.Name, from.Address) {
+		if near.HasElsewhere(from.Name, from.Address, body.ShareAsk.GetDisk()) {
 			return // see readdressed.go
 		}
 		offer := share.offer(s.m.Now(), body.ShareAsk)

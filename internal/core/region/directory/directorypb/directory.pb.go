@@ -252,6 +252,7 @@ type Member struct {
 	Version       string `protobuf:"bytes,9,opt,name=version,proto3" json:"version,omitempty"`
 	NewestLevel   uint32 `protobuf:"varint,10,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
 	RecordedLevel uint32 `protobuf:"varint,11,opt,name=recorded_level,json=recordedLevel,proto3" json:"recorded_level,omitempty"`
+	Disk          uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -359,6 +360,13 @@ func (x *Member) GetNewestLevel() uint32 {
 func (x *Member) GetRecordedLevel() uint32 {
 	if x != nil {
 		return x.RecordedLevel
+	}
+	return 0
+}
+
+func (x *Member) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
 	}
 	return 0
 }
@@ -704,7 +712,9 @@ type Hello struct {
 	// Of the sender's cluster map.
 	Version uint64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
 	// The sender's clock, for Update.trust_until.
-	Instant       int64 `protobuf:"varint,4,opt,name=instant,proto3" json:"instant,omitempty"`
+	Instant int64 `protobuf:"varint,4,opt,name=instant,proto3" json:"instant,omitempty"`
+	// As in Holdings.
+	Disk          uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,6 +773,13 @@ func (x *Hello) GetVersion() uint64 {
 func (x *Hello) GetInstant() int64 {
 	if x != nil {
 		return x.Instant
+	}
+	return 0
+}
+
+func (x *Hello) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
 	}
 	return 0
 }
@@ -1035,6 +1052,8 @@ type Holdings struct {
 	NewestLevel uint32 `protobuf:"varint,8,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
 	// The feature level of its data folder.
 	RecordedLevel uint32 `protobuf:"varint,9,opt,name=recorded_level,json=recordedLevel,proto3" json:"recorded_level,omitempty"`
+	// The generation of its disk's ID, which tells it from a former machine at the same address. See former.go.
+	Disk          uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1147,13 @@ func (x *Holdings) GetNewestLevel() uint32 {
 func (x *Holdings) GetRecordedLevel() uint32 {
 	if x != nil {
 		return x.RecordedLevel
+	}
+	return 0
+}
+
+func (x *Holdings) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
 	}
 	return 0
 }
@@ -1781,7 +1807,7 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06Levels\x12\x18\n" +
 	"\aoffered\x18\x01 \x01(\rR\aoffered\x12\x1a\n" +
 	"\brequired\x18\x02 \x01(\rR\brequired\x12\x15\n" +
-	"\x06in_use\x18\x03 \x01(\rR\x05inUse\"\xa6\x02\n" +
+	"\x06in_use\x18\x03 \x01(\rR\x05inUse\"\xbb\x02\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\tR\x04peer\x12\x12\n" +
@@ -1794,7 +1820,8 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\aversion\x18\t \x01(\tR\aversion\x12!\n" +
 	"\fnewest_level\x18\n" +
 	" \x01(\rR\vnewestLevel\x12%\n" +
-	"\x0erecorded_level\x18\v \x01(\rR\rrecordedLevel\"e\n" +
+	"\x0erecorded_level\x18\v \x01(\rR\rrecordedLevel\x12\x13\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"e\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x16\n" +
@@ -1814,12 +1841,13 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06report\x18\x04 \x01(\v2\x1a.homeport.directory.ReportH\x00R\x06report\x12+\n" +
 	"\x03ask\x18\x05 \x01(\v2\x17.homeport.directory.AskH\x00R\x03ask\x12.\n" +
 	"\x04tell\x18\x06 \x01(\v2\x18.homeport.directory.TellH\x00R\x04tellB\x06\n" +
-	"\x04body\"\x8d\x01\n" +
+	"\x04body\"\xa2\x01\n" +
 	"\x05Hello\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x128\n" +
 	"\beditions\x18\x02 \x01(\v2\x1c.homeport.directory.EditionsR\beditions\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12\x18\n" +
-	"\ainstant\x18\x04 \x01(\x03R\ainstant\"\x1e\n" +
+	"\ainstant\x18\x04 \x01(\x03R\ainstant\x12\x13\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"\x1e\n" +
 	"\x04Hint\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\"\xaa\x02\n" +
 	"\x06Update\x12\x16\n" +
@@ -1840,7 +1868,7 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\bstrained\x18\a \x01(\bR\bstrained\x12\x18\n" +
 	"\aversion\x18\t \x01(\x04R\aversion\x12\x18\n" +
 	"\ainstant\x18\n" +
-	" \x01(\x03R\ainstant\"\x97\x02\n" +
+	" \x01(\x03R\ainstant\"\xac\x02\n" +
 	"\bHoldings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
 	"\x04zone\x18\x02 \x01(\tR\x04zone\x12\x12\n" +
@@ -1850,7 +1878,8 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06missed\x18\x06 \x03(\tR\x06missed\x12\x18\n" +
 	"\aversion\x18\a \x01(\tR\aversion\x12!\n" +
 	"\fnewest_level\x18\b \x01(\rR\vnewestLevel\x12%\n" +
-	"\x0erecorded_level\x18\t \x01(\rR\rrecordedLevel\"\x9e\x01\n" +
+	"\x0erecorded_level\x18\t \x01(\rR\rrecordedLevel\x12\x13\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"\x9e\x01\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x18\n" +

@@ -105,6 +105,7 @@ func (m *Member) CloneVT() *Member {
 	r.Version = m.Version
 	r.NewestLevel = m.NewestLevel
 	r.RecordedLevel = m.RecordedLevel
+	r.Disk = m.Disk
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -263,6 +264,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.Editions = m.Editions.CloneVT()
 	r.Version = m.Version
 	r.Instant = m.Instant
+	r.Disk = m.Disk
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -363,6 +365,7 @@ func (m *Holdings) CloneVT() *Holdings {
 	r.Version = m.Version
 	r.NewestLevel = m.NewestLevel
 	r.RecordedLevel = m.RecordedLevel
+	r.Disk = m.Disk
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Replica, len(rhs))
 		for k, v := range rhs {
@@ -793,6 +796,13 @@ func (m *Member) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Disk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RecordedLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordedLevel))
@@ -1250,6 +1260,13 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Disk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Instant != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Instant))
 		i--
@@ -1535,6 +1552,13 @@ func (m *Holdings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Disk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.RecordedLevel != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordedLevel))
@@ -2312,6 +2336,9 @@ func (m *Member) SizeVT() (n int) {
 	if m.RecordedLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordedLevel))
 	}
+	if m.Disk != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Disk))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2496,6 +2523,9 @@ func (m *Hello) SizeVT() (n int) {
 	if m.Instant != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Instant))
 	}
+	if m.Disk != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Disk))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2633,6 +2663,9 @@ func (m *Holdings) SizeVT() (n int) {
 	}
 	if m.RecordedLevel != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordedLevel))
+	}
+	if m.Disk != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3556,6 +3589,25 @@ func (m *Member) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			m.Disk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Disk |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4316,6 +4368,25 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Instant |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			m.Disk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Disk |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5172,6 +5243,25 @@ func (m *Holdings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecordedLevel |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			m.Disk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Disk |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -468,6 +468,7 @@ func (m *ShareAsk) CloneVT() *ShareAsk {
 	r.WantedEpochBumps = m.WantedEpochBumps
 	r.RemoteHoldsLease = m.RemoteHoldsLease
 	r.Settings = m.Settings.CloneVT()
+	r.Disk = m.Disk
 	if rhs := m.ServedShards; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2212,6 +2213,13 @@ func (m *ShareAsk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.Disk != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.WantedEpochBumps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WantedEpochBumps))
 		i--
@@ -3469,6 +3477,9 @@ func (m *ShareAsk) SizeVT() (n int) {
 	}
 	if m.WantedEpochBumps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WantedEpochBumps))
+	}
+	if m.Disk != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Disk))
 	}
 	l = len(m.ServedShards)
 	if l > 0 {
@@ -7548,6 +7559,25 @@ func (m *ShareAsk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WantedEpochBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 192:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Disk", wireType)
+			}
+			m.Disk = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Disk |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -236,7 +236,9 @@ type Hello struct {
 	// The sender has damage that would stop a snapshot.
 	CannotSeed bool `protobuf:"varint,60,opt,name=cannot_seed,json=cannotSeed,proto3" json:"cannot_seed,omitempty"`
 	// The incarnation of the directory that the sender follows, or zero if it has yet to hear from one.
-	Founding      uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The generation of the ID of the sender's disk. See directory/former.go.
+	Disk          uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *Hello) GetCannotSeed() bool {
 func (x *Hello) GetFounding() uint64 {
 	if x != nil {
 		return x.Founding
+	}
+	return 0
+}
+
+func (x *Hello) GetDisk() uint64 {
+	if x != nil {
+		return x.Disk
 	}
 	return 0
 }
@@ -1268,7 +1277,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xb3\x03\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xc8\x03\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x12?\n" +
@@ -1282,7 +1291,8 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x06losses\x18\x15 \x03(\v2\x1a.homeport.shard.LossRecordR\x06losses\x12\x1f\n" +
 	"\vcannot_seed\x18< \x01(\bR\n" +
 	"cannotSeed\x12\x1a\n" +
-	"\bfounding\x18F \x01(\x06R\bfoundingJ\x04\bG\x10HJ\x04\bH\x10I\"\xdc\x01\n" +
+	"\bfounding\x18F \x01(\x06R\bfounding\x12\x13\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04diskJ\x04\bG\x10HJ\x04\bH\x10I\"\xdc\x01\n" +
 	"\x0eParcelContents\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.homeport.shard.BatchR\x05batch\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x1d\n" +

@@ -1,0 +1,124 @@
+package core_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/machine/sim"
+	"tidewell.dev/homeport/internal/vfs/memfs"
+)
+
+// replaceAtTheSameAddresses is replaceRunningMachines for addresses that are DNS names. Whoever reaches both machines of a name answers both.
+func (c *cluster) replaceAtTheSameAddresses(former []*node, reached *[]*node) (successors []*node) {
+	runsOn := func(nodes []*node, m *sim.Machine) bool {
+		return slices.ContainsFunc(nodes, func(n *node) bool { return n.machine == m })
+	}
+	c.Route = func(from *sim.Machine, to machine.Peer) (targets []*sim.Machine) {
+		if m := c.At(to); m != nil && !runsOn(former, m) {
+			targets = append(targets, m)
+		}
+		for _, n := range former {
+			if n.peer == to {
+				targets = append(targets, n.machine)
+			}
+		}
+		return slices.DeleteFunc(targets, func(m *sim.Machine) bool {
+			return runsOn(former, from) != runsOn(former, m) && !runsOn(*reached, from) && !runsOn(*reached, m)
+		})
+	}
+	c.Run(5 * time.Second)
+	for _, n := range former {
+		successor := &node{name: n.name, peer: n.peer}
+		c.nodes[east][slices.Index(c.nodes[east], n)] = successor
+		successors = append(successors, successor)
+		c.Cleanup(n.kill)
+		c.Vacate(n.peer)
+		c.startNode(east, successor, memfs.NewCrashable())
+	}
+	return successors
+}
+
+func TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses(t *testing.T) {
+	for _, replaced := range []int{2, 3} {
+		for seat := range 3 {
+			for _, allAlong := range []bool{false, true} {
+				t.Run(fmt.Sprint(replaced, seat, allAlong), func(t *testing.T) {
+					c := newClusterOf(t, 6)
+					tenant, machines := c.tenantApartFromTheDirectory(east)
+					c.create(tenant, east)
+					c.Run(5 * time.Second)
+					link, former := without(c.nodes[east], machines)[seat:][:1], machines[:replaced]
+					var reached []*node
+					if allAlong {
+						reached = link
+					}
+					c.replaceAtTheSameAddresses(former, &reached)
+					if !allAlong {
+						c.Run(20 * time.Second)
+						reached = link
+					}
+					c.demandOneHistory(tenant, former, 20*time.Second)
+				})
+			}
+		}
+	}
+}
+
+// The former machines take their names back, and their shard begins anew. Their successors are then the former machines.
+func TestMachinesAtTheSameAddressesThatReturnInTurnDoNotWrite(t *testing.T) {
+	c := newClusterOf(t, 6)
+	tenant, former := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.must(east, put(tenant, "x", `"old"`, ""))
+	c.Run(5 * time.Second)
+	seats := without(c.nodes[east], former)
+	var reached []*node
+	successors := c.replaceAtTheSameAddresses(former, &reached)
+	c.Run(30 * time.Second)
+	c.must(west, put(tenant, "x", `"new"`, ""))
+	c.Run(2 * time.Second)
+	for _, n := range successors {
+		n.machine.Pause()
+	}
+	reached = seats
+	c.demandNothingOf(tenant, former, 20*time.Second)
+
+	reached = slices.Concat(seats, c.nodes[west])
+	c.Run(30 * time.Second)
+	c.must(west, put(tenant, "x", `"newer"`, ""))
+	equal(c, "that the former machines have the lease", holdsLease(former), true)
+	for _, n := range successors {
+		n.machine.Resume()
+	}
+	c.Run(10 * time.Second)
+	equal(c, "that their successors have the lease", holdsLease(successors), false)
+}
+
+// Only the former machines reach West. They surrender, while their successors have the tenant and the witness's lease.
+func TestWestDoesNotTakeOverForFormerMachinesAtTheSameAddresses(t *testing.T) {
+	c := newClusterOf(t, 6)
+	tenant, former := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.Run(5 * time.Second)
+	var reached []*node
+	successors := c.replaceAtTheSameAddresses(former, &reached)
+	c.Run(30 * time.Second)
+	c.must(west, move(east, tenant))
+	c.awaitOwner(tenant, east)
+	c.Run(5 * time.Second)
+	reached = c.nodes[west]
+	route := c.Route
+	c.Route = func(from *sim.Machine, to machine.Peer) []*sim.Machine {
+		return slices.DeleteFunc(route(from, to), func(m *sim.Machine) bool {
+			return slices.ContainsFunc(successors, func(n *node) bool {
+				return n.machine == from && isAt(c.nodes[west], to) || n.machine == m && isAt(c.nodes[west], from.Self().Peer)
+			})
+		})
+	}
+	c.Run(30 * time.Second)
+	c.must(east, put(tenant, "x", "1", ""))
+	equal(c, "the owner, as West has it", c.tenant(west, tenant).GetOwner(), east)
+}
