@@ -19,6 +19,10 @@ func (c *cluster) replaceRunningMachines(former []*node, reached *[]*node) (succ
 		return isAt(former, from) != isAt(former, to) && !isAt(*reached, from) && !isAt(*reached, to)
 	}
 	c.Run(5 * time.Second)
+	return c.startSuccessors(former)
+}
+
+func (c *cluster) startSuccessors(former []*node) (successors []*node) {
 	for _, n := range former {
 		successor := &node{name: n.name, peer: machine.Peer{Site: n.peer.Site, Address: "later-" + n.peer.Address}}
 		c.nodes[east][slices.Index(c.nodes[east], n)] = successor
@@ -316,4 +320,45 @@ func (c *cluster) demandNoEpochBelow(epoch uint64, tenant string, former []*node
 		}
 	}
 	equal(c, "the writes that former machines acknowledged under an older epoch", stale, 0)
+}
+
+// Each former machine hears the directory until its own turn comes, and so knows of the replacements before it.
+func TestFormerMachinesThatWereReplacedInTurnDoNotWrite(t *testing.T) {
+	for _, replaced := range []int{2, 3} {
+		for _, lastFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(replaced, lastFirst), func(t *testing.T) {
+				c := newClusterOf(t, 6)
+				tenant, machines := c.tenantApartFromTheDirectory(east)
+				c.create(tenant, east)
+				c.must(east, put(tenant, "x", `"old"`, ""))
+				c.Run(5 * time.Second)
+				former, seats := slices.Clone(machines[:replaced]), without(c.nodes[east], machines)
+				linked := slices.Clone(former)
+				apart := func(from, to machine.Peer) bool {
+					return isAt(former, from) != isAt(former, to) && !(isAt(linked, from) && isAt(seats, to) || isAt(seats, from) && isAt(linked, to))
+				}
+				var successors []*node
+				for _, n := range former {
+					linked = linked[1:]
+					c.Blocked = apart
+					c.Run(5 * time.Second)
+					successors = append(successors, c.startSuccessors([]*node{n})...)
+					c.Run(5 * time.Second)
+				}
+				c.Run(30 * time.Second)
+				c.must(west, put(tenant, "x", `"new"`, ""))
+				c.Run(2 * time.Second)
+				for _, n := range successors {
+					n.kill()
+				}
+				if lastFirst {
+					slices.Reverse(former)
+				}
+				for _, n := range former {
+					linked = append(linked, n)
+					c.demandNothingOf(tenant, former, 8*time.Second)
+				}
+			})
+		}
+	}
 }

@@ -139,8 +139,13 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let a machine take its name back below its successor's disk",
-		[]edit{{"region/directory/former.go", "a.host.Outdate(is.Disk)", ""}},
+		[]edit{{"region/directory/former.go", "a.host.Outdate(max(is.Disk, a.Disk()))", ""}},
 		catcher{"internal/core", "TestMachinesAtTheSameAddressesThatReturnInTurnDoNotWrite"},
+	},
+	{
+		"identity: count only the successors that a former machine's last cluster map lacked",
+		[]edit{{"region/directory/former.go", " || is.Disk != a.host.DiskGeneration(name)", ""}},
+		catcher{"internal/core", "TestFormerMachinesThatWereReplacedInTurnDoNotWrite"},
 	},
 	{
 		"identity: take former machines back as if they had had no successors",

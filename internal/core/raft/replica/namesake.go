@@ -121,8 +121,9 @@ func (h *Host) savedDiskRecords(revision uint64, err error) {
 
 func (h *Host) ownDisk() diskID { return h.disks.latest[h.name].diskID }
 
-// DiskGeneration is higher for a later disk of this node, unless the calendars went back and nobody remembered the earlier one.
-func (h *Host) DiskGeneration() uint64 { return h.ownDisk().generation }
+// DiskGeneration is that of the latest disk of a node that this one has heard of. It is higher for a later disk, unless the calendars
+// went back and nobody remembered the earlier one.
+func (h *Host) DiskGeneration(node string) uint64 { return h.disks.latest[node].generation }
 
 // Outdate says that a disk of that generation has run under this node's name since this one did.
 func (h *Host) Outdate(generation uint64) { h.outdate(diskID{generation: generation}, false, "") }

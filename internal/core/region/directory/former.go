@@ -14,26 +14,24 @@ package directory
 // machine on an earlier disk is treated as one at another address. A reboot gives a later disk, and so has nothing to wait for.
 
 // Disk returns the generation of this node's disk.
-func (s *Service) Disk() uint64 { return s.host.DiskGeneration() }
+func (s *Service) Disk() uint64 { return s.host.DiskGeneration(s.name) }
 
-// noticeSuccessors tells the host who has changed machines since an earlier cluster map, if this node has been on another than its own.
+// noticeSuccessors tells the host who has changed machines, if this node has been on another than its own since an earlier cluster map.
+// That map may have some of the successors already. So a member also counts if this node's replicas have not heard the disk that it is on.
 func (a *agent) noticeSuccessors(earlier *clusterMap) {
 	latest := a.near.clusterMap
-	moved := func(name string) bool {
+	was, is := findMember(earlier, a.name), findMember(latest, a.name)
+	if was.GetPeer() == "" || is.GetPeer() == "" || latest.Version <= earlier.Version {
+		return
+	}
+	readdressed := is.Peer != was.Peer && is.Peer != a.m.Self().Address
+	if !readdressed && (was.Disk != a.Disk() || is.Disk <= was.Disk) {
+		return
+	}
+	a.m.Log().Warn("this node has run on another machine since it last heard the directory", "at", is.Peer)
+	a.host.HadSuccessors(func(name string) bool {
 		was, is := findMember(earlier, name), findMember(latest, name)
-		return was.GetPeer() != "" && is.GetPeer() != "" && (was.Peer != is.Peer || was.Disk != 0 && was.Disk < is.Disk)
-	}
-	if latest.Version <= earlier.Version || !moved(a.name) {
-		return
-	}
-	switch was, is := findMember(earlier, a.name), findMember(latest, a.name); {
-	case is.Peer != a.m.Self().Address && is.Peer != was.Peer:
-		a.host.HadSuccessors(moved)
-	case was.Disk == a.Disk() && is.Disk > a.Disk():
-		a.host.HadSuccessors(moved)
-		a.host.Outdate(is.Disk) // or its successor would still be on the later disk
-	default:
-		return
-	}
-	a.m.Log().Warn("this node has run on another machine since it last heard the directory", "at", findMember(latest, a.name).Peer)
+		return name == a.name || is != nil && (was != nil && was.Peer != is.Peer || is.Disk != a.host.DiskGeneration(name))
+	})
+	a.host.Outdate(max(is.Disk, a.Disk())) // or its successor would still be on the later disk
 }
