@@ -21,14 +21,14 @@ So the re-seed of a shard that has moved waits until the other region has its ne
 **Four holes in those fixes.** An independent tester found them on real processes. In each, former machines wrote under an older epoch, or gave out their successors' epoch and `seq`.
 
 - A follower of the directory that could not reach its leader had an old map, and passed on the lease that it got from the third seat. A share now has a digest of its sender's members, and a node passes on only what it got from one with the same.
-- A name that had been removed was not at another address, and got the lease. Only members do now.
+- A name that had been removed was not at another address, and got the lease. A node that is no member now gets it only if it holds no shard. To refuse all such nodes marked every read that they passed on.
 - If addresses are DNS names, a successor has its predecessor's. The map now has the generation of each member's [disk](03-a-former-folder-passed-for-current.md) too, and a machine on an earlier disk is treated as one at another address.
   One that takes its name back takes a later generation than its successor's.
 - Machines that were replaced in turn had heard of the replacements before their own, and so did not count them. A voter now also counts as replaced if the map has it on a disk that this node has not heard.
 
 The tests are in `replaced_machines_test.go` and `same_address_test.go`.
 
-**Their cost.** A node that is not a member has no lease. A shard that lost entries while its region kept the lease waits out what is left of that, about 3 s. A former machine that takes its name back compares logs as an old disk does,
+**Their cost.** A node that is no member has no lease until it has given up its replicas. A shard that lost entries while its region kept the lease waits out what is left of that, about 3 s. A former machine that takes its name back compares logs as an old disk does,
 and lists a possible loss if another voter has rebooted in its absence. A member, a share, and the requests for a share, for a session and for a peer shard have new fields.
 
 **Not covered,** by reading only. A former machine does not see where its name has been if it has lost its saved map, or if `homeport node add` gives the directory its address before it has called. It could then lead the other former machines.

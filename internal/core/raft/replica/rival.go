@@ -41,6 +41,11 @@ func (h *Host) HadSuccessors(hadOne func(node string) bool) {
 	}
 }
 
+// HoldsNoShard reports whether the node has no replica, other than the directory's.
+func (h *Host) HoldsNoShard() bool {
+	return !slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.id != DirectoryGroup })
+}
+
 // isOtherFounding reports whether this replica is of a directory that sat on other machines than the winner's. A Restart would list nothing
 // then, since a directory lists no losses. It would only make the winner wait to be confirmed, and so pass for a second founding itself.
 // If the other region has dealt with this replica's directory, it takes the winner over in any case (lease/founding.go).

@@ -16,6 +16,9 @@ package directory
 // Disk returns the generation of this node's disk.
 func (s *Service) Disk() uint64 { return s.host.DiskGeneration(s.name) }
 
+// HoldsNoShard reports whether this node can only pass requests on. It then needs the lease just to leave its answers unmarked.
+func (s *Service) HoldsNoShard() bool { return s.host.HoldsNoShard() }
+
 // noticeSuccessors tells the host who has changed machines, if this node has been on another than its own since an earlier cluster map.
 // That map may have some of the successors already. So a member also counts if this node's replicas have not heard the disk that it is on.
 func (a *agent) noticeSuccessors(earlier *clusterMap) {

@@ -12,8 +12,8 @@ import (
 //  2. The shard is re-seeded, or goes on from its third replica. No failover term tells of that, and the directory has not restarted.
 //  3. The former machines reach the directory. If they got the lease, they would write beside their successors.
 //
-// So a node gives the lease only to a machine that its map has as a member, at that address. And step 2 waits out the last share that
-// another may have got.
+// So a node gives the lease to no machine that its map has elsewhere, and to one that is no member only if that holds no shard.
+// And step 2 waits out the last share that a former machine may have got.
 
 // acceptShare takes another node's offer. A node that cannot reach the directory's leader gets the lease from others, but no cluster map, and
 // so may take a former machine for a member. It therefore passes on only what it got from a node that has the same members.

@@ -220,6 +220,7 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 
 func (s *Service) askShare(peer machine.Peer) {
 	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm, Disk: s.Disk()}
+	ask.HoldsNoShard = s.directory.HoldsNoShard()
 	ask.Settings, ask.WantedEpochBumps = s.config.settings(), s.view.share.wantedEpochBumps
 	ask.RemoteHoldsLease, ask.ServedShards = s.view.link.remoteHoldsLease(s.m.Now()), s.view.share.servedShards
 	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
@@ -243,8 +244,8 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 			return // see readdressed.go
 		}
 		offer := share.offer(s.m.Now(), body.ShareAsk)
-		if offer.Members = near.MembersDigest(); near.Lacks(from.Name, from.Address) {
-			offer.Remaining = 0 // it waits to be added, or was removed
+		if offer.Members = near.MembersDigest(); near.Lacks(from.Name, from.Address) && !body.ShareAsk.GetHoldsNoShard() {
+			offer.Remaining = 0 // it may be the former machine of a node that was removed
 		}
 		if l := s.leadership(); l != nil {
 			offer.Bulletin, offer.PlacedShards = share.bulletin, l.placedOn(from.Name, from.Address)

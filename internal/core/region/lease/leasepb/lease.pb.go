@@ -1638,7 +1638,9 @@ type ShareAsk struct {
 	// The node's own.
 	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The generation of its disk's ID. See readdressed.go.
-	Disk          uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
+	Disk uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
+	// It has no replica of any shard.
+	HoldsNoShard  bool `protobuf:"varint,193,opt,name=holds_no_shard,json=holdsNoShard,proto3" json:"holds_no_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,6 +1729,13 @@ func (x *ShareAsk) GetDisk() uint64 {
 		return x.Disk
 	}
 	return 0
+}
+
+func (x *ShareAsk) GetHoldsNoShard() bool {
+	if x != nil {
+		return x.HoldsNoShard
+	}
+	return false
 }
 
 // Share passes on what is left of the region's lease.
@@ -2396,7 +2405,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\adisowns\x18I \x01(\bR\adisowns\x12=\n" +
 	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrulesB\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_other_backlog\"\xe9\x02\n" +
+	"\x0e_other_backlog\"\x90\x03\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1f\n" +
@@ -2406,7 +2415,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\x13\n" +
-	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\"\xdc\x05\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\x12%\n" +
+	"\x0eholds_no_shard\x18\xc1\x01 \x01(\bR\fholdsNoShard\"\xdc\x05\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +

@@ -469,6 +469,7 @@ func (m *ShareAsk) CloneVT() *ShareAsk {
 	r.RemoteHoldsLease = m.RemoteHoldsLease
 	r.Settings = m.Settings.CloneVT()
 	r.Disk = m.Disk
+	r.HoldsNoShard = m.HoldsNoShard
 	if rhs := m.ServedShards; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -2213,6 +2214,18 @@ func (m *ShareAsk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.HoldsNoShard {
+		i--
+		if m.HoldsNoShard {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.Disk != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Disk))
 		i--
@@ -3480,6 +3493,9 @@ func (m *ShareAsk) SizeVT() (n int) {
 	}
 	if m.Disk != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Disk))
+	}
+	if m.HoldsNoShard {
+		n += 3
 	}
 	l = len(m.ServedShards)
 	if l > 0 {
@@ -7582,6 +7598,26 @@ func (m *ShareAsk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 193:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HoldsNoShard", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HoldsNoShard = bool(v != 0)
 		case 470:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ServedShards", wireType)
