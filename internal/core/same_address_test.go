@@ -9,6 +9,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/vfs/memfs"
+	"tidewell.dev/homeport/test/knownissue"
 )
 
 // replaceAtTheSameAddresses is replaceRunningMachines for addresses that are DNS names. Whoever reaches both machines of a name answers both.
@@ -17,11 +18,11 @@ func (c *cluster) replaceAtTheSameAddresses(former []*node, reached *[]*node) (s
 		return slices.ContainsFunc(nodes, func(n *node) bool { return n.machine == m })
 	}
 	c.Route = func(from *sim.Machine, to machine.Peer) (targets []*sim.Machine) {
-		if m := c.At(to); m != nil && !runsOn(former, m) {
-			targets = append(targets, m)
+		if to.Site == machine.Witness {
+			targets = append(targets, c.witness)
 		}
-		for _, n := range former {
-			if n.peer == to {
+		for _, n := range slices.Concat(c.everyNode(), former) {
+			if n.peer == to && !slices.Contains(targets, n.machine) {
 				targets = append(targets, n.machine)
 			}
 		}
@@ -65,6 +66,27 @@ func TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses(t *testing.T
 			}
 		}
 	}
+}
+
+// The reboots give the former machines later disks than their successors'.
+func TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted(t *testing.T) {
+	knownissue.Expect(t, 192, "the writes that former machines acknowledged after that")
+	c := newClusterOf(t, 6)
+	c.useRightCalendar()
+	tenant, former := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.Run(5 * time.Second)
+	seats := without(c.nodes[east], former)
+	var reached []*node
+	c.replaceAtTheSameAddresses(former, &reached)
+	c.Run(20 * time.Second)
+	for _, n := range former {
+		c.Vacate(n.peer)
+		c.restartNode(east, n)
+		c.Run(5 * time.Second)
+	}
+	reached = seats
+	c.demandOneHistory(tenant, former, 20*time.Second)
 }
 
 // The former machines take their names back, and their shard begins anew. Their successors are then the former machines.

@@ -80,4 +80,8 @@ To let a meeting's date outweigh the counts there would let a wrong calendar ove
 
 **An attempt that failed.** Before trimmed writes were filed, any trimmed entry of the later history was at first enough to keep it. Its restarts and raises then outweighed the only copy of a quota (`TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether`).
 
+**Another that failed.** To tell the two runs of machines that were left running apart, each log recorded the highest count of bumps that it had passed over. A history that began above a remembered count would have skipped it, and one that counted again would not.
+That made the test of more lost bumps pass, but broke the run with a witness: a shard raises its epochs to the remembered count itself before it goes higher, so it skips nothing.
+To mark the bumps that were made without a witness would tell the runs apart. But it would only trade this form for others, in which a region that never stopped gives way, so it was not built.
+
 **Found by** an independent reader's check of the promises, on real processes.

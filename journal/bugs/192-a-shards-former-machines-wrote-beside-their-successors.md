@@ -31,8 +31,12 @@ The tests are in `replaced_machines_test.go` and `same_address_test.go`.
 **Their cost.** A node that is no member has no lease until it has given up its replicas. A shard that lost entries while its region kept the lease waits out what is left of that, about 3 s. A former machine that takes its name back compares logs as an old disk does,
 and lists a possible loss if another voter has rebooted in its absence. A member, a share, and the requests for a share, for a session and for a peer shard have new fields.
 
+**Still open.** A reboot gives a later disk. So former machines at their successors' addresses write if they reboot in turn, and still find each other (`TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted`, expected to fail).
+Two remedies were weighed, and neither was built. To give the lease only to the very disk on record would make every reboot wait for the directory, and would not help once the successors are down.
+To record when a disk was first used would not help against a successor that starts on a copy.
+
 **Not covered,** by reading only. A former machine does not see where its name has been if it has lost its saved map, or if `homeport node add` gives the directory its address before it has called. It could then lead the other former machines.
-At its successor's address, it also passes for the later of the two if it has rebooted since that started. So it does if the successor's calendar is behind its own last boot, and neither the witness nor a peer remembers it.
+At its successor's address, it also passes for the later of the two if the successor's calendar is behind its own last boot, and neither the witness nor a peer remembers it.
 And two sets at the same addresses that both reach the other region disturb its stream, though it takes over for neither. Stop a node's machine before you replace it.
 
 **Found by** an independent tester of the fix of bug 174, on real processes.

@@ -47,9 +47,6 @@ func NewWorld(seed uint64) *World {
 	return w
 }
 
-// At returns the machine that was last started at an address, or nil.
-func (w *World) At(address machine.Peer) *Machine { return w.machines[address] }
-
 // Vacate lets another machine start at an address while the present one runs on, as when a DNS name is moved.
 func (w *World) Vacate(address machine.Peer) { delete(w.machines, address) }
 
