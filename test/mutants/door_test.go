@@ -199,8 +199,13 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: let a stranded retry ignore the pieces of its write",
-		[]edit{{"shard/resolve.go", "c.wholeToReplayInstead(item); whole != nil", "c.wholeToReplayInstead(item); false"}},
+		[]edit{{"shard/resolve.go", "c.wholeWithForcedPiece(item, all); whole != nil", "c.wholeWithForcedPiece(item, all); false"}},
 		catcher{"internal/core/shard", "TestAStrandedRetryDoesNotWriteAForcedPieceAgain"},
+	},
+	{
+		"door: let a stranded retry ignore the pieces of a closed write",
+		[]edit{{"shard/pieces.go", "whole == nil || whole.Write.Fingerprint", "whole.GetState() != open || whole.Write.Fingerprint"}},
+		catcher{"internal/core/shard", "TestAStrandedRetryDoesNotWriteAForcedPieceAgainOnceTheWholeIsClosed"},
 	},
 	{
 		"door: let a retry write the record of a forced piece again",

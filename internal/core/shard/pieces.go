@@ -150,9 +150,6 @@ func (s *source) leaveOutOfReplay(item *shardpb.Item) (last *shardpb.Item, lacki
 	if whole == item || !isRescued(whole) {
 		return s.leaveOutMadePieces(item), nil
 	}
-	hasRecord := func(of *shardpb.Item, op *pb.Op) bool {
-		return slices.ContainsFunc(of.Write.Ops, func(other *pb.Op) bool { return other.Key == op.Key })
-	}
 	s.loadOps(whole)
 	if last = s.leaveOutMadePieces(whole); last != nil {
 		item.Write.Ops = slices.DeleteFunc(item.Write.Ops, func(op *pb.Op) bool { return !hasRecord(whole, op) })
@@ -199,27 +196,35 @@ func (s *source) leaveOutMadePieces(whole *shardpb.Item) (last *shardpb.Item) {
 	return last
 }
 
-// wholeToReplayInstead returns an open rescued write that a client's stranded write repeats, if its pieces have left it other records to write.
-// The item would then write a forced piece's record again.
-func (s *source) wholeToReplayInstead(item *shardpb.Item) *shardpb.Item {
-	if isRescued(s.original(item)) || item.Write.Incomplete {
+// wholeWithForcedPiece returns a rescued write, open or closed, that an item repeats, if the item's replay would write a record again that a
+// piece of that write has written. The item has only what is left for it to write. The whole is taken to have the operations that the
+// item had at first, since a closed one may have given up its own.
+func (s *source) wholeWithForcedPiece(item *shardpb.Item, all []*pb.Op) *shardpb.Item {
+	if item.Write.Incomplete {
 		return nil
 	}
 	for _, whole := range append(s.namesakesOf(item.Write.Tenant, replayKey(item)), s.rescuedEarlier(s.original(item))) {
-		if whole.GetState() != open || !isRescued(whole) || whole.Write.Incomplete || whole.Write.Fingerprint != item.Write.Fingerprint {
+		if whole == nil || whole.Write.Fingerprint != item.Write.Fingerprint {
 			continue
 		}
-		hasPieces := false
-		if s.sharingPlace(whole, func(piece *shardpb.Item) { hasPieces = hasPieces || piece.Write.Incomplete }); !hasPieces {
-			continue
-		}
-		s.loadOps(whole)
-		s.leaveOutMadePieces(whole)
-		if !slices.EqualFunc(whole.Write.Ops, item.Write.Ops, func(a, b *pb.Op) bool { return a.Key == b.Key }) {
+		whole.Write.Ops = slices.Clone(all)
+		if s.leaveOutMadePieces(whole); slices.ContainsFunc(item.Write.Ops, func(op *pb.Op) bool { return !hasRecord(whole, op) }) {
 			return whole
 		}
 	}
 	return nil
+}
+
+func errForcedPiece(whole *shardpb.Item) *pb.Error {
+	advice := "replay that item instead, which writes what is left and closes this one"
+	if whole.State != open {
+		advice = "that item is closed, so put any records that you still want yourself, and discard this one"
+	}
+	return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this write is also listed as item %s and in pieces, and a piece has been made again; %s", idSpelling.EncodeToString(nameOf(whole)), advice)
+}
+
+func hasRecord(item *shardpb.Item, op *pb.Op) bool {
+	return slices.ContainsFunc(item.Write.Ops, func(other *pb.Op) bool { return other.Key == op.Key })
 }
 
 // rescuedUnder returns the rescued writes that a commit with this key and fingerprint repeats.

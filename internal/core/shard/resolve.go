@@ -154,10 +154,6 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	if c.loadOps(item); len(w.Ops) == 0 {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write's documents were lost before the other region sent the shard; try again once the alarm has ended, or discard it")
 	}
-	if whole := c.wholeToReplayInstead(item); whole != nil {
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this write is also listed whole and in pieces, and a piece has been forced; "+
-			"replay item %s instead, which writes what is left and closes this one", idSpelling.EncodeToString(nameOf(whole)))
-	}
 	for _, op := range w.Ops {
 		op.IfMatch, op.IfAbsent = "", false // a rescued item has them still
 	}
@@ -168,11 +164,14 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	if shown := r.Request.IfCurrent; shown != "" && !c.holdsAsShown(before, shown) {
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "a record has changed since the item was read; read it again, and decide on what it holds now")
 	}
+	all := slices.Clone(w.Ops)
 	if piece, lacking := c.leaveOutOfReplay(item); lacking != nil {
 		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this replay lacks record %q of the write that it was of; replay that write's own item, which closes this one too", lacking.Key)
 	} else if len(w.Ops) == 0 {
-		rs.close(c, verdict{madeBy: piece.RemadeBy, replaced: piece.Replaced}.superseding(name, r.Actor))
+		rs.supersedeByPieces(c, item, piece, r.Actor)
 		return nil
+	} else if whole := c.wholeWithForcedPiece(item, all); whole != nil {
+		return errForcedPiece(whole)
 	} else if piece != nil {
 		if before, e = rs.committer.overwritten(c, w.Tenant, w.Ops, nil); e != nil {
 			return e
@@ -196,6 +195,18 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under}},
 	}, before, added)
 	return nil
+}
+
+// supersedeByPieces closes an item whose pieces have made all of it, and with it the items that a write would have closed as its repeats.
+func (rs *resolver) supersedeByPieces(c *change, item, lastPiece *shardpb.Item, actor string) {
+	v := verdict{madeBy: lastPiece.RemadeBy, replaced: lastPiece.Replaced}
+	resolutions := []*shardpb.Resolution{v.superseding(nameOf(item), actor)}
+	for _, name := range rs.ledger.openRepeats(c, item.Write, replayKey(item), item) {
+		if !resolves(resolutions, name) {
+			resolutions = append(resolutions, v.superseding(name, ""))
+		}
+	}
+	rs.close(c, resolutions...)
 }
 
 // overtaken names a record of an item whose state may be that of a later item, given its operations' stored records.

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -107,5 +108,63 @@ func TestAWriteThatWasRescuedAndThenStrandedDoesNotWriteAForcedPieceAgain(t *tes
 	west.wantDocument("a", "2")
 	if west.wantDocument("b", "1"); west.State().StrandedOpen != 0 {
 		t.Errorf("the ledger is %v", west.ledger())
+	}
+}
+
+// The whole is closed with no write of its own, before the stranded retry reaches the ledger or after.
+func TestAStrandedRetryDoesNotWriteAForcedPieceAgainOnceTheWholeIsClosed(t *testing.T) {
+	for _, how := range []string{"superseded after the rejoin", "superseded", "discarded"} {
+		t.Run(how, func(t *testing.T) {
+			east, west := peerShards(t)
+			request, pieces, whole := aWriteAndItsPieces(t)
+			east.fileRescued(append(pieces, whole)...)
+			east.deliver(west, east.ShardState().Outbox.End)
+			east.do(&shardpb.Command{Body: &shardpb.Command_Commit{Commit: request}})
+			west.takeOver()
+			late := how != "superseded after the rejoin"
+			if !late {
+				east.rejoin(west)
+			}
+			items := west.ledger()
+			if west.resolve(&pb.ResolveRequest{Id: items[0].Id, Force: true}); how != "discarded" {
+				west.resolve(&pb.ResolveRequest{Id: items[1].Id, Force: true})
+			}
+			west.put("a", "2")
+			if west.resolve(&pb.ResolveRequest{Id: items[2].Id, Force: how != "discarded", Discard: how == "discarded"}); late {
+				east.rejoin(west)
+			} else if west.State().StrandedOpen != 0 {
+				t.Errorf("the whole's replay has left the ledger as %v", west.ledger())
+			}
+			retry := west.ledger()[3].Id
+			answer := west.do(resolveCommand(&pb.ResolveRequest{Id: retry, Force: true}))
+			if west.wantDocument("a", "2"); !late {
+				return
+			}
+			if answer.GetError().GetCode() != pb.Code_CODE_PRECONDITION_FAILED {
+				t.Fatalf("the retry's replay was answered %v", answer)
+			}
+			west.resolve(&pb.ResolveRequest{Id: retry, Discard: true})
+		})
+	}
+}
+
+// The retry was lost as well, and a disk has brought it back from another place in the log.
+func TestARescuedRetryDoesNotWriteAForcedPieceAgain(t *testing.T) {
+	east, _ := peerShards(t)
+	_, pieces, whole := aWriteAndItsPieces(t)
+	retry := whole.Write.CloneVT()
+	retry.UnixMs++
+	east.fileRescued(append(pieces, whole, placedItem(ownership.Position{Origin: pb.East, Incarnation: 10, Offset: 200}, retry))...)
+	items := east.ledger()
+	if len(items) != 4 {
+		t.Fatalf("the ledger is %v", items)
+	}
+	east.resolve(&pb.ResolveRequest{Id: items[0].Id, Force: true})
+	east.put("a", "2")
+	east.do(resolveCommand(&pb.ResolveRequest{Id: items[3].Id, Force: true}))
+	east.resolve(&pb.ResolveRequest{Id: items[2].Id, Force: true})
+	east.wantDocument("a", "2")
+	if east.wantDocument("b", "1"); east.State().StrandedOpen != 0 {
+		t.Errorf("the ledger is %v", east.ledger())
 	}
 }
