@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -92,4 +93,22 @@ func TestATenantThatIsEmptiedHasNoBytesThoughARecordsLengthWasLost(t *testing.T)
 	c.Run(2 * time.Minute)
 	c.holds("acme", 0, 0, 200)
 	c.must(east, put("acme", "a", scrambled("a"), ""))
+}
+
+func TestAChangeOfQuotaIsNotAnsweredAsDoneUntilItIsAudited(t *testing.T) {
+	c := newCluster(t, twoSites)
+	c.create("acme", east)
+	change := setQuota("acme", new(uint64(10)))
+	change.GetSetQuota().IdempotencyKey = "key"
+	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicLeaseRaft })
+	equal(c, "whether the outcome is unknown", c.expect(pb.Code_CODE_UNAVAILABLE, east, change).GetError().GetOutcomeUnknown(), true)
+	c.heal()
+	c.holds("acme", 0, 0, 10)
+
+	c.must(east, change)
+	c.Run(time.Second)
+	trail := c.must(east, &pb.Request{Body: &pb.Request_ListAudit{ListAudit: &pb.ListAuditRequest{}}}).GetListAudit().GetItems()
+	if !slices.ContainsFunc(trail, func(r *pb.AuditRecord) bool { return r.Action == "set_quota" }) {
+		t.Errorf("the change is missing from the audit trail: %v", trail)
+	}
 }

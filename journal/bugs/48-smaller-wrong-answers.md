@@ -3,8 +3,11 @@
 ## An answered vouch was missing from the audit trail
 
 The directory's leader answered as soon as it had proposed the record, and died before that was committed. A vouch, a clearing of losses and a change of quota are now answered only after their
-record is committed (`AuditAndAnswer` in `directory/audit.go`). That costs a round of Raft. The first two are `unavailable` if it fails, except for a vouch for the disks: that must work while the directory cannot commit,
-and like a change of quota it is then only in the nodes' logs. The test is `TestAnAnsweredVouchIsAuditedThoughTheLeaderDiesAtOnce`.
+record is committed (`AuditAndAnswer` in `directory/audit.go`). That costs a round of Raft. They are `unavailable` if it fails, except for a vouch for the disks: that must work while the directory cannot commit,
+and it is then only in the nodes' logs. The test is `TestAnAnsweredVouchIsAuditedThoughTheLeaderDiesAtOnce`.
+
+At first a change of quota was answered as done though its record had failed, as a tester saw in the code. It is still made then, but the answer asks for a repeat, which records it.
+The test is `TestAChangeOfQuotaIsNotAnsweredAsDoneUntilItIsAudited`.
 
 ## The limit of 24 MiB counted a record once for each operation
 

@@ -208,6 +208,11 @@ var doorMutants = []mutant{
 		catcher{"internal/core/shard", "TestAStrandedRetryDoesNotWriteAForcedPieceAgainOnceTheWholeIsClosed"},
 	},
 	{
+		"door: answer a change of quota that was not audited as done",
+		[]edit{{"frontdoor/router/gather.go", "audited.GetError() != nil && response.GetError() == nil", "false"}},
+		catcher{"internal/core", "TestAChangeOfQuotaIsNotAnsweredAsDoneUntilItIsAudited"},
+	},
+	{
 		"door: let a retry write the record of a forced piece again",
 		[]edit{{"shard/commit.go", "cm.ledger.repeatsForcedPiece(c, r, fingerprint)", "false"}},
 		catcher{"internal/core/shard", "TestARetryDoesNotWriteTheRecordOfAForcedPieceAgain"},

@@ -250,7 +250,13 @@ func (g *gatherer) setQuota(actor string, request *pb.Request, reply func(*pb.Re
 			return
 		}
 		response = response.CloneVT() // The original lasts only until this function returns.
-		g.jobs.askGroup(directoryGroup, actor, withoutExpiry(request), func(*pb.Response) { reply(response) })
+		g.jobs.askGroup(directoryGroup, actor, withoutExpiry(request), func(audited *pb.Response) {
+			if audited.GetError() != nil && response.GetError() == nil {
+				response = pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the quota was set, but this region's directory could not record that in the audit trail; "+
+					"send it again with the same idempotency key").Response()
+			}
+			reply(response)
+		})
 	})
 }
 
