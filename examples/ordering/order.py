@@ -76,33 +76,45 @@ class Order:
 
     def __init__(self, homeport, tenant, key):
         self.homeport = homeport
-        self.path = f"/v1/tenants/{tenant}/records/{key}"
+        self.tenant_path = f"/v1/tenants/{tenant}"
+        self.path = f"{self.tenant_path}/records/{key}"
+        self.creation_key = str(uuid.uuid4())
         self.token = None  # of this buyer's latest write
         self.basket = []   # every line that this buyer has added
         self.unsaved = []  # those that may have yet to be written; one that is saved and gone was removed by somebody else
+        self.attempts = {}  # the writes that were sent for each line, latest first
+
+    def create_tenant(self):
+        """A failover may cut this off too. The key shows a repeat to be of the same tenant, so that its stranded writes can be retried."""
+        self.homeport.send("PUT", self.tenant_path, {"home": "east"}, {"Idempotency-Key": self.creation_key})
 
     def add(self, item):
         """Returns the order, once every line of the basket has been saved."""
         self.basket.append({"id": str(uuid.uuid4()), "item": item})
         self.unsaved.append(self.basket[-1])
         while True:
-            order, condition, confirmed = self.read()
-            if confirmed:  # a region that has been taken over still shows the lines that were cut off
+            order, condition, headers = self.read()
+            # A region that has been taken over still shows the lines that were cut off.
+            if "Homeport-Unconfirmed" not in headers and any(line in order["lines"] for line in self.unsaved):
                 self.unsaved = [line for line in self.unsaved if line not in order["lines"]]
+                self.token = headers["Homeport-Token"]  # so that a later read says if they are cut off after all
             if not self.unsaved:
                 return order
             if self.write(order, condition, self.unsaved[0]):
                 del self.unsaved[0]
 
     def read(self):
-        """Returns the order, the condition under which it is still so, and whether the region that showed it holds its lease."""
+        """Returns the order, the condition under which it is still so, and the answer's headers."""
         try:
             after = {"Homeport-After": self.token} if self.token else {}
             order, headers = self.homeport.send("GET", self.path, headers=after)
-            return order, {"If-Match": headers["ETag"]}, "Homeport-Unconfirmed" not in headers
+            return order, {"If-Match": headers["ETag"]}, headers
         except Refused as refusal:
             if refusal.code == "not_found":
-                return {"lines": []}, {"If-None-Match": "*"}, True
+                return {"lines": []}, {"If-None-Match": "*"}, {}
+            if refusal.code == "tenant_not_found":
+                self.create_tenant()
+                return self.read()
             if refusal.code not in ("stranded", "lost"):
                 raise
             self.token = refusal.token  # of what has survived
@@ -113,18 +125,21 @@ class Order:
     def write(self, order, condition, line):
         """Returns whether the line has been saved, now or before."""
         # The line's id is the key. If this repeats a stranded write, the ledger sees that, and closes it.
-        headers = {"Idempotency-Key": line["id"], **condition}
-        try:
-            saved, _ = self.homeport.send("PUT", self.path, {"lines": order["lines"] + [line]}, headers)
+        attempts = self.attempts.setdefault(line["id"], [])
+        attempts.insert(0, ({"lines": order["lines"] + [line]}, {"Idempotency-Key": line["id"], **condition}))
+        for body, headers in attempts:
+            try:
+                saved, _ = self.homeport.send("PUT", self.path, body, headers)
+            except Refused as refusal:
+                if refusal.code == "idempotency_mismatch":  # an earlier attempt is in force, and only its repeat gets its token
+                    continue
+                if refusal.code in ("precondition_failed", "tenant_not_found"):  # add() looks again
+                    return False
+                raise
             self.token = saved["token"]
             print(f"Saved {line['item']} in {'east' if saved['epoch'] % 2 else 'west'}, epoch {saved['epoch']}.")
             return True
-        except Refused as refusal:
-            if refusal.code == "precondition_failed":  # the order has changed; add() looks again
-                return False
-            if refusal.code == "idempotency_mismatch":  # its first write is in force
-                return True
-            raise
+        return False
 
 
 def main():
@@ -135,9 +150,8 @@ def main():
     args = parser.parse_args()
     sys.stdout.reconfigure(line_buffering=True)
 
-    homeport = Homeport(args.cluster)
-    homeport.send("PUT", f"/v1/tenants/{args.tenant}", {"home": "east"})
-    order = Order(homeport, args.tenant, args.order)
+    order = Order(Homeport(args.cluster), args.tenant, args.order)
+    order.create_tenant()
     print(f"Type the items of {args.order}, one a line. Ctrl-D ends.")
     for item in filter(None, map(str.strip, sys.stdin)):
         print("The order has:", ", ".join(line["item"] for line in order.add(item)["lines"]))
