@@ -109,7 +109,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: go on before a former machine's share of the lease is over",
-		[]edit{{"region/lease/readdressed.go", "a.formerUntil = now.Add(Longest.WaitOut())", "a.formerUntil = 0"}},
+		[]edit{{"region/lease/readdressed.go", "a.formerUntil = now.Add(Longest.WaitOut())", "a.formerUntil = 0"}, {"region/lease/readdressed.go", "now.Add(stretch(expires.Sub(now)))", "0"}},
 		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
 	},
 	{
