@@ -363,6 +363,7 @@ what that cost, which test shows it and who found it.
 - [193. TLS held memory that nobody was charged for](bugs/193-tls-held-memory-that-nobody-was-charged-for.md)
 - [192. A shard's former machines wrote beside their successors](bugs/192-a-shards-former-machines-wrote-beside-their-successors.md)
 - [199. gRPC kept the buffers of a large refusal](bugs/199-grpc-kept-the-buffers-of-a-large-refusal.md)
+- [206. Reads that were passed on starved a returning region](bugs/206-passed-on-reads-starved-a-returning-region.md)
 - [200. A revoked token kept its connections](bugs/200-a-revoked-token-kept-its-connections.md)
 - [202. A withheld body locked operators out](bugs/202-a-withheld-body-locked-operators-out.md)
 - [203. net/http kept requests that nobody was charged for](bugs/203-net-http-kept-requests-that-nobody-was-charged-for.md)

@@ -1381,6 +1381,11 @@ var mutants = []mutant{
 		catcher{"test/simulation", "TestRecoveryUnderLoad"},
 	},
 	{
+		"pass every read on, though the backlog needs the link",
+		[]edit{{"frontdoor/router/remoteread.go", " || !r.takeRation(weight.Bytes)", ""}},
+		catcher{"internal/core", "TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp"},
+	},
+	{
 		"serve after a restart, unconfirmed",
 		[]edit{{"shard/takeover.go", "a.Waiting = true", ""}},
 		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},

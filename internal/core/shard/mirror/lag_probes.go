@@ -30,6 +30,8 @@ type lagProbes struct {
 	received, delivered trail
 	// returning is set by an outage of this region, and lasts until lag is normal again (catchup.go).
 	returning bool
+	// outrun is set when the link brings too little for the replica to catch up, and lasts until it has (outrun.go).
+	outrun bool
 	// drainBegan is since when lag has been long though the other region answers, or zero.
 	drainBegan machine.Instant
 	// seeder is the shard state of the last peer shard that greeted this node and could send a snapshot, and seederHeard is when.
@@ -82,7 +84,9 @@ func (mr *Mirror) showLagProbes(_ machine.Sender, _ *mirrorpb.LagProbesQuestion,
 	a := &mirrorpb.LagProbesAnswer{Clock: int64(mr.m.Now())}
 	for _, id := range slices.Sorted(maps.Keys(mr.replicas)) {
 		k := mr.replicas[id]
-		a.Shards = append(a.Shards, &mirrorpb.ShardLagProbes{Shard: id, Received: k.received.reached.encode(), Delivered: k.delivered.reached.encode()})
+		a.Shards = append(a.Shards, &mirrorpb.ShardLagProbes{
+			Shard: id, Received: k.received.reached.encode(), Delivered: k.delivered.reached.encode(), Outrun: k.outrun,
+		})
 	}
 	answer(a)
 }
@@ -92,6 +96,7 @@ func (mr *Mirror) takeLagProbes(a *mirrorpb.LagProbesAnswer, asked machine.Insta
 	for _, theirs := range a.GetShards() {
 		if k := mr.replicas[theirs.Shard]; k != nil {
 			k.receive(sent.decode(theirs.Received))
+			k.outrun = k.outrun || theirs.Outrun
 			if m := sent.decode(theirs.Delivered); m.newerThan(k.delivered.reached) {
 				k.delivered.reached = m
 			}

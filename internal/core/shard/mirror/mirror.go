@@ -78,6 +78,8 @@ type Mirror struct {
 	failedUntil map[pairing]machine.Instant
 	bodies      bodies
 	forecast    forecast
+	trial       drainTrial
+	outrun      bool // some replica is
 	remote      *call.Line[mirrorpb.RemoteWrite, mirrorpb.RemoteAnswer, *mirrorpb.RemoteWrite, *mirrorpb.RemoteAnswer]
 	uploads     *call.Line[mirrorpb.RemoteBody, mirrorpb.RemoteBodyAck, *mirrorpb.RemoteBody, *mirrorpb.RemoteBodyAck]
 	seeds       *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]
@@ -162,6 +164,7 @@ func (mr *Mirror) heartbeat() {
 	mr.tellRescuing()
 	mr.grantLarge()
 	mr.followCatchUp(mr.m.Now())
+	mr.watchOutrun(mr.m.Now())
 	mr.peers = slices.DeleteFunc(mr.peers, func(p *peer) bool { return !p.heartbeat() })
 }
 

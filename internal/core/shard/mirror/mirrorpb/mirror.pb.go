@@ -763,10 +763,12 @@ func (x *LagProbesAnswer) GetShards() []*ShardLagProbes {
 
 // ShardLagProbes has the newest lag probe of each of a shard's logs that the receiving region has reached.
 type ShardLagProbes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Received      *LagProbe              `protobuf:"bytes,2,opt,name=received,proto3" json:"received,omitempty"`
-	Delivered     *LagProbe              `protobuf:"bytes,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Received  *LagProbe              `protobuf:"bytes,2,opt,name=received,proto3" json:"received,omitempty"`
+	Delivered *LagProbe              `protobuf:"bytes,3,opt,name=delivered,proto3" json:"delivered,omitempty"`
+	// The shard is catching up, and its backlog was seen to wait for the link without shrinking.
+	Outrun        bool `protobuf:"varint,4,opt,name=outrun,proto3" json:"outrun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +822,13 @@ func (x *ShardLagProbes) GetDelivered() *LagProbe {
 		return x.Delivered
 	}
 	return nil
+}
+
+func (x *ShardLagProbes) GetOutrun() bool {
+	if x != nil {
+		return x.Outrun
+	}
+	return false
 }
 
 // Gap says that a batch did not start where the receiver expected.
@@ -1326,11 +1335,12 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\x11LagProbesQuestion\"`\n" +
 	"\x0fLagProbesAnswer\x12\x14\n" +
 	"\x05clock\x18\x01 \x01(\x03R\x05clock\x127\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1f.homeport.mirror.ShardLagProbesR\x06shards\"\x96\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x1f.homeport.mirror.ShardLagProbesR\x06shards\"\xae\x01\n" +
 	"\x0eShardLagProbes\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x125\n" +
 	"\breceived\x18\x02 \x01(\v2\x19.homeport.mirror.LagProbeR\breceived\x127\n" +
-	"\tdelivered\x18\x03 \x01(\v2\x19.homeport.mirror.LagProbeR\tdelivered\";\n" +
+	"\tdelivered\x18\x03 \x01(\v2\x19.homeport.mirror.LagProbeR\tdelivered\x12\x16\n" +
+	"\x06outrun\x18\x04 \x01(\bR\x06outrun\";\n" +
 	"\x03Gap\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x1a\n" +
 	"\bexpected\x18\x02 \x01(\x04R\bexpected\"\xae\x01\n" +

@@ -1,0 +1,83 @@
+package core_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// shareLink has the connections from West to East that have something to send share so many bytes a second evenly, as TCP would.
+// A message keeps the share that it had when it was sent, so the link is slower to recover than a real one.
+func (c *cluster) shareLink(bytesPerSecond int) {
+	type connection struct {
+		from, to machine.Peer
+		lane     machine.Lane
+	}
+	busyUntil, usual := map[connection]time.Duration{}, c.Delay
+	var queued time.Duration
+	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
+		if queued = 0; from.Site != machine.West || to.Site != machine.East {
+			return
+		}
+		on, sharers := connection{from.Peer, to, topic.Lane()}, 1
+		for other, until := range busyUntil {
+			if other != on && until > c.Now() {
+				sharers++
+			}
+		}
+		busyUntil[on] = max(busyUntil[on], c.Now()) + time.Duration(sharers*len(body))*time.Second/time.Duration(bytesPerSecond)
+		queued = busyUntil[on] - c.Now()
+	}
+	c.Delay = func(from, to machine.Peer) time.Duration { return usual(from, to) + queued }
+}
+
+// West's writes take a third of the link. East's reads would take all of it, but cross only while East is behind.
+func TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp(t *testing.T) {
+	c := newCluster(t)
+	c.create("acme", east)
+	document := noise(0, 4<<10)
+	c.must(east, put("acme", "a", document, ""))
+	c.converge()
+	c.kill(east)
+	c.awaitOwner("acme", west)
+	c.shareLink(512 << 10)
+
+	written := 0
+	load := func(lasts time.Duration, readers []*node) {
+		for end := c.Now() + lasts; c.Now() < end; c.Run(20 * time.Millisecond) {
+			written++
+			c.next(west).core.Submit("test", []*pb.Request{put("acme", fmt.Sprint(written), noise(written, 1500), "")}, func(*pb.Response) {})
+			for _, n := range readers {
+				n.core.Submit("test", []*pb.Request{get("acme", "a", "")}, func(r *pb.Response) {
+					if r.GetGet() != nil && string(r.GetGet().Value) != document {
+						t.Errorf("%s showed another document", n.name)
+					}
+				})
+			}
+		}
+	}
+	load(10*time.Second, nil)
+	c.start(east)
+	load(5*time.Second, c.nodes[east])
+	for began := c.Now(); c.avoidedNodes(east) > 0; load(time.Second, c.nodes[east]) {
+		if c.Now()-began > 4*time.Minute {
+			t.Fatalf("east is still catching up, and its link is %v", c.status(east).Link)
+		}
+	}
+	load(10*time.Second, c.nodes[east])
+	status := c.status(east)
+	equal(c, "that east keeps up", !status.CatchingUp && status.Link.LagSeconds < 2, true)
+
+	// Now reads are passed on freely again.
+	c.converge()
+	c.holdBacklog()
+	token := c.must(west, put("acme", "b", "1", "")).GetCommit().Token
+	c.Run(2 * time.Second)
+	responses, await := c.sendAll(c.next(east), slices.Repeat([]*pb.Request{get("acme", "b", token)}, 1000)...)
+	await()
+	equal(c, "that a read was refused", slices.ContainsFunc(responses, func(r *pb.Response) bool { return r.GetGet() == nil }), false)
+}
