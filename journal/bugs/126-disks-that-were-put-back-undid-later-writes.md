@@ -44,22 +44,13 @@ So if a survivor took over on disks from before an epoch bump, a plain restart o
 however long it has served, and the earlier `both` writes are in force again. Without one, those go to the ledger instead. Nothing is lost, and it ends by itself.
 An independent tester found this on real processes, between two sites, in 3 of 3 runs.
 
-**Former machines that were left running.** They never restarted, so they counted as current, and won once the other region returned to them from a power loss. That region's later writes went to the ledger, though both regions had them.
-A shard now gives way, even after a takeover, if its peer shard has an epoch bump of its log that it never had (`leftRunning`). It does not if it has met the other region since the date of that bump, has a later bump or more of them,
-or has given up the other region's writes on `vouch disks`. The tests are `TestFormerMachinesThatWereLeftRunning…`.
-
-It costs a date in a shard's state, and a command to reconcile that is already in a Raft log is judged by the new rule. What such machines have written since goes to the ledger, however long they have served.
-And between two sites, to have stayed up no longer protects a region from wrong calendars: if the lost history had at least as many bumps, and both regions' calendars stayed behind its last one, the former disks win (`TestDisksThatArePutBackUndoNoWriteOfARegionThatStayedUpThoughTheCalendarsWentBack`, expected to fail).
-That run looks like one in which machines were left running and the calendars were right, and we chose to be right in the latter.
-
 **A true vouch.** A survivor that had gone on by `vouch region` took any entry that it lacked for proof that the word was false, even one that only former disks had. It no longer does
-(`TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks`). A developer found this form, while fixing the last.
+(`TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks`). A developer found this form.
 
-**Two holes in those fixes.** An independent tester of re-seeds found both, on real processes.
+**When the regions last met.** A shard notes the date of the last word from a peer shard whose inbox copies its outbox. The date rides with the leader's next command, which comes within 10 s, or within 10 minutes if the shard has long been idle.
+That closes two holes, which an independent tester of re-seeds found on real processes.
 
-- Only the other region's entries counted as a meeting. So a shard that only sent, and had never stopped, passed for left running when the other region was put on disks from a rehearsal of a restore: 12 of 24 `both` writes were undone.
-  Every word from a peer shard whose inbox copies this outbox now counts. Its date rides with the leader's next command, which comes within 10 s, or within 10 minutes if the shard has long been idle.
-  If the other region had written nothing since the copy, `supersedes` saw no fork at all, which was an older hole. It now sees one if the shard has met that region since the bump, and the peer shard lacks entries that were delivered.
+- The other region was put on disks from a rehearsal of a restore. If it had written nothing since the copy, `supersedes` saw no fork at all. It now sees one if the shard has met that region since the rehearsal's epoch bump, and the peer shard lacks entries that were delivered.
   The test is `TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped`.
 - Former disks that were falsely vouched for won if only they had an epoch bump. That bump no longer excuses them if both regions were in the other history after it (`metSinceBumpOf`), a date that now outlasts a power loss.
   The test is `TestFalselyVouchedFormerDisksGiveWayThoughOnlyTheyHaveAnEpochBump`.
@@ -70,17 +61,23 @@ They cost a field in a command and one in a shard's state, and a command every 1
 `TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack` is expected to fail. No design closes this where both regions have restarted: the two histories begin from the same disks and neither has seen the other,
 so only calendars differ from the run in which they came in the other order. A region that has stayed up is no proof against a later term either, since it may be on machines that were replaced and left running.
 
-Between two sites, former machines that were left running still win if their history had more epoch bumps than the later one, and no machine remembered them.
-`TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem` is expected to fail. The two shards then have the same states as in a run with a witness in which the calendars went back,
-and there the shard that stayed up is the later. Dropping the test of the counts made that run undo `both` writes (`TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRemembers`). Stopping the former machines avoids it.
+Former machines that never restart at all still count as current. Between two sites they can win once the other region returns to them from a power loss, whether their successors had the same addresses or others.
+They do so in each shard where the other region had written since the copy. The later writes go to the ledger, under a listed loss, though both regions had them. Most of the tests `TestFormerMachinesThatWereLeftRunning…` are expected to fail. Stopping the former machines avoids it.
 
-Disks from a rehearsal still win, by their epoch bump, if the region that ran on has restarted too (`TestTheDisksOfARehearsalUndoNoWriteThoughBothRegionsRestart`, expected to fail), or if a shard of it loses its leader after the other region has stopped, and before any meeting since the rehearsal is recorded (`TestTheDisksOfARehearsalUndoNoWriteThoughLeadersChangeBeforeAMeetingIsRecorded`, likewise).
+Disks from a rehearsal still win, by their epoch bump, if the region that ran on has restarted too (`TestTheDisksOfARehearsalUndoNoWriteThoughBothRegionsRestart`, expected to fail).
+They also win in a shard where the region that is put on them had written nothing since the copy, if no meeting since the rehearsal is recorded (`TestTheDisksOfARehearsalAfterASilentRegionDiedUndoNoWriteOfTheOther` and `TestTheDisksOfARehearsalUndoNoWriteThoughLeadersChangeBeforeAMeetingIsRecorded`, expected to fail).
 To let a meeting's date outweigh the counts there would let a wrong calendar overrule a witness. And a survivor that was truly vouched for gives way to former disks if the calendars went back past their last meeting
 (`TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayThoughTheCalendarsWentBack`, expected to fail). Its shards then look just as they do after the false vouch above.
 
+**A fix that was undone.** For a time a shard that had stayed up gave way, even after a takeover, if its peer shard had an epoch bump of its log that it never had. That beat machines that were left running, and twice broke a region that had never stopped.
+First a shard that only sent passed for left running, when the other region was put on a rehearsal's disks. That was mended. Then an independent tester let East die before the rehearsal: West stopped serving with no operator's word, and 12 of 12 `both` writes were undone, with all that it had written since.
+
+No rule can mend that and keep the fix, because the two stories are one run. West runs on alone, copies of both regions run elsewhere and share writes, and East comes to West on disks from there. Both histories have `both` writes, and only the operator knows which had the real clients.
+The old bug was no worse. It takes machines that were left running against the documents' advice, while the new one stopped the only region that was still serving. So the rule is gone, and the region that stayed up wins (`TestTheDisksOfARehearsalAfterARegionDiedUndoNoWriteOfTheOther`).
+
 **An attempt that failed.** Before trimmed writes were filed, any trimmed entry of the later history was at first enough to keep it. Its restarts and raises then outweighed the only copy of a quota (`TestLostSettingsDoNotReplaceLaterOnesThoughAllTheirDisksReturnTogether`).
 
-**Another that failed.** To tell the two runs of machines that were left running apart, each log recorded the highest count of bumps that it had passed over. A history that began above a remembered count would have skipped it, and one that counted again would not.
+**Another that failed.** The undone rule failed if the machines that were left running had more bumps than their successors, which looks like a run with a witness in which the calendars went back. To tell those two apart, each log recorded the highest count of bumps that it had passed over. A history that began above a remembered count would have skipped it, and one that counted again would not.
 That made the test of more lost bumps pass, but broke the run with a witness: a shard raises its epochs to the remembered count itself before it goes higher, so it skips nothing.
 To mark the bumps that were made without a witness would tell the runs apart. But it would only trade this form for others, in which a region that never stopped gives way, so it was not built.
 

@@ -909,24 +909,9 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestFormerMachinesThatNeverRebootedUndoNoLaterWriteThoughMoreEpochBumpsWereLostWithThem"},
 	},
 	{
-		"put back: take former machines that were left running for the later history",
-		[]edit{{"shard/ownership/reconcile.go", "left != a.leftRunning(b)", "false"}},
-		catcher{"internal/core", "TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteOfTheOtherRegion"},
-	},
-	{
-		"put back: let the takeover of machines that were left running stand",
-		[]edit{{"shard/ownership/reconcile.go", " || a.leftRunning(b))", ")"}},
-		catcher{"internal/core", "TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteWhateverElseTheyDid"},
-	},
-	{
-		"put back: let a calendar overrule the counts of a shard that has stayed up",
-		[]edit{{"shard/ownership/reconcile.go", " && theirs.EpochBumps >= mine.EpochBumps", ""}},
-		catcher{"internal/core", "TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRemembers"},
-	},
-	{
-		"put back: give way to an epoch bump though both regions have gone on since",
-		[]edit{{"shard/ownership/reconcile.go", " && !a.metSinceBumpOf(b)", ""}},
-		catcher{"internal/core", "TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay"},
+		"put back: let a shard that never stopped give way to a later epoch bump",
+		[]edit{{"shard/ownership/reconcile.go", "if current == (b.knownCurrent()", "if true || current == (b.knownCurrent()"}},
+		catcher{"internal/core", "TestTheDisksOfARehearsalAfterARegionDiedUndoNoWriteOfTheOther"},
 	},
 	{
 		"put back: take former disks for proof that a vouch was false",
@@ -934,12 +919,12 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks"},
 	},
 	{
-		"put back: take a shard that only sends for one that was left running",
+		"put back: record no meeting in a shard that only sends",
 		[]edit{{"shard/apply.go", "max(c.shardState.MetUnixMs, command.MetUnixMs)", "max(c.shardState.MetUnixMs, 0)"}},
 		catcher{"internal/core", "TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped"},
 	},
 	{
-		"put back: take an idle shard for one that was left running",
+		"put back: record no meeting in an idle shard",
 		[]edit{{"shard/mirror/upkeep.go", "if s.shard.MeetingUnrecorded()", "if false"}},
 		catcher{"internal/core", "TestTheDisksOfARehearsalUndoNoWriteOfARegionThatNeverStopped"},
 	},

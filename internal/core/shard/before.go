@@ -125,7 +125,7 @@ func (s *Shard) Delivered(offset uint64) {
 const recordMeetingEvery = 10 * time.Minute
 
 // MeetingUnrecorded reports whether the replicas have not been told for long that the leader still hears the peer shard. The shard
-// would pass for one on machines that its region has left (leftRunning in package ownership).
+// could not show that it was in use after another history's epoch bump (metSinceBumpOf in package ownership).
 func (s *Shard) MeetingUnrecorded() bool {
 	return s.metUnixMs != 0 && s.metUnixMs-s.ShardState().MetUnixMs >= recordMeetingEvery.Milliseconds()
 }

@@ -41,7 +41,6 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 	c.restated = true
 	if r.Lossy {
 		rc.losses.noteRestartLoss(c, r.Nonce)
-		c.shardState.Unbroken = false
 		c.shardState.NeedsEpochBump = c.shardState.NeedsEpochBump || !c.shardState.Hollow
 		c.shardState.EpochBumpsAtLoss = c.shardState.Outbox.EpochBumps
 	}
@@ -123,7 +122,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	}
 	if verdict != ownership.CarryOn && verdict != ownership.Surrender {
 		a.PresumedCurrent, a.ProvedBefore = false, 0 // the peer shard has now been taken into account
-		a.MetUnixMs, a.Unbroken = c.unixMs, true
+		a.MetUnixMs = c.unixMs
 	}
 	if m.HasServed && StartsAfresh(a, peerShard, verdict) {
 		rc.losses.noteEmptyStart(c, peerShard.Incarnation)
@@ -149,7 +148,6 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
-		a.Unbroken = false // or a late hello from before the surrender could end the re-seed
 		term := ownership.Term(max(a.Term, peerShard.Term)).NextRound(c.here)
 		rc.takeOver(c, term, reasonReseed, nil, rc.missedTerms(c, term)*epochsPerTerm)
 	}
@@ -182,7 +180,7 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	}
 	if t.OldRecords {
 		forgotten += epochsOfOldRecords
-		a.PresumedCurrent, a.Unbroken = false, false // the operator has given up whatever only the peer shard has
+		a.PresumedCurrent = false // the operator has given up whatever only the peer shard has
 	}
 	rc.takeOver(c, term, t.Reason, loss, forgotten)
 	// The new term stands in for an epoch bump, unless the shard may have written in this very term, and forgotten that.

@@ -441,9 +441,6 @@ type ShardState struct {
 	ProvedBefore uint64 `protobuf:"varint,21,opt,name=proved_before,json=provedBefore,proto3" json:"proved_before,omitempty"`
 	// When it was last known to share its history with its peer shard, by its own region's calendar. See metSinceBumpOf.
 	MetUnixMs int64 `protobuf:"varint,22,opt,name=met_unix_ms,json=metUnixMs,proto3" json:"met_unix_ms,omitempty"`
-	// It has had an entry or a confirmation from its peer shard, and has since neither forgotten entries nor given up
-	// what only the peer shard had. See leftRunning.
-	Unbroken bool `protobuf:"varint,23,opt,name=unbroken,proto3" json:"unbroken,omitempty"`
 	// The outbox's latest entry that replaced a lost record, and so can never be undone.
 	IrreversibleAt uint64 `protobuf:"varint,40,opt,name=irreversible_at,json=irreversibleAt,proto3" json:"irreversible_at,omitempty"`
 	// Its keys were put together from damaged replicas, and are of use only to hand over what the peer shard lacks.
@@ -621,13 +618,6 @@ func (x *ShardState) GetMetUnixMs() int64 {
 		return x.MetUnixMs
 	}
 	return 0
-}
-
-func (x *ShardState) GetUnbroken() bool {
-	if x != nil {
-		return x.Unbroken
-	}
-	return false
 }
 
 func (x *ShardState) GetIrreversibleAt() uint64 {
@@ -837,7 +827,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xfe\b\n" +
+	"incomplete\"\xe2\b\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -860,8 +850,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x0emay_have_shown\x18\x0e \x01(\x04R\fmayHaveShown\x12\x16\n" +
 	"\x06proved\x18\x14 \x01(\bR\x06proved\x12#\n" +
 	"\rproved_before\x18\x15 \x01(\x04R\fprovedBefore\x12\x1e\n" +
-	"\vmet_unix_ms\x18\x16 \x01(\x03R\tmetUnixMs\x12\x1a\n" +
-	"\bunbroken\x18\x17 \x01(\bR\bunbroken\x12'\n" +
+	"\vmet_unix_ms\x18\x16 \x01(\x03R\tmetUnixMs\x12'\n" +
 	"\x0firreversible_at\x18( \x01(\x04R\x0eirreversibleAt\x12\x18\n" +
 	"\adamaged\x18) \x01(\bR\adamaged\x12\x1f\n" +
 	"\vtakeover_id\x18* \x01(\x06R\n" +

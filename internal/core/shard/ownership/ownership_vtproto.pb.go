@@ -137,7 +137,6 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.Proved = m.Proved
 	r.ProvedBefore = m.ProvedBefore
 	r.MetUnixMs = m.MetUnixMs
-	r.Unbroken = m.Unbroken
 	r.IrreversibleAt = m.IrreversibleAt
 	r.Damaged = m.Damaged
 	r.TakeoverId = m.TakeoverId
@@ -604,18 +603,6 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.Unbroken {
-		i--
-		if m.Unbroken {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb8
-	}
 	if m.MetUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MetUnixMs))
 		i--
@@ -981,9 +968,6 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.MetUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MetUnixMs))
-	}
-	if m.Unbroken {
-		n += 3
 	}
 	if m.IrreversibleAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IrreversibleAt))
@@ -2087,26 +2071,6 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unbroken", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Unbroken = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IrreversibleAt", wireType)
@@ -3525,26 +3489,6 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unbroken", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Unbroken = bool(v != 0)
 		case 40:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IrreversibleAt", wireType)

@@ -156,9 +156,9 @@ func (a *ShardState) surrenderTo(b *ShardState) Verdict {
 func (a *ShardState) yieldsTo(b *ShardState) bool {
 	forgot := !a.Outbox.Extends(b.Inbox) || b.Outbox.Common(a.Inbox) < b.UndoFloor
 	missedBump := b.datedLater(a) || b.Outbox.EpochBumps > a.Outbox.EpochBumps && !a.datedLater(b)
-	peerPutBack := !b.Outbox.Extends(a.Inbox) && a.bumpedLater(b) || b.leftRunning(a)
+	peerPutBack := !b.Outbox.Extends(a.Inbox) && a.bumpedLater(b)
 	vouchedFalsely := a.PresumedCurrent && forgot && (!peerPutBack || b.metSinceBumpOf(a))
-	putBack := (a.Waiting && missedBump || vouchedFalsely || a.onFormerMachines(b) || a.leftRunning(b)) && !b.rejoined(a)
+	putBack := (a.Waiting && missedBump || vouchedFalsely || a.onFormerMachines(b)) && !b.rejoined(a)
 	onlyCopy := b.TrimmedPast(a) && !a.TrimmedPast(b) && !peerPutBack
 	return a.Phase == Phase_PHASE_SOUND && a.ForkOpen() && b.Phase == Phase_PHASE_SOUND && (onlyCopy || putBack)
 }
@@ -181,9 +181,6 @@ func (a *ShardState) supersedes(b *ShardState) bool {
 	if !forked || takingOver || !a.MayTakeOver() {
 		return false
 	}
-	if left := b.leftRunning(a); left != a.leftRunning(b) {
-		return left
-	}
 	current := a.knownCurrent() && !a.onFormerMachines(b)
 	if current == (b.knownCurrent() && !b.onFormerMachines(a)) {
 		return a.bumpedLater(b)
@@ -195,21 +192,6 @@ func (a *ShardState) supersedes(b *ShardState) bool {
 // The shard has had nothing from the other region after it, and that region has entries of its log from a history with a later epoch bump.
 func (a *ShardState) onFormerMachines(b *ShardState) bool {
 	return a.Inbox.End < a.ProvedBefore && !a.Outbox.Extends(b.Inbox) && b.bumpedLater(a)
-}
-
-// leftRunning reports whether the shard has stayed current only on machines that its region had left:
-//
-//  1. West's machines are cut off, and run on. Both regions go on elsewhere from old disks, under an epoch bump, and share writes.
-//  2. East returns to those machines, which have forgotten nothing.
-//
-// The peer shard then has an epoch bump of this log that was never here. So have disks that are put back, if their lost history had one.
-// But this shard has then met the other region since, and its inbox has a later bump, unless both regions went back to former machines.
-// The peer shard's count must be no lower, so that no calendar overrules a witness. This shard's outbox says nothing, since it raises
-// as soon as the directories meet.
-func (a *ShardState) leftRunning(b *ShardState) bool {
-	mine, theirs := a.Inbox, b.Inbox
-	bumpedSince := theirs.bumpedApartFrom(a.Outbox) && a.Unbroken && !a.metSinceBumpOf(b)
-	return bumpedSince && theirs.EpochBumps >= mine.EpochBumps && (!mine.bumpedApartFrom(b.Outbox) || datedInOrder(mine.BumpedUnixMs, b.Outbox.BumpedUnixMs))
 }
 
 // metSinceBumpOf reports whether b's history has an epoch bump of a's log that a lacks, and both regions were still in a's history
