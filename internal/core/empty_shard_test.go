@@ -280,3 +280,50 @@ func TestAnEmptyShardWhosePeerIsDeadNamesACureThatWorks(t *testing.T) {
 		})
 	}
 }
+
+// An epoch bump follows the first loss, and the other region writes under it before it loses the shard too.
+func TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween(t *testing.T) {
+	t.Parallel()
+	wipe := func(c shardApart, first pb.Region) { c.restartWith(first, nil) }
+	reboot := func(c shardApart, first pb.Region) {
+		c.loseDisks(first)
+		c.Run(2 * time.Second)
+		for _, n := range nodesHolding(c.cluster, first, replica.DirectoryGroup) {
+			n.kill()
+		}
+		c.startTheDead()
+	}
+	for name, story := range map[string]struct {
+		lose    func(shardApart, pb.Region)
+		dropped []machine.Topic
+	}{
+		"the directory is lost too": {wipe, []machine.Topic{machine.TopicSeed}},
+		"the directory reboots":     {reboot, []machine.Topic{machine.TopicSeed}},
+		"the shards never met":      {wipe, []machine.Topic{machine.TopicMirror, machine.TopicMirrorBeat}},
+	} {
+		for _, first := range []pb.Region{east, west} {
+			for _, home := range []pb.Region{east, west} {
+				t.Run(name+"/"+first.Name()+" first/created in "+home.Name(), func(t *testing.T) {
+					c, second := newShardApart(t, twoSites), first.Other()
+					if c.moveThereAndBack(c.name); second == west {
+						c.must(east, move(west, c.name))
+						c.awaitOwner(c.name, west)
+						c.converge()
+					}
+					c.dropFrom(second, func(topic machine.Topic, _ []byte) bool { return slices.Contains(story.dropped, topic) })
+					story.lose(c, first)
+					c.Run(20 * time.Second)
+					between := c.epochOfAWrite(second, c.name)
+					c.loseDisks(second)
+					c.heal()
+					c.eventually("the tenant is created again", func() bool { return c.do(home, creation(c.name, home)).GetError() == nil })
+					if epoch := c.epochOfAWrite(home, c.name); epoch <= between {
+						c.Fatalf("the tenant had epoch %d, and now has %d", between, epoch)
+					}
+					c.converge()
+					c.wantListed(first, east, west)
+				})
+			}
+		}
+	}
+}

@@ -14,14 +14,20 @@ committed its first start, so a slow or interrupted first start lists nothing. O
 If one does, it takes every shard for one that has served (`Refounded` in `directory/census.go`).
 A tester also wiped each region in turn, the second during the re-seed, and only the second's log was listed. A shard is now noted as soon as its peer shard shows that it has entries of its log.
 
+**Another hole.** East lost the shard, an epoch bump was agreed, and West wrote under it. West then lost the shard before the re-seed had ended. No further bump followed, so epochs fell, and
+six pairs of acknowledged writes shared an epoch and a `seq`. East took the earlier bump for its own, or did not know that the shard had served, and West's verdict of a re-seed erased its need for one.
+Such a shard now records that it started afresh, and counts only a bump that was proposed after its leader saw that (`noteAfresh`). A hello says what the sender's directory knows, and an empty shard waits for both answers.
+An independent tester of re-seeds found this, on real processes.
+
 **Still open.** Nothing is listed if the disks are lost between the shard's first start and the note. That takes a heartbeat, or at most the rest of a lease if its nodes cannot reach the directory.
 `TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss` is expected to fail. To note a shard before it starts would list a loss in every first start. A fix would hold back its writes until the note is durable.
 That was not built: it would make every shard's writes depend on the note, to cover one moment in a cluster's life.
 
 **What is no bug.** If every disk of both regions is empty, the cluster is a new one, and no node can know otherwise. After a `vouch region` the loss is listed, but no epoch bump can be agreed. That word is false for empty disks.
 
-**Tests.** `internal/core/empty_shard_test.go`, and six planted bugs.
+**Tests.** `internal/core/empty_shard_test.go`, and eight planted bugs.
 
 **Cost.** A bit for each shard in the lease record and in two messages, and a few commits of the directory at the first start. A flag in the cluster map. A directory that loses its disks during the cluster's first start may have a loss listed, though nothing was written.
+A field in a shard's state and two in a hello. A start from nothing may take one more epoch bump in each region.
 
 **Found by** an independent tester of the operator's tools, on real processes.

@@ -825,7 +825,7 @@ var mutants = []mutant{
 	},
 	{
 		"let an empty shard start before it has heard its directory",
-		[]edit{{"shard/mirror/hello.go", "!known && shard.StartsAfresh", "!known && false && shard.StartsAfresh"}},
+		[]edit{{"shard/mirror/hello.go", " && shard.StartsAfresh", " && false && shard.StartsAfresh"}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
 	},
 	{
@@ -842,6 +842,16 @@ var mutants = []mutant{
 		"take the shards for new in a region that is founded over their replicas",
 		[]edit{{"region/directory/census.go", " || st.sighting(uint32(id)).replicas > 0", " && id > 0"}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss"},
+	},
+	{
+		"afresh: take a bump from between the two losses for a new one",
+		[]edit{{"shard/mirror/upkeep.go", "max(s.lagProbes.opened, s.afreshSeen)", "s.lagProbes.opened"}},
+		catcher{"internal/core", "TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween"},
+	},
+	{
+		"afresh: ask only the shard's own directory whether it has served",
+		[]edit{{"shard/mirror/hello.go", "served || h.LostItsDisks || peerShard.StartedAfresh", "served"}},
+		catcher{"internal/core", "TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
 		"let a directory forget which shards have served",

@@ -41,6 +41,7 @@ func (rc *recovery) restart(c *change, r replica.Restart) {
 	c.restated = true
 	if r.Lossy {
 		rc.losses.noteRestartLoss(c, r.Nonce)
+		c.shardState.StartedAfresh = c.shardState.StartedAfresh && (c.shardState.NeedsEpochBump || c.shardState.Inbox.End == 0)
 		c.shardState.NeedsEpochBump = c.shardState.NeedsEpochBump || !c.shardState.Hollow
 		c.shardState.EpochBumpsAtLoss = c.shardState.Outbox.EpochBumps
 	}
@@ -126,7 +127,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	}
 	if m.HasServed && StartsAfresh(a, peerShard, verdict) {
 		rc.losses.noteEmptyStart(c, peerShard.Incarnation)
-		a.NeedsEpochBump = true
+		a.NeedsEpochBump, a.StartedAfresh = true, true
 	}
 	switch verdict {
 	case ownership.CarryOn:
@@ -144,7 +145,8 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		a.Outbox.StrandPast(peerShard.ForkOffset, ownership.Term(peerShard.Term))
 	case ownership.Reseed:
 		rc.beginReseed(c, peerShard)
-		a.NeedsEpochBump = m.MayHaveTakenOver || a.TrimmedPast(peerShard) // the peer shard's takeover passes only the epochs that it has heard of
+		// The peer shard's takeover passes only the epochs that it has heard of.
+		a.NeedsEpochBump = m.MayHaveTakenOver || a.TrimmedPast(peerShard) || a.NeedsEpochBump && a.StartedAfresh
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:

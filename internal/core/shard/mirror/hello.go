@@ -32,10 +32,12 @@ func (s *stream) greet() {
 }
 
 func (s *stream) hello(isReply bool) *mirrorpb.Hello {
+	_, known := s.mirror.lease.HasServed(s.shard.ID)
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.shard.ShardState().PeerIncarnation, IsReply: isReply, Expected: s.expected(),
 		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
 		CannotSeed: s.shard.CannotSeed(), Founding: s.founding(), Disk: s.mirror.lease.Disk(),
+		LostItsDisks: s.lostItsDisks(), MayHaveLostItsDisks: !known && s.shard.ShardState().Hollow,
 		Losses: shard.MergeLosses(nil, s.shard.State().Losses), // a replica, since the hello is encoded later
 	}
 }
@@ -84,10 +86,10 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 		s.mirror.lease.ShardServes(s.shard.ID) // This region may have lost its disks, and the other may lose its own before the re-seed ends.
 	}
 	served, known := s.mirror.lease.HasServed(s.shard.ID)
-	reconcile.HasServed = served && a.Hollow
+	reconcile.HasServed = (served || h.LostItsDisks || peerShard.StartedAfresh) && a.Hollow
 	verdict := shard.Judge(a, reconcile)
-	if !known && shard.StartsAfresh(a, peerShard, verdict) {
-		verdict = ownership.CarryOn // it would start as new, and only the directory can say whether it is
+	if (!known || h.MayHaveLostItsDisks) && shard.StartsAfresh(a, peerShard, verdict) {
+		verdict = ownership.CarryOn // it would start as new, and only the directories can say whether it is
 	}
 	if verdict != ownership.CarryOn && !s.reconciling {
 		s.reconciling = true

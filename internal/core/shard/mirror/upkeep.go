@@ -48,6 +48,8 @@ type upkeep struct {
 	restartSeen       machine.Instant
 	// reseedHeldSince is since when a takeover for a re-seed has waited for an epoch bump, or zero.
 	reseedHeldSince machine.Instant
+	// afreshSeen is since when this leader has seen the shard await an epoch bump after a start from nothing, or zero.
+	afreshSeen machine.Instant
 }
 
 // VouchDisks is an operator's word that this region's disks are all that is left. Where the region
@@ -95,6 +97,7 @@ func (s *stream) tend(standing lease.Standing) {
 	if !s.shard.ShardState().Hollow {
 		s.mirror.lease.ShardServes(s.shard.ID)
 	}
+	s.noteAfresh()
 	if s.noteLeftOut(standing); s.tending || s.ended {
 		return
 	}
@@ -255,8 +258,21 @@ func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
 	if standing.Vouched && standing.VouchedAt > s.lagProbes.opened && !standing.RemoteDirectoryUp && !s.mayBeReplaced(standing) {
 		return true
 	}
-	count, proposed := s.mirror.lease.EpochBumpSince(s.lagProbes.opened, s.shard.ShardState().EpochBumpsAtLoss)
+	count, proposed := s.mirror.lease.EpochBumpSince(max(s.lagProbes.opened, s.afreshSeen), s.shard.ShardState().EpochBumpsAtLoss)
 	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count && !s.mirror.lease.FormerMachineMayWrite()
+}
+
+// noteAfresh keeps afreshSeen. For a shard that is empty in both regions, a bump since its replicas opened is not enough:
+//
+//  1. East's shard loses its disks, and a bump is agreed.
+//  2. West's writes under that bump, and loses its disks before it has re-seeded East's.
+//  3. The two start from nothing, and would give out the epochs of step 2 again.
+func (s *stream) noteAfresh() {
+	if a := s.shard.ShardState(); !a.StartedAfresh || !a.NeedsEpochBump {
+		s.afreshSeen = 0
+	} else if s.afreshSeen == 0 {
+		s.afreshSeen = s.m.Now()
+	}
 }
 
 // noteLeftOut keeps leftOutSince.

@@ -463,6 +463,8 @@ type ShardState struct {
 	NeedsEpochBump bool `protobuf:"varint,140,opt,name=needs_epoch_bump,json=needsEpochBump,proto3" json:"needs_epoch_bump,omitempty"`
 	// The count of epoch bumps that it allowed for at its last possible loss. The forgotten writes may have had that count.
 	EpochBumpsAtLoss uint64 `protobuf:"varint,310,opt,name=epoch_bumps_at_loss,json=epochBumpsAtLoss,proto3" json:"epoch_bumps_at_loss,omitempty"`
+	// It went on from nothing though it had served. The peer shard may have written until then, long after these replicas opened.
+	StartedAfresh bool `protobuf:"varint,470,opt,name=started_afresh,json=startedAfresh,proto3" json:"started_afresh,omitempty"`
 	// Set only in a summary: the second bank of keys is in use.
 	SecondBank bool `protobuf:"varint,210,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
 	// It went on from unproved disks on an operator's word that they were current, and has given up nothing of its peer shard's since.
@@ -697,6 +699,13 @@ func (x *ShardState) GetEpochBumpsAtLoss() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetStartedAfresh() bool {
+	if x != nil {
+		return x.StartedAfresh
+	}
+	return false
+}
+
 func (x *ShardState) GetSecondBank() bool {
 	if x != nil {
 		return x.SecondBank
@@ -827,7 +836,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xe2\b\n" +
+	"incomplete\"\x8a\t\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -862,7 +871,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x0eforgot_nothing\x18z \x01(\bR\rforgotNothing\x12%\n" +
 	"\x0eforgotten_term\x185 \x01(\x04R\rforgottenTerm\x12)\n" +
 	"\x10needs_epoch_bump\x18\x8c\x01 \x01(\bR\x0eneedsEpochBump\x12.\n" +
-	"\x13epoch_bumps_at_loss\x18\xb6\x02 \x01(\x04R\x10epochBumpsAtLoss\x12 \n" +
+	"\x13epoch_bumps_at_loss\x18\xb6\x02 \x01(\x04R\x10epochBumpsAtLoss\x12&\n" +
+	"\x0estarted_afresh\x18\xd6\x03 \x01(\bR\rstartedAfresh\x12 \n" +
 	"\vsecond_bank\x18\xd2\x01 \x01(\bR\n" +
 	"secondBank\x12*\n" +
 	"\x10presumed_current\x18\xad\x01 \x01(\bR\x0fpresumedCurrent\"\xd1\x01\n" +

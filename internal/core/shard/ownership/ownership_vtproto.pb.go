@@ -148,6 +148,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.ForgottenTerm = m.ForgottenTerm
 	r.NeedsEpochBump = m.NeedsEpochBump
 	r.EpochBumpsAtLoss = m.EpochBumpsAtLoss
+	r.StartedAfresh = m.StartedAfresh
 	r.SecondBank = m.SecondBank
 	r.PresumedCurrent = m.PresumedCurrent
 	if len(m.unknownFields) > 0 {
@@ -477,6 +478,18 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartedAfresh {
+		i--
+		if m.StartedAfresh {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.EpochBumpsAtLoss != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EpochBumpsAtLoss))
@@ -1008,6 +1021,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.EpochBumpsAtLoss != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EpochBumpsAtLoss))
+	}
+	if m.StartedAfresh {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2304,6 +2320,26 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 470:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedAfresh", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartedAfresh = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3722,6 +3758,26 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 470:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartedAfresh", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StartedAfresh = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1600,7 +1600,7 @@ type Reconcile struct {
 	LongBehind bool `protobuf:"varint,440,opt,name=long_behind,json=longBehind,proto3" json:"long_behind,omitempty"`
 	// This shard may have written under a takeover of its region's that the peer shard never heard of.
 	MayHaveTakenOver bool `protobuf:"varint,310,opt,name=may_have_taken_over,json=mayHaveTakenOver,proto3" json:"may_have_taken_over,omitempty"`
-	// The directory knows that this shard has served. If it is hollow, it has therefore lost its disks.
+	// Either directory knows that this shard has served. If it is hollow, it has therefore lost its disks.
 	HasServed     bool `protobuf:"varint,470,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -238,9 +238,13 @@ type Hello struct {
 	// The incarnation of the directory that the sender follows, or zero if it has yet to hear from one.
 	Founding uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The generation of the ID of the sender's disk. See directory/former.go.
-	Disk          uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Disk uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
+	// The sender is hollow, and its directory knows that it has served.
+	LostItsDisks bool `protobuf:"varint,470,opt,name=lost_its_disks,json=lostItsDisks,proto3" json:"lost_its_disks,omitempty"`
+	// The sender is hollow, and has yet to hear its directory.
+	MayHaveLostItsDisks bool `protobuf:"varint,471,opt,name=may_have_lost_its_disks,json=mayHaveLostItsDisks,proto3" json:"may_have_lost_its_disks,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -355,6 +359,20 @@ func (x *Hello) GetDisk() uint64 {
 		return x.Disk
 	}
 	return 0
+}
+
+func (x *Hello) GetLostItsDisks() bool {
+	if x != nil {
+		return x.LostItsDisks
+	}
+	return false
+}
+
+func (x *Hello) GetMayHaveLostItsDisks() bool {
+	if x != nil {
+		return x.MayHaveLostItsDisks
+	}
+	return false
 }
 
 // ParcelContents is a batch that leads up to a move, or else the receipt for one. An empty batch only asks for a receipt.
@@ -1286,7 +1304,7 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\brescuing\x18\xcd\x03 \x03(\rR\brescuing\"8\n" +
 	"\bReferral\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
-	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xc8\x03\n" +
+	"\x06leader\x18\x02 \x01(\tR\x06leader\"\xa6\x04\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1b\n" +
 	"\traft_term\x18\x02 \x01(\x04R\braftTerm\x12?\n" +
@@ -1301,7 +1319,9 @@ const file_internal_core_shard_mirror_mirrorpb_mirror_proto_rawDesc = "" +
 	"\vcannot_seed\x18< \x01(\bR\n" +
 	"cannotSeed\x12\x1a\n" +
 	"\bfounding\x18F \x01(\x06R\bfounding\x12\x13\n" +
-	"\x04disk\x18\xc0\x01 \x01(\x04R\x04diskJ\x04\bG\x10HJ\x04\bH\x10I\"\xdc\x01\n" +
+	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\x12%\n" +
+	"\x0elost_its_disks\x18\xd6\x03 \x01(\bR\flostItsDisks\x125\n" +
+	"\x17may_have_lost_its_disks\x18\xd7\x03 \x01(\bR\x13mayHaveLostItsDisksJ\x04\bG\x10HJ\x04\bH\x10I\"\xdc\x01\n" +
 	"\x0eParcelContents\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.homeport.shard.BatchR\x05batch\x12\x1a\n" +
 	"\bfounding\x18\x03 \x01(\x06R\bfounding\x12\x1d\n" +
