@@ -341,7 +341,7 @@ func TestAShardThatNeitherRegionCanMendGivesItsRecordsToTheLedgerAtAWord(t *test
 	// East's replicas may still be taking snapshots. The first answer that is not `unavailable` is judged.
 	var losses harness.Answer
 	harness.Eventually(t, "East answers", func() error {
-		if losses = s.Do("east-0", http.MethodGet, "/v1/losses", ""); losses.Status == http.StatusServiceUnavailable {
+		if losses = s.Do("east-0", http.MethodGet, "/v1/losses", ""); strings.Contains(losses.Body, `"code":"unavailable"`) {
 			return errors.New(losses.Body)
 		}
 		return nil
