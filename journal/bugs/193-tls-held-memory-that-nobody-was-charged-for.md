@@ -7,7 +7,7 @@
 **Fix.** TLS may read one record's worth before something has to come out, or the connection is closed (`node/api/connection_tls.go`). A large hello stays charged.
 
 **A hole in the first fix,** found by another tester. TLS keeps the parsed hello until the handshake ends, and one of 12,000 tiny items takes 12 times its bytes. Strangers took a node of 256 MiB to 330 MiB, or to 390 MiB beside frames that were announced and never sent.
-A hello is now charged at that rate beyond its first 2 KiB, and an announced frame is given 4 KiB where it had 64. The same flood peaks at 200 MiB.
+A hello is now charged at that rate beyond its first 2 KiB, and an announced frame is given 4 KiB where it had 64. The same flood peaks at 200 MiB. A third tester avoided that charge by sending a warning before the hello, which now counts too.
 
 **Test.** Those of `internal/node/api/connection_tls_test.go`.
 

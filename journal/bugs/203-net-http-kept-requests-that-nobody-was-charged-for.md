@@ -6,7 +6,10 @@
 
 **Fix.** The charge covers the trailers, the host and the method, and lasts until the connection is idle (`requestBytes` and `Answered` in `node/api/connection_http.go`). Both floods now peak at about 250 MiB.
 
-**Test.** `TestARequestIsChargedForAsLongAsTheServerKeepsIt` in `internal/node/api`.
+**Two holes in the first fix,** found by another tester. net/http answers an unknown `Expect` by itself, so no handler counted the trailers, and a node reached 769 MiB. Such a request is now charged for each comma in its headers.
+And the headers of a next request were not counted if they came with the end of a body.
+
+**Test.** `TestARequestIsChargedForAsLongAsTheServerKeepsIt`, `TestARequestThatNoHandlerSeesIsChargedForItsTrailers` and `TestHeadersThatComeWithTheEndOfABodyAreChargedFor` in `internal/node/api`.
 
 **Cost.** None that was measured.
 

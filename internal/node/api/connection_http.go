@@ -13,8 +13,12 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 )
 
-// parsedHeaderBytes is what a line of headers takes beyond its own bytes. net/http parses them as they arrive.
-const parsedHeaderBytes = 120
+const (
+	// parsedHeaderBytes is what a line of headers takes beyond its own bytes. net/http parses them as they arrive.
+	parsedHeaderBytes = 120
+	mostHeadersBytes  = parsedHeaderBytes * limits.HeaderBytes / 4
+	httpBufferBytes   = 4 << 10 // net/http reads so far ahead
+)
 
 func headersBytes(headers map[string][]string) (size int) {
 	for name, values := range headers {
@@ -42,6 +46,9 @@ type httpConnection struct {
 
 	mu                sync.Mutex
 	lastRead, headers int // bytes in memory
+	// commas may each have announced a trailer. They are charged for only if net/http answers by itself, and no handler sees the request.
+	commas, lastCommas int
+	judged             bool // the request has come to a handler, or its commas are charged for
 
 	body int // likewise, and it belongs to the handler
 
@@ -81,10 +88,17 @@ func (c *httpConnection) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Conn.Read(p)
-	if n > 0 && !c.raw.handled.Load() {
+	handled, heads := c.raw.handled.Load(), p[:n]
+	if handled { // The end of a body may have the next request behind it.
+		_, heads, _ = bytes.Cut(heads[max(0, n-httpBufferBytes):], []byte(" HTTP/1."))
+	}
+	if len(heads) > 0 {
 		c.recount(func() {
-			c.lastRead = n + parsedHeaderBytes*bytes.Count(p[:n], []byte("\n"))
-			c.headers = min(c.headers+c.lastRead, parsedHeaderBytes*limits.HeaderBytes/4)
+			c.lastRead = len(heads) + parsedHeaderBytes*bytes.Count(heads, []byte("\n"))
+			c.lastCommas = bytes.Count(heads, []byte(","))
+			if !handled {
+				c.headers, c.commas = min(c.headers+c.lastRead, mostHeadersBytes), c.commas+c.lastCommas
+			}
 		})
 	}
 	return n, err
@@ -93,6 +107,11 @@ func (c *httpConnection) Read(p []byte) (int, error) {
 // Write gives up the turn, since the caller may not be reading. A handler then waits for another, so one that writes
 // in many pieces takes many turns.
 func (c *httpConnection) Write(p []byte) (int, error) {
+	c.recount(func() {
+		if !c.judged {
+			c.headers, c.judged = min(c.headers+parsedHeaderBytes*c.commas, mostHeadersBytes), true
+		}
+	})
 	c.raw.hadItsChance()
 	c.raw.pause()
 	n, err := c.Conn.Write(p)
@@ -130,12 +149,14 @@ func (c *httpConnection) handle(handler http.Handler, w http.ResponseWriter, r *
 }
 
 func (c *httpConnection) chargeFor(r *http.Request) {
-	c.recount(func() { c.headers = requestBytes(r) })
+	c.recount(func() { c.headers, c.judged = requestBytes(r), true })
 }
 
 // Answered ends a request's charge. That is later than its handler returns, since the server keeps it while it waits for the
 // caller to take the answer, or to send the rest of the body. The last read may have had the start of the next request.
-func (c *httpConnection) Answered() { c.recount(func() { c.headers = c.lastRead }) }
+func (c *httpConnection) Answered() {
+	c.recount(func() { c.headers, c.commas, c.judged = c.lastRead, c.lastCommas, false })
+}
 
 func (c *httpConnection) recount(change func()) {
 	c.mu.Lock()

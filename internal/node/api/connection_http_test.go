@@ -70,3 +70,25 @@ func TestTheChargeForARequestEndsWithIt(t *testing.T) {
 	must(conn.Read(make([]byte, 1)))
 	await(func() bool { return s.connections.strangers.held.Load() < connectionBytes+1000*parsedHeaderBytes })
 }
+
+func TestARequestThatNoHandlerSeesIsChargedForItsTrailers(t *testing.T) {
+	const count = 2000
+	s, conn := sendOverHTTP(t, "GET /healthz HTTP/1.1\r\nHost: h\r\nExpect: x\r\nTransfer-Encoding: chunked\r\nTrailer: "+shortNames(count, ",")+"\r\n\r\n")
+	must(conn.Read(make([]byte, 1)))
+	if held := s.connections.strangers.held.Load(); held < connectionBytes+count*parsedHeaderBytes {
+		t.Errorf("the connection is charged for %d bytes", held)
+	}
+}
+
+func TestHeadersThatComeWithTheEndOfABodyAreChargedFor(t *testing.T) {
+	const count = 500
+	s, conn := sendOverHTTP(t, "GET /healthz HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n\r\n")
+	await(func() bool { return s.connections.strangers.held.Load() > connectionBytes })
+	time.Sleep(50 * time.Millisecond) // so that the handler reads what follows
+	must(io.WriteString(conn, "1GET /healthz HTTP/1.1\r\n"+shortNames(count, ":\r\n")))
+	for began := time.Now(); s.connections.strangers.held.Load() < connectionBytes+count*parsedHeaderBytes; time.Sleep(time.Millisecond) {
+		if time.Since(began) > limits.TransferTime {
+			t.Fatal("they were never charged for")
+		}
+	}
+}

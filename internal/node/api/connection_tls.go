@@ -16,6 +16,7 @@ var errKeptByTLS = errors.New("the caller has sent a large message that is only 
 // TLS keeps a parsed hello until the handshake ends. A list of tiny items takes parsedHelloBytes for each of its bytes.
 // An honest hello has about usualHelloBytes, and is part of connectionBytes.
 const (
+	alertRecord      = 21 // TLS skips a warning that comes before the hello
 	handshakeRecord  = 22
 	parsedHelloBytes = 12
 	usualHelloBytes  = 2 << 10
@@ -28,7 +29,7 @@ type handshake struct {
 }
 
 func (c *connection) noteHello(read []byte) {
-	if len(read) > 0 && !c.secured.Load() && (c.handshake.begun.Load() || !c.wasRead && read[0] == handshakeRecord) {
+	if len(read) > 0 && !c.secured.Load() && (c.handshake.begun.Load() || !c.wasRead && (read[0] == handshakeRecord || read[0] == alertRecord)) {
 		c.handshake.begun.Store(true)
 		c.handshake.arrived.Add(int64(len(read)))
 	}

@@ -99,10 +99,16 @@ func TestAHelloIsChargedAsItIsKeptUntilTheHandshakeEnds(t *testing.T) {
 	if before > connectionBytes+names*8 {
 		t.Errorf("after its handshake a connection is charged for %d bytes", before)
 	}
-	conn := must(net.Dial("tcp", finished.RemoteAddr().String()))
-	defer conn.Close()
-	_ = tls.Client(deaf{conn}, config).Handshake()
-	if held := s.connections.strangers.held.Load() - before; held < connectionBytes+names*16 {
-		t.Errorf("in its handshake a connection is charged for %d bytes", held)
+	const warning = "\x15\x03\x01\x00\x02\x01\x5a"
+	for _, first := range []string{"", warning} {
+		conn := must(net.Dial("tcp", finished.RemoteAddr().String()))
+		defer conn.Close()
+		must(io.WriteString(conn, first))
+		_ = tls.Client(deaf{conn}, config).Handshake()
+		held := s.connections.strangers.held.Load()
+		if held-before < connectionBytes+names*16 {
+			t.Errorf("in a handshake that began with %q, a connection is charged for %d bytes", first, held-before)
+		}
+		before = held
 	}
 }
