@@ -80,6 +80,7 @@ class Order:
         self.path = f"{self.tenant_path}/records/{key}"
         self.creation_key = str(uuid.uuid4())
         self.token = None  # of this buyer's latest write
+        self.repeat_tokens = []  # of writes that were repeated, which may be older or later than that
         self.basket = []   # every line that this buyer has added
         self.unsaved = []  # those that may have yet to be written; one that is saved and gone was removed by somebody else
         self.attempts = {}  # the writes that were sent for each line, latest first
@@ -106,6 +107,8 @@ class Order:
     def read(self):
         """Returns the order, the condition under which it is still so, and the answer's headers."""
         try:
+            for token in self.repeat_tokens:
+                self.homeport.send("GET", self.path, headers={"Homeport-After": token})
             after = {"Homeport-After": self.token} if self.token else {}
             order, headers = self.homeport.send("GET", self.path, headers=after)
             return order, {"If-Match": headers["ETag"]}, headers
@@ -117,7 +120,7 @@ class Order:
                 return self.read()
             if refusal.code not in ("stranded", "lost"):
                 raise
-            self.token = refusal.token  # of what has survived
+            self.token, self.repeat_tokens = refusal.token, []  # of what has survived
         print("A failover cut off your last changes; making them again.")
         self.unsaved = list(self.basket)
         return self.read()
@@ -129,14 +132,17 @@ class Order:
         attempts.insert(0, ({"lines": order["lines"] + [line]}, {"Idempotency-Key": line["id"], **condition}))
         for body, headers in attempts:
             try:
-                saved, _ = self.homeport.send("PUT", self.path, body, headers)
+                saved, answered = self.homeport.send("PUT", self.path, body, headers)
             except Refused as refusal:
                 if refusal.code == "idempotency_mismatch":  # an earlier attempt is in force, and only its repeat gets its token
                     continue
                 if refusal.code in ("precondition_failed", "tenant_not_found"):  # add() looks again
                     return False
                 raise
-            self.token = saved["token"]
+            if "Idempotent-Replayed" in answered and self.token:
+                self.repeat_tokens.append(saved["token"])
+            else:
+                self.token = saved["token"]
             print(f"Saved {line['item']} in {'east' if saved['epoch'] % 2 else 'west'}, epoch {saved['epoch']}.")
             return True
         return False

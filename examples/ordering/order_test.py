@@ -68,7 +68,7 @@ class History:
             return ({"lines": self.writes[-1]["lines"]}, {"ETag": "any", **now}) if self.writes else refuse("not_found")
         for write in self.writes:
             if write["key"] == headers["Idempotency-Key"]:
-                return (write, {}) if write["lines"] == body["lines"] else refuse("idempotency_mismatch")
+                return (write, {"Idempotent-Replayed": "true"}) if write["lines"] == body["lines"] else refuse("idempotency_mismatch")
         return self.put(headers["Idempotency-Key"], body["lines"]), {}
 
 
@@ -111,6 +111,16 @@ class TestOrder(unittest.TestCase):
 
                 history.send = take_over_before_a_write
                 self.assertEqual(items(buyer.add("tea")), ["jam", "milk", "tea"])
+
+    def test_the_repeat_of_an_old_write_does_not_replace_a_later_token(self):
+        history = History()
+        buyer = order.Order(history, "cafe", "o")
+        buyer.add("milk")
+        history.put("a colleague's", [])
+        buyer.add("jam")
+        self.assertTrue(buyer.write(*buyer.read()[:2], buyer.basket[0]))
+        history.take_over(keep=2)
+        self.assertEqual(items(buyer.add("tea")), ["jam", "tea"])
 
     def test_a_stranded_line_is_made_again_though_the_deposed_region_shows_it(self):
         for regions in DeposedRegionBesideItsSurvivor, DeposedRegionThatHonoursTheToken:
