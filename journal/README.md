@@ -370,6 +370,7 @@ what that cost, which test shows it and who found it.
 - [204. A gateway retried for a Go client that had died](bugs/204-a-gateway-retried-for-a-go-client-that-had-died.md)
 - [205. A backup in a cut had a former home](bugs/205-a-backup-in-a-cut-had-a-former-home.md)
 - [201. The Python example missed two things that a takeover cut off](bugs/201-the-example-missed-what-a-takeover-cut-off.md)
+- [207. A gateway's questions outlived their connections](bugs/207-a-gateways-questions-outlived-their-connections.md)
 
 ## Old words and new
 

@@ -78,7 +78,7 @@ func (s *Server) identify(ctx context.Context, from *connection, token string) (
 	caller, refusal := s.keyring.Identify(hash)
 	if refusal != nil && s.config.Upstream != nil {
 		from.pause()
-		if refusal = s.config.Upstream.Learn(ctx, token, hash); refusal == nil {
+		if refusal = s.learn(ctx, from, token, hash); refusal == nil {
 			caller, refusal = s.keyring.Identify(hash)
 		} else {
 			from.hadItsChance()
@@ -89,6 +89,20 @@ func (s *Server) identify(ctx context.Context, from *connection, token string) (
 		s.meter.unknown.count(refusal.Code)
 	}
 	return hash, caller, refusal
+}
+
+// learn gives up if the connection is closed, since nobody is then charged for what its goroutines hold.
+func (s *Server) learn(ctx context.Context, from *connection, token string, hash auth.Hash) *pb.Error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-from.closed:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return s.config.Upstream.Learn(ctx, token, hash)
 }
 
 // accountOf charges all that a tenant's own token asks for to that tenant, whatever the request names.

@@ -1,10 +1,12 @@
 package api
 
 import (
+	"context"
 	"net"
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -44,5 +46,34 @@ func TestAGatewayGivesUpTheWritesOfAGoClientThatHungUp(t *testing.T) {
 	case <-gone:
 	case <-time.After(20 * time.Second):
 		t.Error("the write is still held")
+	}
+}
+
+// unreachable is a cluster that answers no question about a token.
+type unreachable struct {
+	scriptedUpstream
+	asked chan context.Context
+}
+
+func (u unreachable) Learn(ctx context.Context, _ string, _ auth.Hash) *pb.Error {
+	u.asked <- ctx
+	<-ctx.Done()
+	return errGone
+}
+
+func TestAGatewayGivesUpItsQuestionForAConnectionThatItHasClosed(t *testing.T) {
+	upstream := unreachable{scriptedUpstream{script: &script{}}, make(chan context.Context)}
+	s, _ := start(t, upstream)
+	s.config.Upstream = upstream
+	dialFrames(t, s, "a guess")
+	question := <-upstream.asked
+	s.connections.mu.Lock()
+	stranger := s.connections.weigh(&s.connections.strangers)[0].connections[0]
+	s.connections.mu.Unlock()
+	must(0, stranger.Close())
+	select {
+	case <-question.Done():
+	case <-time.After(20 * time.Second):
+		t.Error("the question is still waiting")
 	}
 }
