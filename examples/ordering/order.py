@@ -80,7 +80,7 @@ class Order:
         self.path = f"{self.tenant_path}/records/{key}"
         self.creation_key = str(uuid.uuid4())
         self.token = None  # of this buyer's latest write
-        self.repeat_tokens = []  # of writes that were repeated, which may be older or later than that
+        self.repeat_tokens = []  # of writes that may have been repeats, and so may be older than that
         self.basket = []   # every line that this buyer has added
         self.unsaved = []  # those that may have yet to be written; one that is saved and gone was removed by somebody else
         self.attempts = {}  # the writes that were sent for each line, latest first
@@ -132,14 +132,14 @@ class Order:
         attempts.insert(0, ({"lines": order["lines"] + [line]}, {"Idempotency-Key": line["id"], **condition}))
         for body, headers in attempts:
             try:
-                saved, answered = self.homeport.send("PUT", self.path, body, headers)
+                saved, _ = self.homeport.send("PUT", self.path, body, headers)
             except Refused as refusal:
                 if refusal.code == "idempotency_mismatch":  # an earlier attempt is in force, and only its repeat gets its token
                     continue
                 if refusal.code in ("precondition_failed", "tenant_not_found"):  # add() looks again
                     return False
                 raise
-            if "Idempotent-Replayed" in answered and self.token:
+            if len(attempts) > 1 and self.token:  # nothing tells a repeat from a new write
                 self.repeat_tokens.append(saved["token"])
             else:
                 self.token = saved["token"]

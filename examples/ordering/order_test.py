@@ -68,7 +68,7 @@ class History:
             return ({"lines": self.writes[-1]["lines"]}, {"ETag": "any", **now}) if self.writes else refuse("not_found")
         for write in self.writes:
             if write["key"] == headers["Idempotency-Key"]:
-                return (write, {"Idempotent-Replayed": "true"}) if write["lines"] == body["lines"] else refuse("idempotency_mismatch")
+                return (write, {}) if write["lines"] == body["lines"] else refuse("idempotency_mismatch")
         return self.put(headers["Idempotency-Key"], body["lines"]), {}
 
 
