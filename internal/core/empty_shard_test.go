@@ -327,3 +327,62 @@ func TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween(t *testing
 		}
 	}
 }
+
+// copyDisks returns a function that restarts a region's machines of the shard on their disks as they are now.
+func (c shardApart) copyDisks(region pb.Region) (putBack func()) {
+	var disks []*memfs.FS
+	for _, n := range c.machines[region] {
+		disks = append(disks, n.synced())
+	}
+	return func() {
+		for _, n := range c.machines[region] {
+			n.kill()
+		}
+		for i, n := range c.machines[region] {
+			c.startNode(region, n, disks[i])
+		}
+	}
+}
+
+// East's shard returns on old disks. West's writes on, and loses its own before East has had its records.
+func TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween(t *testing.T) {
+	t.Parallel()
+	for name, dropped := range map[string][]machine.Topic{
+		"during the re-seed": {machine.TopicSeed},
+		"before they met":    {machine.TopicMirror, machine.TopicMirrorBeat},
+	} {
+		for _, bump := range []bool{false, true} {
+			for _, westDisks := range []string{"empty", "older", "as old", "newer"} {
+				t.Run(fmt.Sprintf("%s/a bump in between: %t/West's are %s", name, bump, westDisks), func(t *testing.T) {
+					c := newShardApart(t, twoSites)
+					loseWest := map[string]func(){"empty": func() { c.loseDisks(west) }, "older": c.copyDisks(west)}
+					c.moveThereAndBack(c.name)
+					loseEast := c.copyDisks(east)
+					loseWest["as old"] = c.copyDisks(west)
+					c.moveThereAndBack(c.name)
+					loseWest["newer"] = c.copyDisks(west)
+					c.must(east, move(west, c.name))
+					c.awaitOwner(c.name, west)
+					c.converge()
+
+					c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return slices.Contains(dropped, topic) })
+					loseEast()
+					if c.Run(2 * time.Second); bump {
+						for _, n := range nodesHolding(c.cluster, east, replica.DirectoryGroup) {
+							n.kill()
+						}
+						c.startTheDead()
+					}
+					c.Run(20 * time.Second)
+					between := c.epochOfAWrite(west, c.name)
+					loseWest[westDisks]()
+					c.heal()
+					if epoch := c.epochOfAWrite(east, c.name); epoch <= between {
+						c.Fatalf("the tenant had epoch %d, and now has %d", between, epoch)
+					}
+					c.converge()
+				})
+			}
+		}
+	}
+}

@@ -854,6 +854,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInTurnPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
+		"afresh: take over from old records without a new bump",
+		[]edit{{"shard/takeover.go", "ownership.TakeOver && !a.Hollow &&", "ownership.TakeOver && false &&"}},
+		catcher{"internal/core", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
+	},
+	{
+		"afresh: let two shards on old disks confirm each other without a new bump",
+		[]edit{{"shard/takeover.go", "(peerShard.NeedsEpochBump || peerShard.Hollow)", "peerShard.Hollow"}},
+		catcher{"internal/core", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
+	},
+	{
 		"let a directory forget which shards have served",
 		[]edit{{"region/lease/amend.go", "case !slices.Equal(k.servedShards(),", "case false && !slices.Equal(k.servedShards(),"}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},

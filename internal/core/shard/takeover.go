@@ -112,6 +112,18 @@ func StartsAfresh(a, peerShard *ownership.ShardState, verdict ownership.Verdict)
 	return a.Hollow && (verdict == ownership.Confirm || verdict == ownership.TakeOver || verdict == ownership.Reseed && peerShard.Inbox.End == 0)
 }
 
+// bothMayHaveForgotten reports whether a verdict lets a shard go on from records that may be old, with a peer shard that cannot make up for that:
+//
+//  1. East's shard returns on old disks. It leaves its epochs to West's takeover, or an epoch bump is agreed while it waits.
+//  2. West's writes on, under that bump too, and loses its disks before East's has had its records.
+//  3. East's takes over, or the two confirm each other. Only a bump from after this verdict is sure to pass step 2.
+func bothMayHaveForgotten(a, peerShard *ownership.ShardState, verdict ownership.Verdict) bool {
+	if verdict == ownership.Confirm {
+		return a.NeedsEpochBump && (peerShard.NeedsEpochBump || peerShard.Hollow)
+	}
+	return verdict == ownership.TakeOver && !a.Hollow && (a.Phase != ownership.Phase_PHASE_SOUND || a.MayBeOld() || a.CatchingUp())
+}
+
 // reconcile acts on the peer shard's state. The leader proposed it because it called for something, but it is
 // judged again here, against the state as it now is.
 func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
@@ -127,6 +139,9 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	}
 	if m.HasServed && StartsAfresh(a, peerShard, verdict) {
 		rc.losses.noteEmptyStart(c, peerShard.Incarnation)
+		a.NeedsEpochBump, a.StartedAfresh = true, true
+	}
+	if bothMayHaveForgotten(a, peerShard, verdict) {
 		a.NeedsEpochBump, a.StartedAfresh = true, true
 	}
 	switch verdict {

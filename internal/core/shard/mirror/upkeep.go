@@ -48,7 +48,7 @@ type upkeep struct {
 	restartSeen       machine.Instant
 	// reseedHeldSince is since when a takeover for a re-seed has waited for an epoch bump, or zero.
 	reseedHeldSince machine.Instant
-	// afreshSeen is since when this leader has seen the shard await an epoch bump after a start from nothing, or zero.
+	// afreshSeen is since when this leader has seen the shard await an epoch bump after both it and its peer shard may have forgotten writes, or zero.
 	afreshSeen machine.Instant
 }
 
@@ -262,13 +262,13 @@ func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
 	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count && !s.mirror.lease.FormerMachineMayWrite()
 }
 
-// noteAfresh keeps afreshSeen. For a shard that is empty in both regions, a bump since its replicas opened is not enough:
+// noteAfresh keeps afreshSeen. For a shard that is empty or old in both regions, a bump since its replicas opened is not enough:
 //
 //  1. East's shard loses its disks, and a bump is agreed.
 //  2. West's writes under that bump, and loses its disks before it has re-seeded East's.
-//  3. The two start from nothing, and would give out the epochs of step 2 again.
+//  3. The two go on with what is left, and would give out the epochs of step 2 again.
 func (s *stream) noteAfresh() {
-	if a := s.shard.ShardState(); !a.StartedAfresh || !a.NeedsEpochBump {
+	if a := s.shard.ShardState(); !a.StartedAfresh || !a.NeedsEpochBump || !a.Writable() {
 		s.afreshSeen = 0
 	} else if s.afreshSeen == 0 {
 		s.afreshSeen = s.m.Now()

@@ -463,7 +463,8 @@ type ShardState struct {
 	NeedsEpochBump bool `protobuf:"varint,140,opt,name=needs_epoch_bump,json=needsEpochBump,proto3" json:"needs_epoch_bump,omitempty"`
 	// The count of epoch bumps that it allowed for at its last possible loss. The forgotten writes may have had that count.
 	EpochBumpsAtLoss uint64 `protobuf:"varint,310,opt,name=epoch_bumps_at_loss,json=epochBumpsAtLoss,proto3" json:"epoch_bumps_at_loss,omitempty"`
-	// It went on from nothing though it had served. The peer shard may have written until then, long after these replicas opened.
+	// It went on from nothing though it had served, or from old records that its peer shard could not make up for.
+	// The peer shard may have written until then, long after these replicas opened.
 	StartedAfresh bool `protobuf:"varint,470,opt,name=started_afresh,json=startedAfresh,proto3" json:"started_afresh,omitempty"`
 	// Set only in a summary: the second bank of keys is in use.
 	SecondBank bool `protobuf:"varint,210,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
