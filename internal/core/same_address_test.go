@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/vfs/memfs"
@@ -14,6 +15,10 @@ import (
 
 // replaceAtTheSameAddresses is replaceRunningMachines for addresses that are DNS names. Whoever reaches both machines of a name answers both.
 func (c *cluster) replaceAtTheSameAddresses(former []*node, reached *[]*node) (successors []*node) {
+	return c.replaceAtTheSameAddressesOn(func(*node) *memfs.FS { return memfs.NewCrashable() }, former, reached)
+}
+
+func (c *cluster) replaceAtTheSameAddressesOn(diskFor func(former *node) *memfs.FS, former []*node, reached *[]*node) (successors []*node) {
 	runsOn := func(nodes []*node, m *sim.Machine) bool {
 		return slices.ContainsFunc(nodes, func(n *node) bool { return n.machine == m })
 	}
@@ -37,7 +42,7 @@ func (c *cluster) replaceAtTheSameAddresses(former []*node, reached *[]*node) (s
 		successors = append(successors, successor)
 		c.Cleanup(n.kill)
 		c.Vacate(n.peer)
-		c.startNode(east, successor, memfs.NewCrashable())
+		c.startNode(east, successor, diskFor(n))
 	}
 	return successors
 }
@@ -66,6 +71,59 @@ func TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses(t *testing.T
 			}
 		}
 	}
+}
+
+// replaceUnrecorded starts successors on copies of their disks. They reach the directory's followers, but not its leader, until reachLeader.
+func (c *cluster) replaceUnrecorded(replaced int, reached *[]*node) (tenant string, former, successors, followers []*node, reachLeader func()) {
+	c.useRightCalendar()
+	tenant, machines := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.must(east, put(tenant, "x", `"old"`, ""))
+	c.Run(5 * time.Second)
+	former, seats := machines[:replaced], without(c.nodes[east], machines)
+	leader := seats[slices.IndexFunc(seats, leadsDirectory)]
+	successors = c.replaceAtTheSameAddressesOn((*node).synced, former, reached)
+	route := c.Route
+	c.Route = func(from *sim.Machine, to machine.Peer) []*sim.Machine {
+		return slices.DeleteFunc(route(from, to), func(m *sim.Machine) bool {
+			return slices.ContainsFunc(successors, func(n *node) bool {
+				return n.machine == from && m == leader.machine || n.machine == m && from == leader.machine
+			})
+		})
+	}
+	return tenant, former, successors, without(seats, []*node{leader}), func() { c.Route = route }
+}
+
+// While the cluster map has the former machines' disks, any follower of the directory gives them the lease.
+func TestSuccessorsAtTheSameAddressesWaitUntilTheirDisksAreRecorded(t *testing.T) {
+	for _, replaced := range []int{2, 3} {
+		t.Run(fmt.Sprint(replaced), func(t *testing.T) {
+			c := newClusterOf(t, 6)
+			var reached []*node
+			tenant, former, _, followers, reachLeader := c.replaceUnrecorded(replaced, &reached)
+			c.Run(15 * time.Second)
+			reached = followers[:1]
+			c.After(15*time.Second, reachLeader)
+			c.demandOneHistory(tenant, former, 40*time.Second)
+		})
+	}
+}
+
+// The shard does not wait for the disk of a voter that is silent, so the map keeps that of its former machine.
+func TestFormerMachinesDoNotWriteThoughASuccessorDiedUnrecorded(t *testing.T) {
+	knownissue.Expect(t, 192, "the writes that former machines acknowledged after that")
+	c := newClusterOf(t, 6)
+	var reached []*node
+	tenant, former, successors, followers, reachLeader := c.replaceUnrecorded(3, &reached)
+	c.Run(15 * time.Second)
+	leader := slices.IndexFunc(former, func(n *node) bool {
+		return slices.ContainsFunc(n.core.Vitals().Replicas, func(r replica.ReplicaReport) bool { return r.Status.Leading })
+	})
+	successors[leader].kill()
+	reachLeader()
+	c.Run(20 * time.Second)
+	reached = followers[:1]
+	c.demandOneHistory(tenant, former, 20*time.Second)
 }
 
 // The reboots give the former machines later disks than their successors'.

@@ -123,6 +123,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestANodeWithAnOldClusterMapGivesFormerMachinesNoLease"},
 	},
 	{
+		"identity: go on before the directory has recorded a successor's disk",
+		[]edit{{"region/directory/former.go", "m.Disk < s.host.DiskGeneration(name)", "m.Disk > s.host.DiskGeneration(name)"}},
+		catcher{"internal/core", "TestSuccessorsAtTheSameAddressesWaitUntilTheirDisksAreRecorded"},
+	},
+	{
 		"identity: know a machine by its address alone",
 		[]edit{{"region/directory/topology.go", " || m.Disk > disk", ""}},
 		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},

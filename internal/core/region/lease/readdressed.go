@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/directory"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
@@ -13,7 +14,8 @@ import (
 //  3. The former machines reach the directory. If they got the lease, they would write beside their successors.
 //
 // So a node gives the lease to no machine that its map has elsewhere, and to one that is no member only if that holds no shard.
-// And step 2 waits out the last share that a former machine may have got.
+// And step 2 waits out the last share that a former machine may have got. A successor at its predecessor's address gets the lease
+// before the map has its disk, as after any reboot. So step 2 also waits for the map.
 
 // acceptShare takes another node's offer. A node that cannot reach the directory's leader gets the lease from others, but no cluster map, and
 // so may take a former machine for a member. It therefore passes on only what it got from a node that has the same members.
@@ -51,10 +53,12 @@ func (a *addresses) follow(now machine.Instant, near *directory.Topology, expire
 // Disk returns the generation of this node's disk. Call it on the loop.
 func (s *Service) Disk() uint64 { return s.directory.Disk() }
 
-// FormerMachineMayWrite reports whether a member has changed its address or disk so lately that its former machine may hold the lease. Call it on the loop.
+// FormerMachineMayWrite reports whether a member has changed its address or disk so lately that its former machine may hold the lease,
+// or one of the shard's voters has, and the directory has yet to record that. Call it on the loop.
 // A node that is taking its name back gets no bulletin until it has, and so goes by its own cluster map too.
-func (s *Service) FormerMachineMayWrite() bool {
+func (s *Service) FormerMachineMayWrite(shard replica.GroupID) bool {
 	self, now := s.m.Self(), s.m.Now()
 	s.addresses.follow(now, s.directory.Near(), s.view.share.expires)
-	return s.view.share.bulletin.GetReaddressed() || s.addresses.near.HasElsewhere(self.Name, self.Address, s.Disk()) || now < s.addresses.formerUntil
+	return s.view.share.bulletin.GetReaddressed() || s.addresses.near.HasElsewhere(self.Name, self.Address, s.Disk()) || now < s.addresses.formerUntil ||
+		s.directory.LacksDiskOfVoter(shard)
 }

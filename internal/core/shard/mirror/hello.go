@@ -47,7 +47,7 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 // Nor does a surrender name one while the machines that the shard was on may still write: see lease/readdressed.go.
 func (s *stream) founding() uint64 {
 	if a := s.shard.ShardState(); a.Phase == ownership.Phase_PHASE_SURRENDERED && !a.Damaged {
-		if placed, _ := s.mirror.placed(); !slices.Contains(placed, replica.GroupID(s.shard.ID)) || !s.mirror.lease.FoundingIsNear() || s.mirror.lease.FormerMachineMayWrite() {
+		if placed, _ := s.mirror.placed(); !slices.Contains(placed, replica.GroupID(s.shard.ID)) || !s.mirror.lease.FoundingIsNear() || s.mirror.lease.FormerMachineMayWrite(replica.GroupID(s.shard.ID)) {
 			return 0
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/failover"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -259,7 +260,7 @@ func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
 		return true
 	}
 	count, proposed := s.mirror.lease.EpochBumpSince(max(s.lagProbes.opened, s.afreshSeen), s.shard.ShardState().EpochBumpsAtLoss)
-	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count && !s.mirror.lease.FormerMachineMayWrite()
+	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count && !s.mirror.lease.FormerMachineMayWrite(replica.GroupID(s.shard.ID))
 }
 
 // noteAfresh keeps afreshSeen. For a shard that is empty or old in both regions, a bump since its replicas opened is not enough:
