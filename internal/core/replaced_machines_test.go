@@ -168,6 +168,25 @@ func TestFormerMachinesThatReturnInTurnDoNotWrite(t *testing.T) {
 	}
 }
 
+// Each is sent the cluster map as it starts, before it has applied its log. The shard is too young for a checkpoint that names its voters.
+func TestFormerMachinesThatHearTheDirectoryAsTheyStartDoNotWrite(t *testing.T) {
+	c := newClusterOf(t, 6)
+	tenant, former, seats := c.outliveSuccessors(3)
+	c.Run(4 * time.Second)
+	var returned []*node
+	c.Blocked = func(from, to machine.Peer) bool {
+		linked := isAt(returned, from) && isAt(seats, to) || isAt(seats, from) && isAt(returned, to)
+		return isAt(former, from) != isAt(former, to) && !linked
+	}
+	for _, n := range former {
+		n.crash()
+		returned = append(returned, n)
+		c.startNode(east, n, n.disk)
+		c.demandNothingOf(tenant, former, 3*time.Second)
+	}
+	c.demandNothingOf(tenant, former, 15*time.Second)
+}
+
 func (c *cluster) namesakesOf(former []*node) []*node {
 	return slices.DeleteFunc(slices.Clone(c.nodes[east]), func(n *node) bool {
 		return !slices.ContainsFunc(former, func(f *node) bool { return f.name == n.name })

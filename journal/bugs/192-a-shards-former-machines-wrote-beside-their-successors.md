@@ -31,7 +31,18 @@ The tests are in `replaced_machines_test.go` and `same_address_test.go`.
 **Their cost.** A node that is no member has no lease until it has given up its replicas. A shard that lost entries while its region kept the lease waits out what is left of that, about 3 s. A former machine that takes its name back compares logs as an old disk does,
 and lists a possible loss if another voter has rebooted in its absence. A member, a share, and the requests for a share, for a session and for a peer shard have new fields.
 
-**Still open.** A reboot gives a later disk. So former machines at their successors' addresses write if they reboot in turn, and still find each other (`TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted`, expected to fail).
+**Two more holes,** found in the same way.
+
+- Successors at the same addresses, on copies of the disks, went on before the directory had recorded them. The map still had the former disks, which so got the lease.
+  A shard that lost entries now waits until the map has the disk of each voter that it hears. That costs a wait for as long as such a voter cannot reach the directory's leader.
+- A former machine that was sent the map as it started looked for the shard's voters in its checkpoint, which a young shard lacks. It now goes by its log.
+
+The tests are `TestSuccessorsAtTheSameAddressesWaitUntilTheirDisksAreRecorded` and `TestFormerMachinesThatHearTheDirectoryAsTheyStartDoNotWrite`.
+
+**Still open.** The shard does not wait for a silent voter's disk, or a machine that died just after a reboot would stop it. So a former machine keeps the lease if its successor dies
+before it is recorded (`TestFormerMachinesDoNotWriteThoughASuccessorDiedUnrecorded`, expected to fail).
+
+And a reboot gives a later disk. So former machines at their successors' addresses write if one or more of them reboot, and they still find each other (`TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted`, expected to fail).
 Two remedies were weighed, and neither was built. To give the lease only to the very disk on record would make every reboot wait for the directory, and would not help once the successors are down.
 To record when a disk was first used would not help against a successor that starts on a copy.
 

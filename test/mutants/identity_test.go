@@ -128,6 +128,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestSuccessorsAtTheSameAddressesWaitUntilTheirDisksAreRecorded"},
 	},
 	{
+		"identity: judge who had successors by a checkpoint's voters",
+		[]edit{{"raft/replica/rival.go", "committed, pending := g.memberKeeper.committedMembership()", "committed, pending := g.membership(), []*replicapb.Membership{}"}},
+		catcher{"internal/core", "TestFormerMachinesThatHearTheDirectoryAsTheyStartDoNotWrite"},
+	},
+	{
 		"identity: know a machine by its address alone",
 		[]edit{{"region/directory/topology.go", " || m.Disk > disk", ""}},
 		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},

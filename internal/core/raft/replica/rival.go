@@ -28,10 +28,14 @@ func (hs *historian) noteFork(winner *replicapb.Report) {
 // HadSuccessors says that some nodes, this one among them, have run on other machines. A shard of which they are a majority may have gone on
 // there, so this replica counts again only after a Lossy Restart. To compare logs would not do, since the other voters may be former machines too.
 func (h *Host) HadSuccessors(hadOne func(node string) bool) {
+	mostHadOne := func(m *replicapb.Membership) bool {
+		stayed := slices.DeleteFunc(slices.Clone(m.GetVoters()), hadOne)
+		return slices.Contains(m.GetVoters(), h.name) && 2*len(stayed) < len(m.GetVoters())
+	}
 	for _, g := range h.sorted {
-		voters := g.membership().GetVoters()
-		stayed := slices.DeleteFunc(slices.Clone(voters), hadOne)
-		if g.id == DirectoryGroup || g.eraser.erasing || !slices.Contains(voters, h.name) || 2*len(stayed) >= len(voters) {
+		// A replica that has just opened has applied only what its checkpoint has, so its log must say who votes.
+		committed, pending := g.memberKeeper.committedMembership()
+		if g.id == DirectoryGroup || g.eraser.erasing || !mostHadOne(committed) && !slices.ContainsFunc(pending, mostHadOne) {
 			continue
 		}
 		g.historian.noteFork(nil)
