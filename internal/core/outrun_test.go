@@ -37,9 +37,15 @@ func (c *cluster) shareLink(bytesPerSecond int) {
 
 // West's writes take a third of the link. East's reads would take all of it, but cross only while East is behind.
 func TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp(t *testing.T) {
+	t.Run("many small", func(t *testing.T) { catchUpUnderReads(t, 4<<10, 1) })
+	t.Run("a few large", func(t *testing.T) { catchUpUnderReads(t, 64<<10, 10) })
+}
+
+// catchUpUnderReads has each of East's nodes read a document of that size once for so many of West's writes.
+func catchUpUnderReads(t *testing.T, size, writesPerRead int) {
 	c := newCluster(t)
 	c.create("acme", east)
-	document := noise(0, 4<<10)
+	document := noise(0, size)
 	c.must(east, put("acme", "a", document, ""))
 	c.converge()
 	c.kill(east)
@@ -51,6 +57,9 @@ func TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp(t *testing.T) {
 		for end := c.Now() + lasts; c.Now() < end; c.Run(20 * time.Millisecond) {
 			written++
 			c.next(west).core.Submit("test", []*pb.Request{put("acme", fmt.Sprint(written), noise(written, 1500), "")}, func(*pb.Response) {})
+			if written%writesPerRead != 0 {
+				continue
+			}
 			for _, n := range readers {
 				n.core.Submit("test", []*pb.Request{get("acme", "a", "")}, func(r *pb.Response) {
 					if r.GetGet() != nil && string(r.GetGet().Value) != document {

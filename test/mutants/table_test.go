@@ -1387,7 +1387,7 @@ var mutants = []mutant{
 	},
 	{
 		"pass every read on, though the backlog needs the link",
-		[]edit{{"frontdoor/router/remoteread.go", " || !r.takeRation(weight.Bytes)", ""}},
+		[]edit{{"frontdoor/router/remoteread.go", " || !r.mirror.AdmitRemoteRead()", ""}},
 		catcher{"internal/core", "TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp"},
 	},
 	{

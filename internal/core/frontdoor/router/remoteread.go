@@ -27,9 +27,6 @@ const (
 	listWeight       = 8
 	// mostSeeking bounds the reads that wait for one group's floor.
 	mostSeeking = mostRemoteWeight
-	// While the link is too narrow for this node to catch up, it passes on rationBurst of weight, and then one for each rationGap.
-	rationGap   = time.Second / listWeight
-	rationBurst = 600
 )
 
 // remoteReads passes reads on to the other region, and decides which of that region's reads this one may answer.
@@ -50,8 +47,6 @@ type remoteReads struct {
 	seeking map[uint32][]*job
 	out     *quota.Memory // the weight of the reads that are out
 	turn    int
-	// rationedTo is when the ration will have made up for the reads that have used it.
-	rationedTo machine.Instant
 }
 
 // remoteWeight returns zero for a request that is about this region, and so is never passed on.
@@ -120,7 +115,7 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 	}
 	// A replica that is not ready may hold an older term than this node has shown writes of.
 	s, replicas := r.local.shards[j.Group].Load(), r.mirror.RemoteReplicas(j.Group)
-	if s == nil || !s.Status().Ready || len(replicas) == 0 || !r.takeRation(weight.Bytes) {
+	if s == nil || !s.Status().Ready || len(replicas) == 0 || !r.mirror.AdmitRemoteRead() {
 		return false
 	}
 	q := &routerpb.Question{
@@ -144,22 +139,6 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 		r.passedRemote(j, latest, a)
 		ended(a)
 	})
-	return true
-}
-
-// takeRation reports whether the link can spare room for a read. It cannot if the backlog needs it: see mirror/outrun.go.
-//
-// A few reads still cross, since they cost the backlog little, and it may be held up by something else.
-func (r *remoteReads) takeRation(weight int) bool {
-	if !r.mirror.Outrun() {
-		return true
-	}
-	now := r.m.Now()
-	to := max(r.rationedTo, now).Add(time.Duration(weight) * rationGap)
-	if to.Sub(now) > rationBurst*rationGap {
-		return false
-	}
-	r.rationedTo = to
 	return true
 }
 

@@ -79,7 +79,8 @@ type Mirror struct {
 	bodies      bodies
 	forecast    forecast
 	trial       drainTrial
-	outrun      bool // some replica is
+	outrun      bool            // some replica is
+	readsBegan  machine.Instant // when the node first passed a read on since it fell far behind, or zero
 	remote      *call.Line[mirrorpb.RemoteWrite, mirrorpb.RemoteAnswer, *mirrorpb.RemoteWrite, *mirrorpb.RemoteAnswer]
 	uploads     *call.Line[mirrorpb.RemoteBody, mirrorpb.RemoteBodyAck, *mirrorpb.RemoteBody, *mirrorpb.RemoteBodyAck]
 	seeds       *call.Line[mirrorpb.SeedQuestion, mirrorpb.SeedAnswer, *mirrorpb.SeedQuestion, *mirrorpb.SeedAnswer]

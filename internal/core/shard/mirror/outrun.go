@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"time"
 
 	"tidewell.dev/homeport/internal/limits"
@@ -12,8 +13,8 @@ import (
 // so the backlog grows. East then stays behind, and so goes on passing its reads on, for as long as the load lasts.
 //
 // So a leader watches for a backlog that waits for the link and does not shrink. Its shard is then outrun, as its other replicas
-// learn with the lag probes, and their nodes pass on only a few reads (router/remoteread.go). That lasts until the shard has caught up.
-// If it ended once the backlog shrank, the reads would come back and undo the gain.
+// learn with the lag probes, and their nodes stop passing reads on. That lasts until the shard has caught up.
+// If it ended once the backlog shrank, the reads would come back and undo the gain. Nor may a few go on: their answers can be of any size.
 //
 // Where the link is ample a backlog waits here, for its turn to be applied, so it is not outrun however slowly it drains.
 
@@ -39,14 +40,18 @@ func (mr *Mirror) watchOutrun(now machine.Instant) {
 			s.lagProbes.outrun = true
 		}
 	}
-	was := mr.outrun
+	was, behind := mr.outrun, false
 	mr.outrun = false
 	for _, k := range mr.replicas {
 		k.outrun = k.outrun && k.farBehind(now) && !k.shard.MovedAway()
 		mr.outrun = mr.outrun || k.outrun
+		behind = behind || k.farBehind(now) && !k.shard.MovedAway()
+	}
+	if !behind {
+		mr.readsBegan = 0
 	}
 	if mr.outrun && !was {
-		mr.m.Log().Warn("the link brings too little to catch up; passing on few reads until the backlog has drained")
+		mr.m.Log().Warn("the link brings too little to catch up; reads will not be passed on until the backlog has drained")
 	}
 }
 
@@ -71,5 +76,11 @@ func (mr *Mirror) failsTrial(now machine.Instant) (failed bool) {
 	return failed
 }
 
-// Outrun reports whether a replica on this node needs the link, to catch up, more than the reads that would be passed on.
-func (mr *Mirror) Outrun() bool { return mr.outrun }
+// AdmitRemoteRead reports whether the link can spare room for a read that is about to be passed on.
+//
+// A backlog may have been held up by something else before any read crossed, so a node's reads get the length of one trial.
+func (mr *Mirror) AdmitRemoteRead() bool {
+	now := mr.m.Now()
+	mr.readsBegan = cmp.Or(mr.readsBegan, now)
+	return !mr.outrun || now.Sub(mr.readsBegan) < trialLasts
+}
