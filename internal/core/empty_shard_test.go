@@ -386,3 +386,44 @@ func TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween(t *test
 		}
 	}
 }
+
+// The shard is empty or old in both regions, and a region dies before the epoch bump is agreed.
+func TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot(t *testing.T) {
+	t.Parallel()
+	for _, disks := range []string{"empty", "old", "old in East, empty in West"} {
+		for _, survivor := range []pb.Region{east, west} {
+			t.Run(disks+"/"+survivor.Name()+" survives", func(t *testing.T) {
+				c := newShardApart(t)
+				oldEast, oldWest := c.copyDisks(east), c.copyDisks(west)
+				c.moveThereAndBack(c.name)
+				before := c.epochOfAWrite(east, c.name)
+				c.dropFrom(survivor.Other(), func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })
+				switch disks {
+				case "empty":
+					c.loseDisks(east, west)
+				case "old":
+					oldEast()
+					oldWest()
+				default:
+					oldEast()
+					c.loseDisks(west)
+				}
+				c.Run(5 * time.Second)
+				c.kill(survivor.Other())
+				c.heal()
+				if disks == "old in East, empty in West" && survivor == west {
+					c.Run(20 * time.Second)
+					c.must(west, confirmDown(east)) // West's re-seed ended only after its region's takeover, which so cannot stand in for the bump
+				}
+				if disks == "empty" {
+					c.eventually("the tenant is created again", func() bool { return c.do(survivor, creation(c.name, survivor)).GetError() == nil })
+				}
+				if epoch := c.epochOfAWrite(survivor, c.name); epoch <= before {
+					c.Fatalf("the tenant had epoch %d, and now has %d", before, epoch)
+				}
+				c.start(survivor.Other())
+				c.converge()
+			})
+		}
+	}
+}

@@ -23,13 +23,16 @@ An independent tester of re-seeds found this, on real processes.
 Epochs fell, and 32 pairs of acknowledged writes shared an epoch and a `seq`. Epochs also fell if the two shards had not met in between, and East counted a bump that West had written under. The same tester found this.
 The rule is now one for empty and old disks: a shard that may have forgotten, and goes on with a peer shard that cannot make up for that, counts only a bump from after that verdict (`bothMayHaveForgotten`).
 
+**A death before the bump.** If a region died before that bump was agreed, the takeover stood in for it, but added only 1 or 2. That did not pass the moves that both shards had forgotten, and 30 pairs of writes shared their numbers.
+Such a takeover now adds the margin of old records. A shard that is re-seeded from such records takes on their need for a bump, since it may be the one that survives. The same tester found this.
+
 **Still open.** Nothing is listed if the disks are lost between the shard's first start and the note. That takes a heartbeat, or at most the rest of a lease if its nodes cannot reach the directory.
 `TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss` is expected to fail. To note a shard before it starts would list a loss in every first start. A fix would hold back its writes until the note is durable.
 That was not built: it would make every shard's writes depend on the note, to cover one moment in a cluster's life.
 
 **What is no bug.** If every disk of both regions is empty, the cluster is a new one, and no node can know otherwise. After a `vouch region` the loss is listed, but no epoch bump can be agreed. That word is false for empty disks.
 
-**Tests.** `internal/core/empty_shard_test.go`, and ten planted bugs.
+**Tests.** `internal/core/empty_shard_test.go`, and twelve planted bugs.
 
 **Cost.** A bit for each shard in the lease record and in two messages, and a few commits of the directory at the first start. A flag in the cluster map. A directory that loses its disks during the cluster's first start may have a loss listed, though nothing was written.
 A field in a shard's state and two in a hello. A start from nothing may take one more epoch bump in each region. So may a restart of a shard in both regions on unproved disks.

@@ -864,6 +864,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAShardOnOldDisksThatLosesItsPeerPassesTheEpochsOfTheTimeBetween"},
 	},
 	{
+		"afresh: add no margin to a takeover that stands in for the bump",
+		[]edit{{"shard/takeover.go", "t.OldRecords || awaitsBumpForBoth(a)", "t.OldRecords"}},
+		catcher{"internal/core", "TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot"},
+	},
+	{
+		"afresh: take old records in a re-seed, but not their need for a bump",
+		[]edit{{"shard/takeover.go", "return awaitsBumpForBoth(peerShard)", "return false"}},
+		catcher{"internal/core", "TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot"},
+	},
+	{
 		"let a directory forget which shards have served",
 		[]edit{{"region/lease/amend.go", "case !slices.Equal(k.servedShards(),", "case false && !slices.Equal(k.servedShards(),"}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},

@@ -121,8 +121,14 @@ func bothMayHaveForgotten(a, peerShard *ownership.ShardState, verdict ownership.
 	if verdict == ownership.Confirm {
 		return a.NeedsEpochBump && (peerShard.NeedsEpochBump || peerShard.Hollow)
 	}
+	if verdict == ownership.Reseed {
+		return awaitsBumpForBoth(peerShard) // whose old records it is about to get
+	}
 	return verdict == ownership.TakeOver && !a.Hollow && (a.Phase != ownership.Phase_PHASE_SOUND || a.MayBeOld() || a.CatchingUp())
 }
+
+// awaitsBumpForBoth reports whether the shard's epochs have yet to pass moves and writes that neither region may remember.
+func awaitsBumpForBoth(a *ownership.ShardState) bool { return a.NeedsEpochBump && a.StartedAfresh }
 
 // reconcile acts on the peer shard's state. The leader proposed it because it called for something, but it is
 // judged again here, against the state as it now is.
@@ -161,7 +167,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	case ownership.Reseed:
 		rc.beginReseed(c, peerShard)
 		// The peer shard's takeover passes only the epochs that it has heard of.
-		a.NeedsEpochBump = m.MayHaveTakenOver || a.TrimmedPast(peerShard) || a.NeedsEpochBump && a.StartedAfresh
+		a.NeedsEpochBump = m.MayHaveTakenOver || a.TrimmedPast(peerShard) || awaitsBumpForBoth(a)
 	case ownership.Surrender:
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
@@ -195,8 +201,10 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	if t.OnOneScale && (forgotten > 0 || t.OldRecords || a.NeedsEpochBump) {
 		forgotten = max(forgotten, c.marginToLevel(term))
 	}
-	if t.OldRecords {
+	if t.OldRecords || awaitsBumpForBoth(a) {
 		forgotten += epochsOfOldRecords
+	}
+	if t.OldRecords {
 		a.PresumedCurrent = false // the operator has given up whatever only the peer shard has
 	}
 	rc.takeOver(c, term, t.Reason, loss, forgotten)
