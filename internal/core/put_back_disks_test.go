@@ -594,6 +594,9 @@ func (c *cluster) elsewhere(old map[pb.Region][]*memfs.FS) *cluster {
 		}
 	}
 	later.Run(c.Now())
+	if c.witness != nil {
+		later.bootWitnessAgain()
+	}
 	later.start(east)
 	later.start(west)
 	later.converge()

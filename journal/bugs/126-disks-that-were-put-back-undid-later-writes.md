@@ -57,11 +57,19 @@ That closes two holes, which an independent tester of re-seeds found on real pro
 
 They cost a field in a command and one in a shard's state, and a command every 10 minutes in an idle shard.
 
+**Former machines that the witness has disowned.** An independent tester found on real processes that machines which were left running also won beside a witness that remembered their successors: 4 of 4 `both` writes went to the ledger.
+The witness now tells a directory that it disowns whether it has itself heard the one that took its place (`heardSuccessor`). It never hears a rehearsal, so the other region's word alone does not count.
+If it has, and the directory has no lease, each shard notes where its inbox stands, just as at a proved restart (`noteSuccessor`), and `onFormerMachines` does the rest. A restart of its processes would have made the same note.
+The directories still wait for an operator. The tests are in `internal/core/left_running_test.go`. It costs a new command, and a field in the witness's answer and in the bulletin.
+
+A first attempt had the other region ignore such machines' shards. That only put the surrender off until the operator had brought the directories together.
+
 **What is still open.** If the lost history had a bump that nobody remembered, and the calendars are wrong, the former disks can still win. The later writes then go to the ledger, trimmed or not, under a listed loss.
 `TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBack` is expected to fail. No design closes this where both regions have restarted: the two histories begin from the same disks and neither has seen the other,
 so only calendars differ from the run in which they came in the other order. A region that has stayed up is no proof against a later term either, since it may be on machines that were replaced and left running.
 
-Former machines that never restart at all still count as current. Between two sites they can win once the other region returns to them from a power loss, whether their successors had the same addresses or others.
+Former machines that never restart at all still count as current, unless the witness has told them otherwise. It cannot between two sites, if it has restarted since it heard their successors, or if it does not reach their directory in time
+(`TestFormerMachinesThatCannotHearTheWitnessUndoNoLaterWrite`, expected to fail). They can then win once the other region returns to them from a power loss, whether their successors had the same addresses or others.
 They do so in each shard where the other region had written since the copy. The later writes go to the ledger, under a listed loss, though both regions had them. Most of the tests `TestFormerMachinesThatWereLeftRunning…` are expected to fail. Stopping the former machines avoids it.
 
 Disks from a rehearsal still win, by their epoch bump, if the region that ran on has restarted too (`TestTheDisksOfARehearsalUndoNoWriteThoughBothRegionsRestart`, expected to fail).

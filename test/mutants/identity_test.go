@@ -18,6 +18,16 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestOnlyOneFoundingOfARegionHoldsTheLease"},
 	},
 	{
+		"identity: take machines for current though the witness has heard their successors",
+		[]edit{{"shard/mirror/upkeep.go", "!standing.HasSuccessor ||", "true ||"}},
+		catcher{"internal/core", "TestFormerMachinesThatTheWitnessHasDisownedUndoNoLaterWrite"},
+	},
+	{
+		"identity: take the other region's word for a successor",
+		[]edit{{"region/witness/boot.go", "return believed != 0 &&", "return true || believed != 0 &&"}},
+		catcher{"internal/core", "TestAWitnessThatHeardNoSuccessorDoesNotLetTheDisksOfARehearsalWin"},
+	},
+	{
 		"identity: confirm a second founding on other machines",
 		[]edit{{"region/lease/founding.go", "!k.isStranger() || k.current()", "true || k.current()"}},
 		catcher{"internal/core", "TestBetweenTwoSitesASecondFoundingWaitsForAWord"},

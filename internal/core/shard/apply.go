@@ -250,6 +250,8 @@ func (ap *applier) execute(c *change, command *shardpb.Command) Result {
 		ap.handovers.raiseForEpochBumps(c, body.EpochBumps)
 	case *shardpb.Command_BumpedIncarnation:
 		ap.recovery.noteBumped(c, body.BumpedIncarnation)
+	case *shardpb.Command_NoteSuccessor:
+		c.shardState.ProvedBefore, c.restated = c.shardState.Inbox.End+1, true
 	case *shardpb.Command_ForgottenTerm:
 		c.shardState.ForgottenTerm, c.restated = max(c.shardState.ForgottenTerm, body.ForgottenTerm), true
 	case *shardpb.Command_NoteDelivery:

@@ -222,7 +222,9 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 		return
 	}
 	if k.witnessStamp = a.GetStamp(); a.GetDisowns() {
-		k.witnessDisownedUntil = asked.Add(contactTimeout)
+		if k.witnessDisownedUntil = asked.Add(contactTimeout); a.GetHeardSuccessor() {
+			k.successorUntil = k.witnessDisownedUntil
+		}
 		return
 	}
 	if a.GetStamp().GetBootId() != k.witness.GetStamp().GetBootId() {

@@ -122,6 +122,7 @@ func (s *Service) Standing() Standing {
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(), RestartEpochBumps: min(v.share.restartEpochBumps, failoverTerm.GetEpochBumps()),
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
 		DisksVouched: bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
+		HasSuccessor:   bulletin.GetHasSuccessor() && s.m.Now().Sub(v.share.bulletinAsked) < contactTimeout,
 		DecidedAt:      v.share.decision.in(failoverTerm.GetTerm()),
 		WitnessAnswers: v.link.witnessAnswers(s.m.Now()) || bulletin.GetWitnessAnswers() && s.m.Now().Sub(v.share.bulletinAsked) < contactTimeout,
 	}

@@ -72,7 +72,7 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	}
 	w.boot.noteWord(region, ask)
 	if w.boot.noteSurvivor(w.m.Now(), region, ask); w.boot.disowned(region, ask) {
-		w.reply(from, &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: w.boot.stamp(w.m.Now()), Disowns: true})
+		w.reply(from, &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: w.boot.stamp(w.m.Now()), Disowns: true, HeardSuccessor: w.boot.heardSuccessor(region, ask)})
 		return
 	}
 	if w.boot.displaced(region, ask) {

@@ -108,7 +108,7 @@ func (s *stream) tend(standing lease.Standing) {
 	if s.awaitsFounding(standing) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet() // only a hello names the founding
 	}
-	if s.setItemsAside() {
+	if s.noteSuccessor(standing) || s.setItemsAside() {
 		return
 	}
 	switch failover.Decide(s.facts(standing)) {
@@ -127,6 +127,20 @@ func (s *stream) tend(standing lease.Standing) {
 	case failover.CarryOn:
 		s.routine(standing)
 	}
+}
+
+// noteSuccessor has the shard record that it may be on former machines, and reports whether it has proposed that:
+//
+//  1. West's machines are cut off, and run on. Both regions go on from old disks, with the witness, and share writes.
+//  2. East loses power, and returns to West's former machines. Those never stopped, so they would pass for current.
+//
+// The shard is then judged as if its processes had restarted (onFormerMachines in package ownership). It gives up nothing by this alone.
+func (s *stream) noteSuccessor(standing lease.Standing) bool {
+	if a := s.shard.ShardState(); !standing.HasSuccessor || a.Inbox.End < a.ProvedBefore {
+		return false
+	}
+	s.propose(&shardpb.Command{Body: &shardpb.Command_NoteSuccessor{NoteSuccessor: &shardpb.Step{}}})
+	return true
 }
 
 func (s *stream) facts(standing lease.Standing) failover.Facts {

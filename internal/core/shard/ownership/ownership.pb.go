@@ -437,7 +437,8 @@ type ShardState struct {
 	MayHaveShown uint64 `protobuf:"varint,14,opt,name=may_have_shown,json=mayHaveShown,proto3" json:"may_have_shown,omitempty"`
 	// It is waiting, but every restart since it was last confirmed was on disks that were proved current.
 	Proved bool `protobuf:"varint,20,opt,name=proved,proto3" json:"proved,omitempty"`
-	// The inbox's next offset at its last proved restart, unless the peer shard has answered that. See onFormerMachines.
+	// The inbox's next offset at its last proved restart, or when the witness told of a successor of its directory,
+	// unless the peer shard has answered that. See onFormerMachines.
 	ProvedBefore uint64 `protobuf:"varint,21,opt,name=proved_before,json=provedBefore,proto3" json:"proved_before,omitempty"`
 	// When it was last known to share its history with its peer shard, by its own region's calendar. See metSinceBumpOf.
 	MetUnixMs int64 `protobuf:"varint,22,opt,name=met_unix_ms,json=metUnixMs,proto3" json:"met_unix_ms,omitempty"`

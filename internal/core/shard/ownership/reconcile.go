@@ -190,6 +190,7 @@ func (a *ShardState) supersedes(b *ShardState) bool {
 
 // onFormerMachines reports whether the peer shard belies a proved restart, which shows only that these machines ran nothing since.
 // The shard has had nothing from the other region after it, and that region has entries of its log from a history with a later epoch bump.
+// A shard that has stayed up is judged in the same way once the witness has told it of a successor of its directory.
 func (a *ShardState) onFormerMachines(b *ShardState) bool {
 	return a.Inbox.End < a.ProvedBefore && !a.Outbox.Extends(b.Inbox) && b.bumpedLater(a)
 }

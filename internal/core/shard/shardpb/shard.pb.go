@@ -141,6 +141,7 @@ type Command struct {
 	//	*Command_PeerRestart
 	//	*Command_BumpedIncarnation
 	//	*Command_NoteDelivery
+	//	*Command_NoteSuccessor
 	Body isCommand_Body `protobuf_oneof:"body"`
 	// The proposer's quota for tenants that have none of their own. Zero is no limit.
 	DefaultMaxBytes uint64 `protobuf:"varint,81,opt,name=default_max_bytes,json=defaultMaxBytes,proto3" json:"default_max_bytes,omitempty"`
@@ -484,6 +485,15 @@ func (x *Command) GetNoteDelivery() *Step {
 	return nil
 }
 
+func (x *Command) GetNoteSuccessor() *Step {
+	if x != nil {
+		if x, ok := x.Body.(*Command_NoteSuccessor); ok {
+			return x.NoteSuccessor
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetDefaultMaxBytes() uint64 {
 	if x != nil {
 		return x.DefaultMaxBytes
@@ -704,6 +714,11 @@ type Command_NoteDelivery struct {
 	NoteDelivery *Step `protobuf:"bytes,173,opt,name=note_delivery,json=noteDelivery,proto3,oneof"`
 }
 
+type Command_NoteSuccessor struct {
+	// The witness has heard a successor of the region's directory. See ShardState.proved_before.
+	NoteSuccessor *Step `protobuf:"bytes,126,opt,name=note_successor,json=noteSuccessor,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Body() {}
 
 func (*Command_Batch) isCommand_Body() {}
@@ -761,6 +776,8 @@ func (*Command_PeerRestart) isCommand_Body() {}
 func (*Command_BumpedIncarnation) isCommand_Body() {}
 
 func (*Command_NoteDelivery) isCommand_Body() {}
+
+func (*Command_NoteSuccessor) isCommand_Body() {}
 
 // TimePassed is the most time that can have passed since the last one. See key_doubts.go.
 type TimePassed struct {
@@ -5565,7 +5582,7 @@ var File_internal_core_shard_shardpb_shard_proto protoreflect.FileDescriptor
 
 const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
-	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xcf\x10\n" +
+	"'internal/core/shard/shardpb/shard.proto\x12\x0ehomeport.shard\x1a-internal/core/shard/ownership/ownership.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x8e\x11\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x124\n" +
@@ -5603,7 +5620,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tset_aside\x18\x84\x02 \x01(\v2\x18.homeport.shard.SetAsideH\x00R\bsetAside\x12@\n" +
 	"\fpeer_restart\x18x \x01(\v2\x1b.homeport.shard.PeerRestartH\x00R\vpeerRestart\x120\n" +
 	"\x12bumped_incarnation\x18\x8c\x01 \x01(\x06H\x00R\x11bumpedIncarnation\x12<\n" +
-	"\rnote_delivery\x18\xad\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\fnoteDelivery\x12*\n" +
+	"\rnote_delivery\x18\xad\x01 \x01(\v2\x14.homeport.shard.StepH\x00R\fnoteDelivery\x12=\n" +
+	"\x0enote_successor\x18~ \x01(\v2\x14.homeport.shard.StepH\x00R\rnoteSuccessor\x12*\n" +
 	"\x11default_max_bytes\x18Q \x01(\x04R\x0fdefaultMaxBytes\x12\x1b\n" +
 	"\ttoken_key\x18F \x01(\fR\btokenKey\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12\"\n" +
@@ -6225,95 +6243,96 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	21,  // 21: homeport.shard.Command.set_aside:type_name -> homeport.shard.SetAside
 	10,  // 22: homeport.shard.Command.peer_restart:type_name -> homeport.shard.PeerRestart
 	15,  // 23: homeport.shard.Command.note_delivery:type_name -> homeport.shard.Step
-	4,   // 24: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
-	3,   // 25: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	53,  // 26: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	53,  // 27: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
-	2,   // 28: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	54,  // 29: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	55,  // 30: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	54,  // 31: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	56,  // 32: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	54,  // 33: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	57,  // 34: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
-	24,  // 35: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	54,  // 36: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	33,  // 37: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	33,  // 38: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	33,  // 39: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	38,  // 40: homeport.shard.Seed.state:type_name -> homeport.shard.State
-	23,  // 41: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
-	23,  // 42: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	31,  // 43: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
-	0,   // 44: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	58,  // 45: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	29,  // 46: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	30,  // 47: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	31,  // 48: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	59,  // 49: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	33,  // 50: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	40,  // 51: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	40,  // 52: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	25,  // 53: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	33,  // 54: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	47,  // 55: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	33,  // 56: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	0,   // 57: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	26,  // 58: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	26,  // 59: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	54,  // 60: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	26,  // 61: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	54,  // 62: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	54,  // 63: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	26,  // 64: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	28,  // 65: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	40,  // 66: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	40,  // 67: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	54,  // 68: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	54,  // 69: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	54,  // 70: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	54,  // 71: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	54,  // 72: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	60,  // 73: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	32,  // 74: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	24,  // 75: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	54,  // 76: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	60,  // 77: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	32,  // 78: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	57,  // 79: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	27,  // 80: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	54,  // 81: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	35,  // 82: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	36,  // 83: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	57,  // 84: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	46,  // 85: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	47,  // 86: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	47,  // 87: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	49,  // 88: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	48,  // 89: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	45,  // 90: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	44,  // 91: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	40,  // 92: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	40,  // 93: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	40,  // 94: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	41,  // 95: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	41,  // 96: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	40,  // 97: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	42,  // 98: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	59,  // 99: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	39,  // 100: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	17,  // 101: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	43,  // 102: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	40,  // 103: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	40,  // 104: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	59,  // 105: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	61,  // 106: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	49,  // 107: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	15,  // 24: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
+	4,   // 25: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
+	3,   // 26: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
+	53,  // 27: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	53,  // 28: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	2,   // 29: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
+	54,  // 30: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	55,  // 31: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	54,  // 32: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	56,  // 33: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	54,  // 34: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	57,  // 35: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	24,  // 36: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
+	54,  // 37: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	33,  // 38: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	33,  // 39: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	33,  // 40: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	38,  // 41: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	23,  // 42: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
+	23,  // 43: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
+	31,  // 44: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	0,   // 45: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
+	58,  // 46: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	29,  // 47: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	30,  // 48: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	31,  // 49: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	59,  // 50: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	33,  // 51: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	40,  // 52: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	40,  // 53: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	25,  // 54: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	33,  // 55: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	47,  // 56: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	33,  // 57: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	0,   // 58: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	26,  // 59: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	26,  // 60: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	54,  // 61: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	26,  // 62: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	54,  // 63: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	54,  // 64: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	26,  // 65: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	28,  // 66: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	40,  // 67: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	40,  // 68: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	54,  // 69: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	54,  // 70: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	54,  // 71: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	54,  // 72: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	54,  // 73: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	60,  // 74: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	32,  // 75: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	24,  // 76: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	54,  // 77: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	60,  // 78: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	32,  // 79: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	57,  // 80: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	27,  // 81: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	54,  // 82: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	35,  // 83: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	36,  // 84: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	57,  // 85: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	46,  // 86: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	47,  // 87: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	47,  // 88: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	49,  // 89: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	48,  // 90: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	45,  // 91: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	44,  // 92: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	40,  // 93: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	40,  // 94: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	40,  // 95: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	41,  // 96: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	41,  // 97: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	40,  // 98: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	42,  // 99: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	59,  // 100: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	39,  // 101: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	17,  // 102: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	43,  // 103: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	40,  // 104: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	40,  // 105: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	59,  // 106: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	61,  // 107: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	49,  // 108: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -6351,6 +6370,7 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 		(*Command_PeerRestart)(nil),
 		(*Command_BumpedIncarnation)(nil),
 		(*Command_NoteDelivery)(nil),
+		(*Command_NoteSuccessor)(nil),
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[21].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}

@@ -1447,6 +1447,8 @@ type WitnessAnswer struct {
 	OwnOutstanding int64 `protobuf:"varint,72,opt,name=own_outstanding,json=ownOutstanding,proto3" json:"own_outstanding,omitempty"`
 	// The other region deals with another founding than the asker's. The answer has only its stamps, by which a later word can be dated.
 	Disowns bool `protobuf:"varint,73,opt,name=disowns,proto3" json:"disowns,omitempty"`
+	// With disowns: the witness has itself heard that other founding, once it was confirmed.
+	HeardSuccessor bool `protobuf:"varint,126,opt,name=heard_successor,json=heardSuccessor,proto3" json:"heard_successor,omitempty"`
 	// The other region's choice of a founding on other machines, if the asker's word is later than that.
 	WordOverrules *Choice `protobuf:"bytes,74,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1612,6 +1614,13 @@ func (x *WitnessAnswer) GetOwnOutstanding() int64 {
 func (x *WitnessAnswer) GetDisowns() bool {
 	if x != nil {
 		return x.Disowns
+	}
+	return false
+}
+
+func (x *WitnessAnswer) GetHeardSuccessor() bool {
+	if x != nil {
+		return x.HeardSuccessor
 	}
 	return false
 }
@@ -1962,10 +1971,12 @@ type Bulletin struct {
 	NamesakeMayRun   bool   `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
 	AgreedEpochBumps uint64 `protobuf:"varint,162,opt,name=agreed_epoch_bumps,json=agreedEpochBumps,proto3" json:"agreed_epoch_bumps,omitempty"`
 	// The witness answers the leader's pings, whether or not it is of use.
-	WitnessAnswers bool   `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
-	ServedShards   []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	WitnessAnswers bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
+	// See Standing.
+	HasSuccessor  bool   `protobuf:"varint,126,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
+	ServedShards  []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
@@ -2180,6 +2191,13 @@ func (x *Bulletin) GetWitnessAnswers() bool {
 	return false
 }
 
+func (x *Bulletin) GetHasSuccessor() bool {
+	if x != nil {
+		return x.HasSuccessor
+	}
+	return false
+}
+
 func (x *Bulletin) GetServedShards() []byte {
 	if x != nil {
 		return x.ServedShards
@@ -2381,7 +2399,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\bword_age\x18I \x01(\x03H\x00R\awordAge\x88\x01\x01\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
 	"\rin_effect_for\x18\a \x01(\x03R\vinEffectForB\v\n" +
-	"\t_word_age\"\x91\x06\n" +
+	"\t_word_age\"\xba\x06\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2402,7 +2420,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\fwriter_seats\x18F \x03(\tR\vwriterSeats\x12,\n" +
 	"\x12other_writer_seats\x18G \x03(\tR\x10otherWriterSeats\x12'\n" +
 	"\x0fown_outstanding\x18H \x01(\x03R\x0eownOutstanding\x12\x18\n" +
-	"\adisowns\x18I \x01(\bR\adisowns\x12=\n" +
+	"\adisowns\x18I \x01(\bR\adisowns\x12'\n" +
+	"\x0fheard_successor\x18~ \x01(\bR\x0eheardSuccessor\x12=\n" +
 	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrulesB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlog\"\x90\x03\n" +
@@ -2437,7 +2456,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\rplaced_shards\x18\xbe\x01 \x03(\rR\fplacedShards\x12\x19\n" +
 	"\amembers\x18\xc0\x01 \x01(\x06R\amembersB\f\n" +
 	"\n" +
-	"_vouch_age\"\x81\b\n" +
+	"_vouch_age\"\xa6\b\n" +
 	"\bBulletin\x12!\n" +
 	"\vreaddressed\x18\xc0\x01 \x01(\bR\vreaddressed\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
@@ -2469,7 +2488,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12-\n" +
 	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x12(\n" +
-	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x12$\n" +
+	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x12#\n" +
+	"\rhas_successor\x18~ \x01(\bR\fhasSuccessor\x12$\n" +
 	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +

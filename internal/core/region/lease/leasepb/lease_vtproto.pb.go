@@ -417,6 +417,7 @@ func (m *WitnessAnswer) CloneVT() *WitnessAnswer {
 	r.NamesakeOutstanding = m.NamesakeOutstanding
 	r.OwnOutstanding = m.OwnOutstanding
 	r.Disowns = m.Disowns
+	r.HeardSuccessor = m.HeardSuccessor
 	r.WordOverrules = m.WordOverrules.CloneVT()
 	if rhs := m.Replaces; rhs != nil {
 		tmpVal := *rhs
@@ -556,6 +557,7 @@ func (m *Bulletin) CloneVT() *Bulletin {
 	r.NamesakeMayRun = m.NamesakeMayRun
 	r.AgreedEpochBumps = m.AgreedEpochBumps
 	r.WitnessAnswers = m.WitnessAnswers
+	r.HasSuccessor = m.HasSuccessor
 	if rhs := m.Disowned; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1996,6 +1998,18 @@ func (m *WitnessAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeardSuccessor {
+		i--
+		if m.HeardSuccessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.WordOverrules != nil {
 		size, err := m.WordOverrules.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2538,6 +2552,18 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xa
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.HasSuccessor {
+		i--
+		if m.HasSuccessor {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.EpochBumpOwed {
 		i--
@@ -3460,6 +3486,9 @@ func (m *WitnessAnswer) SizeVT() (n int) {
 		l = m.WordOverrules.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HeardSuccessor {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3646,6 +3675,9 @@ func (m *Bulletin) SizeVT() (n int) {
 		n += 3
 	}
 	if m.EpochBumpOwed {
+		n += 3
+	}
+	if m.HasSuccessor {
 		n += 3
 	}
 	if m.AgreedEpochBumps != 0 {
@@ -7362,6 +7394,26 @@ func (m *WitnessAnswer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeardSuccessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HeardSuccessor = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8688,6 +8740,26 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.EpochBumpOwed = bool(v != 0)
+		case 126:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasSuccessor", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasSuccessor = bool(v != 0)
 		case 162:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AgreedEpochBumps", wireType)
