@@ -83,7 +83,7 @@ func (c *cluster) demandNoUseOfTheLease(tenant string, owner pb.Region, former [
 	c.Blocked = func(from, to machine.Peer) bool {
 		return isAt(former, from) != isAt(former, to) && from != reached.peer && to != reached.peer
 	}
-	var acknowledged, confirmed bool
+	var acknowledged, confirmed, leased bool
 	for range 200 {
 		for _, n := range former {
 			n.core.Submit("test", []*pb.Request{put(tenant, "y", "2", ""), get(tenant, "x", "")}, func(r *pb.Response) {
@@ -92,7 +92,9 @@ func (c *cluster) demandNoUseOfTheLease(tenant string, owner pb.Region, former [
 			})
 		}
 		c.Run(50 * time.Millisecond)
+		leased = leased || holdsLease(former)
 	}
+	equal(c, "that the former machines got the lease", leased, true)
 	equal(c, "that the former machines acknowledged a write under an older epoch", acknowledged, false)
 	equal(c, "that they gave a confirmed read of the old history", confirmed, false)
 }
