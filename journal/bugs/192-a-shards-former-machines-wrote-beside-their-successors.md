@@ -28,8 +28,8 @@ So the re-seed of a shard that has moved waits until the other region has its ne
 
 The tests are in `replaced_machines_test.go` and `same_address_test.go`.
 
-**Their cost.** A node that is no member has no lease until it has given up its replicas. A shard that lost entries while its region kept the lease waits out what is left of that, about 3 s. A former machine that takes its name back compares logs as an old disk does,
-and lists a possible loss if another voter has rebooted in its absence. A member, a share, and the requests for a share, for a session and for a peer shard have new fields.
+**Their cost.** A node that is no member has no lease until it has given up its replicas. A shard that lost entries while its region kept the lease waits out what is left of that, about 3 s. A former machine that takes its name back compares logs as an old disk does.
+A member, a share, and the requests for a share, for a session and for a peer shard have new fields.
 
 **Two more holes,** found in the same way.
 
@@ -38,6 +38,12 @@ and lists a possible loss if another voter has rebooted in its absence. A member
 - A former machine that was sent the map as it started looked for the shard's voters in its checkpoint, which a young shard lacks. It now goes by its log.
 
 The tests are `TestSuccessorsAtTheSameAddressesWaitUntilTheirDisksAreRecorded` and `TestFormerMachinesThatHearTheDirectoryAsTheyStartDoNotWrite`.
+
+**A stop that the fixes caused.** One machine came back from repair after a spare had stood in, and another voter had rebooted or moved meanwhile. The map cannot tell that from a replacement,
+so the returning replica forced a lossy restart. A healthy shard listed a loss, and in a cut stopped until the heal. A tester found this on real processes.
+The replica still notes the fork at once. But it withdraws it if, before it has compared logs, every other voter answers with proof, from the address and disk that the map has (`withdrawFork` in `replica/rival.go`).
+A former machine is not on record until it has taken its name back, and then has no proof until it has caught up. The test is `TestAMachineReturnsFromRepairInACut`.
+Only the process that noted the fork can withdraw it. So, by reading, the lossy restart still follows if that process ends before the other voters have answered.
 
 **Still open.** The shard does not wait for a silent voter's disk, or a machine that died just after a reboot would stop it. So a former machine keeps the lease if its successor dies
 before it is recorded (`TestFormerMachinesDoNotWriteThoughASuccessorDiedUnrecorded`, expected to fail).

@@ -168,6 +168,11 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestFormerMachinesThatWereReplacedInTurnDoNotWrite"},
 	},
 	{
+		"identity: withdraw a fork on the word of former machines",
+		[]edit{{"region/directory/former.go", "is != nil && is.Peer == address && is.Disk == a.host.DiskGeneration(name)", "is != nil"}},
+		catcher{"internal/core", "TestFormerMachinesThatReturnInTurnDoNotWrite"},
+	},
+	{
 		"identity: take former machines back as if they had had no successors",
 		[]edit{{"region/directory/agent.go", "a.noticeSuccessors(earlier)", ""}},
 		catcher{"internal/core", "TestFormerMachinesDoNotWriteOnceTheirSuccessorsAreDown"},

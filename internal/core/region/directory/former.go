@@ -48,9 +48,13 @@ func (a *agent) noticeSuccessors(earlier *clusterMap) {
 		return
 	}
 	a.m.Log().Warn("this node has run on another machine since it last heard the directory", "at", is.Peer)
+	onRecord := func(name, address string) bool {
+		is := findMember(latest, name)
+		return is != nil && is.Peer == address && is.Disk == a.host.DiskGeneration(name)
+	}
 	a.host.HadSuccessors(func(name string) bool {
 		was, is := findMember(earlier, name), findMember(latest, name)
 		return name == a.name || is != nil && (was != nil && was.Peer != is.Peer || is.Disk != a.host.DiskGeneration(name))
-	})
+	}, onRecord)
 	a.host.Outdate(max(is.Disk, a.Disk())) // or its successor would still be on the later disk
 }
