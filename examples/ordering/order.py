@@ -107,14 +107,11 @@ class Order:
     def read(self):
         """Returns the order, the condition under which it is still so, and the answer's headers."""
         try:
-            for token in self.repeat_tokens:
-                self.homeport.send("GET", self.path, headers={"Homeport-After": token})
-            after = {"Homeport-After": self.token} if self.token else {}
-            order, headers = self.homeport.send("GET", self.path, headers=after)
-            return order, {"If-Match": headers["ETag"]}, headers
+            while True:  # Nothing says which token is the latest, so they must all show the same.
+                views = [self.read_after(token) for token in self.repeat_tokens + [self.token]]
+                if all(condition == views[-1][1] for _, condition, _ in views):
+                    return views[-1]
         except Refused as refusal:
-            if refusal.code == "not_found":
-                return {"lines": []}, {"If-None-Match": "*"}, {}
             if refusal.code == "tenant_not_found":
                 self.create_tenant()
                 return self.read()
@@ -124,6 +121,15 @@ class Order:
         print("A failover cut off your last changes; making them again.")
         self.unsaved = list(self.basket)
         return self.read()
+
+    def read_after(self, token):
+        try:
+            order, headers = self.homeport.send("GET", self.path, headers={"Homeport-After": token} if token else {})
+            return order, {"If-Match": headers["ETag"]}, headers
+        except Refused as refusal:
+            if refusal.code != "not_found":
+                raise
+            return {"lines": []}, {"If-None-Match": "*"}, {}
 
     def write(self, order, condition, line):
         """Returns whether the line has been saved, now or before."""

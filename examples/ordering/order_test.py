@@ -65,7 +65,8 @@ class History:
         if not self.exists:
             refuse("tenant_not_found")
         if method == "GET":
-            return ({"lines": self.writes[-1]["lines"]}, {"ETag": "any", **now}) if self.writes else refuse("not_found")
+            found = self.writes and self.writes[-1]["lines"] is not None
+            return ({"lines": self.writes[-1]["lines"]}, {"ETag": "any", **now}) if found else refuse("not_found")
         for write in self.writes:
             if write["key"] == headers["Idempotency-Key"]:
                 return (write, {}) if write["lines"] == body["lines"] else refuse("idempotency_mismatch")
@@ -119,6 +120,16 @@ class TestOrder(unittest.TestCase):
         history.put("a colleague's", [])
         buyer.add("jam")
         self.assertTrue(buyer.write(*buyer.read()[:2], buyer.basket[0]))
+        history.take_over(keep=2)
+        self.assertEqual(items(buyer.add("tea")), ["jam", "tea"])
+
+    def test_every_token_is_checked_though_the_order_is_not_found(self):
+        history = History()
+        buyer = order.Order(history, "cafe", "o")
+        buyer.add("milk")
+        buyer.repeat_tokens = [buyer.token]
+        history.put("a colleague's deletion", None)
+        buyer.add("jam")
         history.take_over(keep=2)
         self.assertEqual(items(buyer.add("tea")), ["jam", "tea"])
 

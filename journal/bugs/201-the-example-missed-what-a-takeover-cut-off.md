@@ -8,9 +8,10 @@ And if an operator had replayed a stranded line, and a second takeover stranded 
 **Fix.** The creation has a key, and is repeated whenever the tenant is not found. A line counts as saved only together with a token that covers it: that of the read which shows it, or that of its write.
 After `idempotency_mismatch` the example repeats its earlier attempts for the line, and the one that is in force answers with its token.
 
-**A hole in the first fix,** found by another tester. The token of a repeat replaced a later one, so a second takeover could again go unnoticed. The example now keeps both, and reads with each.
+**A hole in the first fix,** found by another tester. The token of a repeat replaced a later one, so a second takeover could again go unnoticed. The example now keeps both, and reads with each until they show the same.
+The first form of that stopped at a `not_found`, and so left the later token unchecked, as a third tester showed.
 
-**Tests.** Three in `examples/ordering/order_test.py`.
+**Tests.** Four in `examples/ordering/order_test.py`.
 
 **Cost.** The example remembers each write that it has sent.
 
