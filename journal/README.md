@@ -372,6 +372,7 @@ what that cost, which test shows it and who found it.
 - [201. The Python example missed two things that a takeover cut off](bugs/201-the-example-missed-what-a-takeover-cut-off.md)
 - [207. A gateway's questions outlived their connections](bugs/207-a-gateways-questions-outlived-their-connections.md)
 - [208. An erased replica lost its proof, and its shard waited for an operator](bugs/208-an-erased-replica-lost-its-proof.md)
+- [209. A body was decrypted outside the gate](bugs/209-a-body-was-decrypted-outside-the-gate.md)
 
 ## Old words and new
 

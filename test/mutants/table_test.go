@@ -43,6 +43,11 @@ var mutants = []mutant{
 
 	// No work is free
 	{
+		"decrypt a body without a turn",
+		[]edit{{"../node/api/connection.go", "if n > 0 && !c.begin(c.bodyTurn) {", "if false {"}},
+		catcher{"internal/node/api", "TestABodyIsDecryptedInATurn"},
+	},
+	{
 		"let net/http wait for a body in a handler's turn",
 		[]edit{{"../node/api/connection_http.go", "w = afterBody{w, body}", ""}},
 		catcher{"internal/node/api", "TestAStrangerWhoWithholdsABodyThatNoRouteReadsHasStalled"},

@@ -27,7 +27,9 @@ type connection struct {
 	number uint64 // rises with each connection
 	opened machine.Instant
 	turn   *gate.Turn
-	closed chan struct{}
+	// bodyTurn is for what is read while a handler runs, and lasts until that has come out of TLS. It belongs to whoever reads.
+	bodyTurn *gate.Turn
+	closed   chan struct{}
 	// handled is set while an HTTP handler has the turn. net/http then keeps a read open to see whether the caller leaves.
 	handled atomic.Bool
 	wasRead bool // belongs to whoever reads
@@ -106,8 +108,12 @@ func isClosed(signal <-chan struct{}) bool {
 }
 
 func (c *connection) Read(p []byte) (int, error) {
-	if c.handled.Load() {
-		return c.readSocket(p)
+	if c.bodyTurn.End(); c.handled.Load() {
+		n, err := c.readSocket(p)
+		if n > 0 && !c.begin(c.bodyTurn) {
+			return 0, net.ErrClosed
+		}
+		return n, err
 	}
 	if c.onProbation() {
 		c.awaitStranger()

@@ -88,6 +88,7 @@ func (c *httpConnection) Read(p []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Conn.Read(p)
+	c.raw.bodyTurn.End()
 	handled, heads := c.raw.handled.Load(), p[:n]
 	if handled { // The end of a body may have the next request behind it.
 		_, heads, _ = bytes.Cut(heads[max(0, n-httpBufferBytes):], []byte(" HTTP/1."))
@@ -135,6 +136,7 @@ func (c *httpConnection) handle(handler http.Handler, w http.ResponseWriter, r *
 	defer func() {
 		c.consumed()
 		c.raw.handled.Store(false)
+		c.raw.pause() // The server next waits for its own read to end, which may be waiting for this slot.
 	}()
 	if r.Body != http.NoBody {
 		body := &countedBody{ReadCloser: r.Body, of: c, request: r}

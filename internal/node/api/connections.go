@@ -72,7 +72,7 @@ func newConnections(g *gate.Gate, usage *quota.Usage, limit int) *connections {
 
 func (t *connections) open(accepted net.Conn) *connection {
 	c := &connection{Conn: accepted, socket: socketOf(accepted), table: t, opened: clock.Now(), closed: make(chan struct{})}
-	c.turn = c.newTurn()
+	c.turn, c.bodyTurn = c.newTurn(), c.newTurn()
 	boundUnsent(c.socket)
 	t.mu.Lock()
 	t.opened++

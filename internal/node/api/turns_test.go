@@ -245,3 +245,29 @@ func TestACallWhoseAnswerDoesNotFitWaitsForRoom(t *testing.T) {
 	}
 	await(func() bool { return s.memory.Held() == 0 })
 }
+
+// auditedReader stands where TLS does, above the socket.
+type auditedReader struct {
+	net.Conn
+	*auditor
+}
+
+func (r auditedReader) Read(p []byte) (int, error) {
+	n, err := r.Conn.Read(p)
+	r.auditAny("a body was decrypted")
+	return n, err
+}
+
+func TestABodyIsDecryptedInATurn(t *testing.T) {
+	a := startAudited(t, false, func(a *auditor) Backend { return a })
+	near, far := net.Pipe()
+	defer far.Close()
+	raw := a.server.connections.open(remote{near, "192.0.2.1"})
+	c := &httpConnection{Conn: auditedReader{raw, a}, raw: raw}
+	go io.WriteString(far, "12")
+	request := httptest.NewRequest(http.MethodPut, "/", io.LimitReader(c, 2))
+	c.handle(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { must(io.ReadAll(r.Body)) }), httptest.NewRecorder(), request)
+	if raw.pause(); a.asked.Load() == 0 || a.server.gate.Holding(gate.Stranger) > 0 {
+		t.Error("the body was not read, or its turn did not end")
+	}
+}

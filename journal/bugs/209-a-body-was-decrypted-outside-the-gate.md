@@ -1,0 +1,13 @@
+# 209. A body was decrypted outside the gate
+
+**How it showed.** With no token, 500 connections to each node sent a body one byte to a record of TLS, with 15 changes of key before each. The region, which had two cores, lost its lease and was taken over.
+
+**Cause.** A handler gives up its turn while it waits for the body, and the socket was then read with no turn at all. So TLS did that work for hundreds of callers at once, in front of the loop that renews the lease.
+
+**Fix.** Bytes that are read while a handler runs have a turn of their own, until they have come out of TLS (`bodyTurn` in `node/api/connection.go`).
+
+**Test.** `TestABodyIsDecryptedInATurn` in `internal/node/api`.
+
+**Cost.** Each read of a body takes one more turn.
+
+**Found by** an independent tester of the front door, on real processes.
