@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -89,4 +90,96 @@ func catchUpUnderReads(t *testing.T, size, writesPerRead int) {
 	responses, await := c.sendAll(c.next(east), slices.Repeat([]*pb.Request{get("acme", "b", token)}, 1000)...)
 	await()
 	equal(c, "that a read was refused", slices.ContainsFunc(responses, func(r *pb.Response) bool { return r.GetGet() == nil }), false)
+}
+
+// tokenLoad has West write 1,500 bytes 50 times a second, and each reader get a document 5 times a second, with the latest token.
+type tokenLoad struct {
+	*cluster
+	token            string
+	written, refused int
+}
+
+func newTokenLoad(t *testing.T, size int) *tokenLoad {
+	c := newCluster(t)
+	c.create("acme", west)
+	token := c.must(west, put("acme", "a", noise(0, size), "")).GetCommit().Token
+	c.converge()
+	return &tokenLoad{cluster: c, token: token}
+}
+
+func (l *tokenLoad) run(lasts time.Duration, readers []*node) {
+	for end := l.Now() + lasts; l.Now() < end; l.Run(20 * time.Millisecond) {
+		l.written++
+		l.next(west).core.Submit("test", []*pb.Request{put("acme", fmt.Sprint(l.written), noise(l.written, 1500), "")}, func(r *pb.Response) {
+			if r.GetCommit() != nil {
+				l.token = r.GetCommit().Token
+			}
+		})
+		if l.written%10 != 0 {
+			continue
+		}
+		for _, n := range readers {
+			n.core.Submit("test", []*pb.Request{get("acme", "a", l.token)}, func(r *pb.Response) {
+				if r.GetGet() == nil {
+					l.refused++
+				}
+			})
+		}
+	}
+}
+
+// A read with a token is passed on whenever the lag is longer than its wait, though the region is not catching up.
+func TestReadsWithTokensDoNotKeepARegionBehind(t *testing.T) {
+	for name, fault := range map[string][2]func(*cluster){
+		"after a cut":  {func(c *cluster) { c.cut() }, func(c *cluster) { c.heal() }},
+		"after a kill": {func(c *cluster) { c.kill(east) }, func(c *cluster) { c.start(east) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newTokenLoad(t, 64<<10)
+			l.shareLink(512 << 10)
+			fault[0](l.cluster)
+			l.run(12*time.Second, nil)
+			fault[1](l.cluster)
+			l.run(5*time.Second, l.nodes[east])
+			for began := l.Now(); l.status(east).Link.LagSeconds >= 2; l.run(time.Second, l.nodes[east]) {
+				if l.Now()-began > 3*time.Minute {
+					t.Fatalf("east is still behind, and its link is %v", l.status(east).Link)
+				}
+			}
+			l.run(3*time.Second, l.nodes[east])
+			l.refused = 0
+			l.run(15*time.Second, l.nodes[east])
+			equal(l.cluster, "the reads that were refused", l.refused, 0)
+			equal(l.cluster, "that east keeps up", l.status(east).Link.LagSeconds < 1, true)
+		})
+	}
+}
+
+func TestReadsArePassedOnWhileTheyDoNotHoldUpTheBacklog(t *testing.T) {
+	t.Run("it waits for room on the disks", func(t *testing.T) {
+		l := newTokenLoad(t, 100)
+		for _, n := range l.nodes[east] {
+			n.disk.SetDiskUsage(vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 8 << 30})
+		}
+		l.run(25*time.Second, l.nodes[east])
+		equal(l.cluster, "that east is behind", l.status(east).Link.LagSeconds > 15, true)
+		equal(l.cluster, "the reads that were refused", l.refused, 0)
+	})
+	t.Run("its entries are lost", func(t *testing.T) {
+		l := newTokenLoad(t, 100)
+		l.holdBacklog()
+		l.run(25*time.Second, l.nodes[east])
+		equal(l.cluster, "the reads that were refused", l.refused, 0)
+	})
+	t.Run("it drains slowly after a cut", func(t *testing.T) {
+		l := newTokenLoad(t, 100)
+		l.shareLink(192 << 10)
+		l.cut()
+		l.run(23*time.Second, nil)
+		l.heal()
+		l.run(3*time.Second, nil)
+		l.run(10*time.Second, l.nodes[east])
+		equal(l.cluster, "that east is behind", l.status(east).Link.LagSeconds > 2, true)
+		equal(l.cluster, "the reads that were refused", l.refused, 0)
+	})
 }

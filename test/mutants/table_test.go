@@ -1406,6 +1406,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp"},
 	},
 	{
+		"let reads crowd out the backlog of a region that is not catching up",
+		[]edit{{"shard/mirror/outrun.go", "return k.lag(now) >= normalLag", "return k.catchingUp() && k.lag(now) >= normalLag"}},
+		catcher{"internal/core", "TestReadsWithTokensDoNotKeepARegionBehind"},
+	},
+	{
 		"serve after a restart, unconfirmed",
 		[]edit{{"shard/takeover.go", "a.Waiting = true", ""}},
 		catcher{"internal/core", "TestARegionThatRestartsDuringACutAnswersNothing"},

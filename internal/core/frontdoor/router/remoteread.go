@@ -136,6 +136,9 @@ func (r *remoteReads) askRemote(j *job, why *pb.Response, ended func(*routerpb.A
 	r.out.Charge(weight)
 	r.line.AskInTurn(to, j.account, q, r.m.Now().Add(remoteTimeout), func(a *routerpb.Answer) {
 		r.out.Release(weight)
+		if a == nil {
+			r.mirror.RemoteReadUnanswered()
+		}
 		r.passedRemote(j, latest, a)
 		ended(a)
 	})

@@ -32,6 +32,10 @@ type lagProbes struct {
 	returning bool
 	// outrun is set when the link brings too little for the replica to catch up, and lasts until it has (outrun.go).
 	outrun bool
+	// lastBehind is the last heartbeat at which its lag was not normal, or zero.
+	lastBehind machine.Instant
+	// inboxEnd is as of the last heartbeat.
+	inboxEnd uint64
 	// drainBegan is since when lag has been long though the other region answers, or zero.
 	drainBegan machine.Instant
 	// seeder is the shard state of the last peer shard that greeted this node and could send a snapshot, and seederHeard is when.
@@ -96,7 +100,7 @@ func (mr *Mirror) takeLagProbes(a *mirrorpb.LagProbesAnswer, asked machine.Insta
 	for _, theirs := range a.GetShards() {
 		if k := mr.replicas[theirs.Shard]; k != nil {
 			k.receive(sent.decode(theirs.Received))
-			k.outrun = k.outrun || theirs.Outrun
+			k.outrun = k.outrun || theirs.Outrun && k.latelyBehind(asked)
 			if m := sent.decode(theirs.Delivered); m.newerThan(k.delivered.reached) {
 				k.delivered.reached = m
 			}

@@ -80,6 +80,7 @@ type Mirror struct {
 	forecast    forecast
 	trial       drainTrial
 	outrun      bool            // some replica is
+	crowded     bool            // since then, its backlog has moved or a read has gone unanswered
 	readsBegan  machine.Instant // when the node first passed a read on since it fell far behind, or zero
 	remote      *call.Line[mirrorpb.RemoteWrite, mirrorpb.RemoteAnswer, *mirrorpb.RemoteWrite, *mirrorpb.RemoteAnswer]
 	uploads     *call.Line[mirrorpb.RemoteBody, mirrorpb.RemoteBodyAck, *mirrorpb.RemoteBody, *mirrorpb.RemoteBodyAck]

@@ -89,7 +89,7 @@ func (s *stream) accept(b *mirrorpb.Beat, sent dating) {
 			return
 		}
 		size := batch.SizeVT()
-		if s.shard.Space().Room.Inbox < int64(replica.DiskCopies*(s.mirror.heldBytes()+size)) {
+		if s.lacksRoom = s.shard.Space().Room.Inbox < int64(replica.DiskCopies*(s.mirror.heldBytes()+size)); s.lacksRoom {
 			return // The peer shard keeps it, and sends it again. Should its own disks fill, it refuses its clients.
 		}
 		if s.mirror.lacksMemoryFor(size) {

@@ -57,6 +57,8 @@ type stall struct {
 	// fedAt is when the inbox last had all that it was owed, or got some of it; fedTo was then its end.
 	fedAt machine.Instant
 	fedTo uint64
+	// lacksRoom is set if the latest batch was turned away because the disks here are full.
+	lacksRoom bool
 	// peerStarved is the peer shard's latest word that what this stream sends does not arrive.
 	peerStarved bool
 	// peerQueued is its word that it sends nothing because it waits its turn (largebatches.go), so the path is not at fault.
