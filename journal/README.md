@@ -373,6 +373,7 @@ what that cost, which test shows it and who found it.
 - [207. A gateway's questions outlived their connections](bugs/207-a-gateways-questions-outlived-their-connections.md)
 - [208. An erased replica lost its proof, and its shard waited for an operator](bugs/208-an-erased-replica-lost-its-proof.md)
 - [209. A body was decrypted outside the gate](bugs/209-a-body-was-decrypted-outside-the-gate.md)
+- [210. One address put its handshakes before another's](bugs/210-one-address-put-its-handshakes-before-anothers.md)
 
 ## Old words and new
 

@@ -43,6 +43,11 @@ var mutants = []mutant{
 
 	// No work is free
 	{
+		"order strangers' turns whatever their address",
+		[]edit{{"../node/api/gate/gate.go", "return t.account.Under(t.address)", "return t.account"}},
+		catcher{"internal/node/api/gate", "TestOneAddressCannotPutItsNewConnectionsBeforeAnothers"},
+	},
+	{
 		"decrypt a body without a turn",
 		[]edit{{"../node/api/connection.go", "if n > 0 && !c.begin(c.bodyTurn) {", "if false {"}},
 		catcher{"internal/node/api", "TestABodyIsDecryptedInATurn"},

@@ -22,11 +22,12 @@ import (
 // ours ever hears of it. Code that is about to wait for anything else calls pause.
 type connection struct {
 	net.Conn
-	socket syscall.RawConn
-	table  *connections
-	number uint64 // rises with each connection
-	opened machine.Instant
-	turn   *gate.Turn
+	socket  syscall.RawConn
+	table   *connections
+	address string
+	number  uint64 // rises with each connection
+	opened  machine.Instant
+	turn    *gate.Turn
 	// bodyTurn is for what is read while a handler runs, and lasts until that has come out of TLS. It belongs to whoever reads.
 	bodyTurn *gate.Turn
 	closed   chan struct{}
@@ -76,7 +77,7 @@ func (c *connection) account() (gate.Kind, quota.Account) {
 func (c *connection) pause() { c.turn.End() }
 
 // newTurn returns a further line of work for the connection, such as one of its calls.
-func (c *connection) newTurn() *gate.Turn { return c.table.gate.NewTurn(c.closed) }
+func (c *connection) newTurn() *gate.Turn { return c.table.gate.NewTurnFrom(c.address, c.closed) }
 
 // begin waits for a turn in the connection's quota account, whatever the protocol. Each uses up some of its probation.
 func (c *connection) begin(turn *gate.Turn) bool {

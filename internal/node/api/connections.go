@@ -71,13 +71,13 @@ func newConnections(g *gate.Gate, usage *quota.Usage, limit int) *connections {
 }
 
 func (t *connections) open(accepted net.Conn) *connection {
-	c := &connection{Conn: accepted, socket: socketOf(accepted), table: t, opened: clock.Now(), closed: make(chan struct{})}
+	c := &connection{Conn: accepted, socket: socketOf(accepted), address: addressOf(accepted), table: t, opened: clock.Now(), closed: make(chan struct{})}
 	c.turn, c.bodyTurn = c.newTurn(), c.newTurn()
 	boundUnsent(c.socket)
 	t.mu.Lock()
 	t.opened++
 	c.number = t.opened
-	t.transfer(c, t.strangers.ownerNamed(addressOf(accepted)))
+	t.transfer(c, t.strangers.ownerNamed(c.address))
 	t.mu.Unlock()
 	c.hold(connectionBytes)
 	return c

@@ -64,5 +64,6 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	// Browsers ask again each time, so an upgraded node never runs half of the old console.
 	header.Set("Cache-Control", "no-cache")
 	header.Set("ETag", fmt.Sprintf(`"%.12x"`, sha256.Sum256(content)))
+	r.Header.Del("Range") // Thousands of ranges would take milliseconds, and the files are small.
 	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
 }

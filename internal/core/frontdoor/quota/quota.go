@@ -59,6 +59,9 @@ func (p Account) Part(number uint64) Account {
 	return Account{p.credential, p.tenant + (number+1)*odd}
 }
 
+// Under returns the account as if it belonged to another's credential.
+func (p Account) Under(other Account) Account { return Account{other.credential, p.tenant} }
+
 // ForWrite returns the account that holds memory for a write of so many bytes. Large writes have one of their own.
 //
 // A share shrinks as others take what is free. So a tenant with two large commits under way can be over its share because

@@ -49,7 +49,9 @@ const (
 
 // Gate is safe from any goroutine.
 type Gate struct {
-	usage      *quota.Usage
+	usage *quota.Usage
+	// strangers orders the turns of that kind by address, and then by account. In usage they all have one credential.
+	strangers  quota.Usage
 	processors int
 	wide       bool // a turn that finds a slot free does not yield
 	started    time.Time
@@ -77,6 +79,7 @@ func New(usage *quota.Usage, processors, reads int) *Gate {
 	for kind, most := range [kinds]int{Serving: g.most, Reading: reads, Stranger: max(1, processors/4)} {
 		g.queues[kind] = queue{Queue: quota.Queue[*Turn]{Usage: usage}, most: most}
 	}
+	g.queues[Stranger].Usage = &g.strangers
 	return g
 }
 
@@ -117,6 +120,7 @@ func (g *Gate) Overloaded(account quota.Account) bool {
 
 // Turn is one line of work, which holds a slot between each Begin and End. It is safe from any goroutine.
 type Turn struct {
+	address   quota.Account // of its caller, if that may be a stranger
 	gate      *Gate
 	gone      <-chan struct{}
 	beginning sync.Mutex
@@ -133,6 +137,28 @@ type Turn struct {
 
 // NewTurn returns a turn that has not begun, for a caller who is there until gone is closed.
 func (g *Gate) NewTurn(gone <-chan struct{}) *Turn { return &Turn{gate: g, gone: gone} }
+
+// NewTurnFrom is NewTurn for a caller who may be a stranger.
+func (g *Gate) NewTurnFrom(address string, gone <-chan struct{}) *Turn {
+	return &Turn{gate: g, gone: gone, address: quota.AccountOf(address, "")}
+}
+
+// line is where the turn waits. Each handshake has an account that has used next to nothing, so one address could
+// otherwise put a thousand dear turns in front of another's.
+func (t *Turn) line() quota.Account {
+	if t.kind == Stranger {
+		return t.account.Under(t.address)
+	}
+	return t.account
+}
+
+// head returns the account by which the next turn of a kind is compared with those of other kinds.
+func (g *Gate) head(q *queue) quota.Account {
+	if q == &g.queues[Stranger] {
+		return q.Peek().Under(quota.AccountOf("", ""))
+	}
+	return q.Peek()
+}
 
 // Begin waits for a slot, unless the turn has begun already. It reports false as soon as the caller has gone, and the work
 // must then be dropped. Nobody is charged for the memory of a closed connection, so none of its work may go on waiting:
@@ -198,7 +224,7 @@ func (t *Turn) tryBegin(kind Kind, account quota.Account) bool {
 	if t.granted == nil {
 		t.granted = make(chan struct{}, 1)
 	}
-	g.queues[kind].Push(account, t)
+	g.queues[kind].Push(t.line(), t)
 	g.queues[kind].waiting++
 	if !g.watching {
 		g.watchSoon()
@@ -250,6 +276,9 @@ func (t *Turn) End() {
 func (g *Gate) charge(t *Turn) {
 	now := g.now()
 	g.usage.Charge(t.account, now.Sub(t.began))
+	if t.kind == Stranger {
+		g.strangers.Charge(t.line(), now.Sub(t.began))
+	}
 	t.began = now
 }
 
@@ -270,7 +299,7 @@ func (g *Gate) dispatch() {
 	for len(g.holders) < g.slots {
 		var next *queue
 		for _, kind := range [...]Kind{Reading, Serving, Stranger} { // Of equals, work that is under way goes first.
-			if q := &g.queues[kind]; q.waiting > 0 && q.holding < q.most && (next == nil || g.usage.Less(q.Peek(), next.Peek())) {
+			if q := &g.queues[kind]; q.waiting > 0 && q.holding < q.most && (next == nil || g.usage.Less(g.head(q), g.head(next))) {
 				next = q
 			}
 		}

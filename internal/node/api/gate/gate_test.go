@@ -145,3 +145,27 @@ func TestReadsThatAreStuckLeaveASlotThoughNoProcessorIsIdle(t *testing.T) {
 		turn.End()
 	}
 }
+
+func TestOneAddressCannotPutItsNewConnectionsBeforeAnothers(t *testing.T) {
+	const flood = 100
+	g := New(&quota.Usage{}, 1, 1)
+	holder, served := begin(g, Stranger, ""), make(chan string, flood+1)
+	for i := range flood + 1 {
+		address := map[bool]string{true: "flood", false: "operator"}[i < flood]
+		go func() {
+			turn := g.NewTurnFrom(address, nil)
+			turn.Begin(Stranger, quota.AccountOf("", address).Part(uint64(i)))
+			served <- address
+			time.Sleep(2 * time.Millisecond)
+			turn.End()
+		}()
+		await(func() bool { return g.Waiting(Stranger)+len(served) >= i+1 })
+	}
+	holder.End()
+	for range len(served) + flood/2 { // A slow machine's gate may have taken the slot from its holder.
+		if <-served == "operator" {
+			return
+		}
+	}
+	t.Error("the operator waited for most of the flood")
+}
