@@ -87,9 +87,14 @@ func catchUpUnderReads(t *testing.T, size, writesPerRead int) {
 	c.holdBacklog()
 	token := c.must(west, put("acme", "b", "1", "")).GetCommit().Token
 	c.Run(2 * time.Second)
-	responses, await := c.sendAll(c.next(east), slices.Repeat([]*pb.Request{get("acme", "b", token)}, 1000)...)
-	await()
-	equal(c, "that a read was refused", slices.ContainsFunc(responses, func(r *pb.Response) bool { return r.GetGet() == nil }), false)
+	// Even an outrun node passes reads on for 5 s, so only the later ones show that it no longer is.
+	reader := c.next(east)
+	for _, which := range []string{"an early", "a later"} {
+		responses, await := c.sendAll(reader, slices.Repeat([]*pb.Request{get("acme", "b", token)}, 1000)...)
+		await()
+		equal(c, "that "+which+" read was refused", slices.ContainsFunc(responses, func(r *pb.Response) bool { return r.GetGet() == nil }), false)
+		c.Run(6 * time.Second)
+	}
 }
 
 // tokenLoad has West write 1,500 bytes 50 times a second, and each reader get a document 5 times a second, with the latest token.

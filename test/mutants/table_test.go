@@ -1411,6 +1411,11 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp"},
 	},
 	{
+		"stay outrun after catching up",
+		[]edit{{"shard/mirror/outrun.go", "k.outrun = k.outrun && k.latelyBehind(now)", ""}},
+		catcher{"internal/core", "TestReadsThatArePassedOnDoNotKeepARegionFromCatchingUp"},
+	},
+	{
 		"let reads crowd out the backlog of a region that is not catching up",
 		[]edit{{"shard/mirror/outrun.go", "return k.lag(now) >= normalLag", "return k.catchingUp() && k.lag(now) >= normalLag"}},
 		catcher{"internal/core", "TestReadsWithTokensDoNotKeepARegionBehind"},
