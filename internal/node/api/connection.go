@@ -141,6 +141,10 @@ const (
 
 func (c *connection) Write(p []byte) (int, error) {
 	if c.onProbation() {
+		if c.writes.Add(1) > mostWrites {
+			_ = c.Close()
+			return 0, net.ErrClosed
+		}
 		c.postponeDeadlines(limits.HeaderTime)
 	}
 	c.chargeForHello()

@@ -112,3 +112,22 @@ func TestAHelloIsChargedAsItIsKeptUntilTheHandshakeEnds(t *testing.T) {
 		before = held
 	}
 }
+
+// TLS answers each change of key by itself, in the turn that read it.
+func TestAConnectionOnProbationIsNotWrittenToWithoutEnd(t *testing.T) {
+	_, open := opener()
+	c := open("192.0.2.1", "", 0)
+	near, far := net.Pipe()
+	c.Conn = near
+	go io.Copy(io.Discard, far)
+	defer c.Close()
+	for i := range 1000 {
+		if _, err := c.Write([]byte{0}); err != nil {
+			if i < mostTurns {
+				t.Errorf("it was closed after %d writes", i)
+			}
+			return
+		}
+	}
+	t.Error("it was never closed")
+}

@@ -16,7 +16,7 @@ type probation struct {
 	judged atomic.Bool
 	// received is the bytes that were read until then, and buffered is what the connection is charged for them.
 	received, buffered atomic.Int64
-	turns              atomic.Int64
+	turns, writes      atomic.Int64
 	heard              atomic.Bool // it has had a turn
 	reading, writing   atomic.Bool
 	// These say whether the server has set a deadline.
@@ -33,6 +33,8 @@ const (
 	usualBytes = 24 << 10
 	leastRead  = 2 << 10
 	mostTurns  = 48
+	// TLS answers each change of key by itself, and one turn can have hundreds of those. No honest caller causes mostWrites.
+	mostWrites = 2 * mostTurns
 )
 
 // noteRead charges for bytes beyond the usual, twice as a buffer's room doubles. TLS would keep a hello of 64 KiB, and tell nobody.
