@@ -427,3 +427,48 @@ func TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot(t *test
 		}
 	}
 }
+
+// Both shards return on disks from while West's takeover was open, and a region dies before the epoch bump is agreed.
+func TestATakeoverPassesTheMovesThatFollowedAnOpenTakeoverOnOldDisks(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"a rejoin", "a re-seed"} {
+		for _, survivor := range []pb.Region{east, west} {
+			t.Run(way+"/"+survivor.Name()+" survives", func(t *testing.T) {
+				c := newShardApart(t)
+				oldEast := c.copyDisks(east)
+				var oldWest func()
+				if way == "a rejoin" {
+					c.kill(east)
+					c.epochOfAWrite(west, c.name)
+					oldWest = c.copyDisks(west)
+					c.start(east)
+				} else {
+					c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicSeed })
+					c.loseDisks(east)
+					c.epochOfAWrite(west, c.name)
+					oldWest = c.copyDisks(west)
+					c.heal()
+				}
+				c.converge()
+				c.must(west, move(east, c.name))
+				c.awaitOwner(c.name, east)
+				c.moveThereAndBack(c.name)
+				c.moveThereAndBack(c.name)
+				before := c.epochOfAWrite(east, c.name)
+				c.converge()
+
+				c.dropFrom(survivor.Other(), func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })
+				oldEast()
+				oldWest()
+				c.Run(5 * time.Second)
+				c.kill(survivor.Other())
+				c.heal()
+				if epoch := c.epochOfAWrite(survivor, c.name); epoch <= before {
+					c.Fatalf("the tenant had epoch %d, and now has %d", before, epoch)
+				}
+				c.start(survivor.Other())
+				c.converge()
+			})
+		}
+	}
+}

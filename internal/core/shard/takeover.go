@@ -130,6 +130,20 @@ func bothMayHaveForgotten(a, peerShard *ownership.ShardState, verdict ownership.
 // awaitsBumpForBoth reports whether the shard's epochs have yet to pass moves and writes that neither region may remember.
 func awaitsBumpForBoth(a *ownership.ShardState) bool { return a.NeedsEpochBump && a.StartedAfresh }
 
+// survivorMayBeOld reports whether a verdict lets either shard go on from the records of a survivor that may have forgotten moves:
+//
+//  1. Both shards return on disks from while West's takeover was open.
+//  2. East's rejoins or is re-seeded, and so gives up its own need for a bump. West's then finds no such need in its peer shard.
+//  3. A region dies before West's bump is agreed. The other's takeover must pass the moves that followed those disks.
+//
+// Two power losses look the same, so neither shard waits for anything on this account.
+func survivorMayBeOld(a, peerShard *ownership.ShardState, verdict ownership.Verdict) bool {
+	if verdict == ownership.Confirm {
+		return a.NeedsEpochBump && a.ForkOpen()
+	}
+	return (verdict == ownership.Rejoin || verdict == ownership.Reseed) && peerShard.NeedsEpochBump
+}
+
 // reconcile acts on the peer shard's state. The leader proposed it because it called for something, but it is
 // judged again here, against the state as it now is.
 func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
@@ -149,6 +163,9 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 	}
 	if bothMayHaveForgotten(a, peerShard, verdict) {
 		a.NeedsEpochBump, a.StartedAfresh = true, true
+	}
+	if survivorMayBeOld(a, peerShard, verdict) {
+		a.MarginUntilBumps = max(m.KnownEpochBumps, a.Outbox.EpochBumps, peerShard.Outbox.EpochBumps) + 1
 	}
 	switch verdict {
 	case ownership.CarryOn:
@@ -198,10 +215,12 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 		term = term.NextRound(c.here)
 	}
 	forgotten := rc.missedTerms(c, term) * epochsPerTerm
-	if t.OnOneScale && (forgotten > 0 || t.OldRecords || a.NeedsEpochBump) {
+	mayLackMoves := t.OldRecords || awaitsBumpForBoth(a) || a.Outbox.EpochBumps < a.MarginUntilBumps
+	a.MarginUntilBumps = 0
+	if t.OnOneScale && (forgotten > 0 || mayLackMoves || a.NeedsEpochBump) {
 		forgotten = max(forgotten, c.marginToLevel(term))
 	}
-	if t.OldRecords || awaitsBumpForBoth(a) {
+	if mayLackMoves {
 		forgotten += epochsOfOldRecords
 	}
 	if t.OldRecords {

@@ -81,6 +81,7 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	reconcile.OldLeaseMayRun = !s.mirror.lease.PredecessorsExpired(h.Founding) || from.isFormerMachine(h.Disk) // whose surrender does not fence its successors
 	reconcile.LongBehind = s.beforeRestart.at != 0 && s.m.Now().Sub(s.beforeRestart.at) >= shard.LongBehind
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
+	reconcile.KnownEpochBumps = max(s.mirror.lease.Standing().EpochBumps, s.mirror.lease.AgreedEpochBumps())
 	s.holdReseedForEpochBump(reconcile)
 	if peerShard.Inbox.End > 0 {
 		s.mirror.lease.ShardServes(s.shard.ID) // This region may have lost its disks, and the other may lose its own before the re-seed ends.

@@ -149,6 +149,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.NeedsEpochBump = m.NeedsEpochBump
 	r.EpochBumpsAtLoss = m.EpochBumpsAtLoss
 	r.StartedAfresh = m.StartedAfresh
+	r.MarginUntilBumps = m.MarginUntilBumps
 	r.SecondBank = m.SecondBank
 	r.PresumedCurrent = m.PresumedCurrent
 	if len(m.unknownFields) > 0 {
@@ -478,6 +479,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MarginUntilBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarginUntilBumps))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.StartedAfresh {
 		i--
@@ -1024,6 +1032,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.StartedAfresh {
 		n += 3
+	}
+	if m.MarginUntilBumps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarginUntilBumps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2340,6 +2351,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StartedAfresh = bool(v != 0)
+		case 471:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarginUntilBumps", wireType)
+			}
+			m.MarginUntilBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarginUntilBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3778,6 +3808,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StartedAfresh = bool(v != 0)
+		case 471:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarginUntilBumps", wireType)
+			}
+			m.MarginUntilBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarginUntilBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

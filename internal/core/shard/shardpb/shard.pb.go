@@ -1618,9 +1618,11 @@ type Reconcile struct {
 	// This shard may have written under a takeover of its region's that the peer shard never heard of.
 	MayHaveTakenOver bool `protobuf:"varint,310,opt,name=may_have_taken_over,json=mayHaveTakenOver,proto3" json:"may_have_taken_over,omitempty"`
 	// Either directory knows that this shard has served. If it is hollow, it has therefore lost its disks.
-	HasServed     bool `protobuf:"varint,470,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasServed bool `protobuf:"varint,470,opt,name=has_served,json=hasServed,proto3" json:"has_served,omitempty"`
+	// The highest count of epoch bumps that the leader has heard of from its directory.
+	KnownEpochBumps uint64 `protobuf:"varint,471,opt,name=known_epoch_bumps,json=knownEpochBumps,proto3" json:"known_epoch_bumps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Reconcile) Reset() {
@@ -1707,6 +1709,13 @@ func (x *Reconcile) GetHasServed() bool {
 		return x.HasServed
 	}
 	return false
+}
+
+func (x *Reconcile) GetKnownEpochBumps() uint64 {
+	if x != nil {
+		return x.KnownEpochBumps
+	}
+	return 0
 }
 
 // Vouch ends a wait without the peer shard's word.
@@ -5716,7 +5725,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\flogged_bytes\x18\x14 \x01(\x04R\vloggedBytes\x12!\n" +
 	"\fwindow_bytes\x18\x15 \x01(\x04R\vwindowBytes\x12\x1f\n" +
 	"\voutbox_lost\x18( \x01(\bR\n" +
-	"outboxLost\"\xc3\x02\n" +
+	"outboxLost\"\xf0\x02\n" +
 	"\tReconcile\x12=\n" +
 	"\n" +
 	"peer_shard\x18\x01 \x01(\v2\x1e.homeport.ownership.ShardStateR\tpeerShard\x12\x12\n" +
@@ -5728,7 +5737,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"longBehind\x12.\n" +
 	"\x13may_have_taken_over\x18\xb6\x02 \x01(\bR\x10mayHaveTakenOver\x12\x1e\n" +
 	"\n" +
-	"has_served\x18\xd6\x03 \x01(\bR\thasServed\"I\n" +
+	"has_served\x18\xd6\x03 \x01(\bR\thasServed\x12+\n" +
+	"\x11known_epoch_bumps\x18\xd7\x03 \x01(\x04R\x0fknownEpochBumps\"I\n" +
 	"\x05Vouch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\n" +

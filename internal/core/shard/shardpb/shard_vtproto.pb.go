@@ -619,6 +619,7 @@ func (m *Reconcile) CloneVT() *Reconcile {
 	r.LongBehind = m.LongBehind
 	r.MayHaveTakenOver = m.MayHaveTakenOver
 	r.HasServed = m.HasServed
+	r.KnownEpochBumps = m.KnownEpochBumps
 	if rhs := m.PeerShard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *ownership.ShardState }); ok {
 			r.PeerShard = vtpb.CloneVT()
@@ -3622,6 +3623,13 @@ func (m *Reconcile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownEpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownEpochBumps))
+		i--
+		dAtA[i] = 0x1d
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HasServed {
 		i--
@@ -8151,6 +8159,9 @@ func (m *Reconcile) SizeVT() (n int) {
 	}
 	if m.HasServed {
 		n += 3
+	}
+	if m.KnownEpochBumps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownEpochBumps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12967,6 +12978,25 @@ func (m *Reconcile) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasServed = bool(v != 0)
+		case 471:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownEpochBumps", wireType)
+			}
+			m.KnownEpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownEpochBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25318,6 +25348,25 @@ func (m *Reconcile) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasServed = bool(v != 0)
+		case 471:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownEpochBumps", wireType)
+			}
+			m.KnownEpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownEpochBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
