@@ -26,15 +26,19 @@ The rule is now one for empty and old disks: a shard that may have forgotten, an
 **A death before the bump.** If a region died before that bump was agreed, the takeover stood in for it, but added only 1 or 2. That did not pass the moves that both shards had forgotten, and 30 pairs of writes shared their numbers.
 Such a takeover now adds the margin of old records. A shard that is re-seeded from such records takes on their need for a bump, since it may be the one that survives. The same tester found this.
 
+**Old disks with an open takeover.** Both shards returned on copies from while West's takeover was open. East's rejoined or was re-seeded, which erased its need for a bump, so neither saw that both had forgotten.
+A death before the bump again gave a takeover with no margin, and up to 11 pairs of writes shared their numbers. Both shards now note that a takeover must add the margin, until they have raised their epochs for a bump
+that they had not heard of at that verdict (`survivorMayBeOld`). To keep the need for a bump would be stricter, but two power losses look the same, and a death could then leave the shard waiting for an operator. The same tester found this.
+
 **Still open.** Nothing is listed if the disks are lost between the shard's first start and the note. That takes a heartbeat, or at most the rest of a lease if its nodes cannot reach the directory.
 `TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss` is expected to fail. To note a shard before it starts would list a loss in every first start. A fix would hold back its writes until the note is durable.
 That was not built: it would make every shard's writes depend on the note, to cover one moment in a cluster's life.
 
 **What is no bug.** If every disk of both regions is empty, the cluster is a new one, and no node can know otherwise. After a `vouch region` the loss is listed, but no epoch bump can be agreed. That word is false for empty disks.
 
-**Tests.** `internal/core/empty_shard_test.go`, and twelve planted bugs.
+**Tests.** `internal/core/empty_shard_test.go`, and fourteen planted bugs.
 
 **Cost.** A bit for each shard in the lease record and in two messages, and a few commits of the directory at the first start. A flag in the cluster map. A directory that loses its disks during the cluster's first start may have a loss listed, though nothing was written.
-A field in a shard's state and two in a hello. A start from nothing may take one more epoch bump in each region. So may a restart of a shard in both regions on unproved disks.
+Two fields in a shard's state, two in a hello and one in a command. A start from nothing may take one more epoch bump in each region. So may a restart of a shard in both regions on unproved disks.
 
 **Found by** an independent tester of the operator's tools, on real processes.

@@ -884,6 +884,16 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot"},
 	},
 	{
+		"afresh: add no margin after following a survivor on old disks",
+		[]edit{{"shard/takeover.go", "ownership.Reseed) && peerShard.NeedsEpochBump", "ownership.Reseed) && false"}},
+		catcher{"internal/core", "TestATakeoverPassesTheMovesThatFollowedAnOpenTakeoverOnOldDisks"},
+	},
+	{
+		"afresh: add no margin in a survivor on old disks",
+		[]edit{{"shard/takeover.go", "return a.NeedsEpochBump && a.ForkOpen()", "return false"}},
+		catcher{"internal/core", "TestATakeoverPassesTheMovesThatFollowedAnOpenTakeoverOnOldDisks"},
+	},
+	{
 		"let a directory forget which shards have served",
 		[]edit{{"region/lease/amend.go", "case !slices.Equal(k.servedShards(),", "case false && !slices.Equal(k.servedShards(),"}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
