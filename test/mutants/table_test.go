@@ -630,7 +630,7 @@ var mutants = []mutant{
 	},
 	{
 		"let a takeover stand in for an epoch bump with no margin",
-		[]edit{{"shard/takeover.go", "t.OldRecords || a.NeedsEpochBump", "t.OldRecords"}},
+		[]edit{{"shard/takeover.go", "mayLackMoves || a.NeedsEpochBump", "mayLackMoves"}},
 		catcher{"internal/core", "TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm"},
 	},
 	{
