@@ -879,8 +879,8 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot"},
 	},
 	{
-		"afresh: take old records in a re-seed, but not their need for a bump",
-		[]edit{{"shard/takeover.go", "return awaitsBumpForBoth(peerShard)", "return false"}},
+		"afresh: take old records in a re-seed, but neither their need for a bump nor a margin",
+		[]edit{{"shard/takeover.go", "return awaitsBumpForBoth(peerShard)", "return false"}, {"shard/takeover.go", "if survivorMayBeOld(", "if false && survivorMayBeOld("}},
 		catcher{"internal/core", "TestATakeoverInPlaceOfAnEpochBumpPassesTheMovesThatBothShardsForgot"},
 	},
 	{
