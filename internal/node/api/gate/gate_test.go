@@ -159,7 +159,9 @@ func TestOneAddressCannotPutItsNewConnectionsBeforeAnothers(t *testing.T) {
 			time.Sleep(2 * time.Millisecond)
 			turn.End()
 		}()
-		await(func() bool { return g.Waiting(Stranger)+len(served) >= i+1 })
+		if i >= flood-1 { // The flood comes at once, and the operator behind it.
+			await(func() bool { return g.Waiting(Stranger)+len(served) >= i+1 })
+		}
 	}
 	holder.End()
 	for range len(served) + flood/2 { // A slow machine's gate may have taken the slot from its holder.
