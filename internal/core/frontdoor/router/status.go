@@ -34,7 +34,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		}
 		status.StrandedComplete, status.CopiesBehind = r.fence.ledgerSettled(), s.replicasBehind
 		status.Versions = r.directory.Versions()
-		states := map[string]int{}
+		states, awaitsOther := map[string]int{}, standing.Waiting
 		for _, report := range s.shards {
 			if report != nil && slices.Contains(s.rescuing, report.Shard) {
 				// The leader cannot know that another replica has more for the ledger. Other callers share the survey.
@@ -42,6 +42,9 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 				report.Settled, report.StrandedComplete = false, false
 			}
 			states[report.GetState()]++
+			if report.GetState() == "waiting" && !slices.Contains(s.alarms, unrecordedDiskAlarm(report.Shard)) {
+				awaitsOther = true
+			}
 			status.StrandedComplete = status.StrandedComplete && report.GetStrandedComplete()
 			if report.GetLeader() == "" {
 				status.ShardsSilent++
@@ -56,7 +59,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		status.Link.LagSeconds = pb.LagSecondsOf(s.shards)
 		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
 		status.State = r.state(standing, s, status, states)
-		status.Alarms = append(append(r.alarms(standing, status, states), status.Alarms...), s.alarms...)
+		status.Alarms = append(append(r.alarms(standing, status, states, awaitsOther), status.Alarms...), s.alarms...)
 		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
 	})
 }
@@ -128,14 +131,14 @@ func (r *statusReporter) mostlyLost(status *pb.StatusResponse) bool {
 	return len(status.NodesSilent) > 0 && 2*len(status.NodesSilent) > len(r.directory.Near().Members) && 2*status.ShardsSilent >= status.ShardCount
 }
 
-func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int) (alarms []string) {
+func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusResponse, shards map[string]int, awaitsOther bool) (alarms []string) {
 	here, other := r.region.Name(), r.region.Other().Name()
 	raise := func(when bool, format string, args ...any) {
 		if when {
 			alarms = append(alarms, fmt.Sprintf(format, args...))
 		}
 	}
-	raise(standing.Waiting || shards["waiting"] > 0, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
+	raise(awaitsOther, "%s restarted and waits for %s to confirm it; if that cannot come, see `homeport vouch`", here, other)
 	raise(standing.Waiting && !standing.LinkUp, "if %[2]s may have taken over, do not vouch for the region %[1]s; if %[2]s is down, "+
 		"see `homeport vouch disks` and then `homeport failover --confirm-down`", here, other)
 	raise(!standing.Waiting && shards["waiting"] > 0 && standing.Deposed == r.region.Other() && !standing.LinkUp,
