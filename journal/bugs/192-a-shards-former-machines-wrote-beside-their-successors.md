@@ -43,7 +43,17 @@ The tests are `TestSuccessorsAtTheSameAddressesWaitUntilTheirDisksAreRecorded` a
 so the returning replica forced a lossy restart. A healthy shard listed a loss, and in a cut stopped until the heal. A tester found this on real processes.
 The replica still notes the fork at once. But it withdraws it if, before it has compared logs, every other voter answers with proof, from the address and disk that the map has (`withdrawFork` in `replica/rival.go`).
 A former machine is not on record until it has taken its name back, and then has no proof until it has caught up. The test is `TestAMachineReturnsFromRepairInACut`.
-Only the process that noted the fork can withdraw it. So, by reading, the lossy restart still follows if that process ends before the other voters have answered.
+
+A replica whose shard had moved away did not wait for those answers. It asked the leader for the lossy restart within a second, so one voter that was down or slow still caused the stop. A tester found that too.
+Such a replica is in no quorum, and now withdraws on the word of a majority of the voters (`TestAMachineWhoseShardHasMovedAwayReturnsWithoutOneVoter`).
+
+Two such stops are left, and each has a test that is expected to fail. Neither loses a write.
+
+- The replica has moved away, and for its first second reaches only the leader (`TestAMachineWhoseShardHasMovedAwayReturnsAndReachesOnlyTheLeader`). To wait for a second voter would put off the listing of a true fork too, and was not tried.
+- The process ends before the voters have answered (`TestAMachineReturnsFromRepairAndRestartsBeforeTheVotersAnswer`). The log's head has the fork, but not its reason, so the next process cannot tell it from one that must be listed.
+
+**A false alarm that they caused.** While a shard waited for a voter's disk to be recorded, the status blamed the other region, and advised a vouch that did nothing.
+That wait now has its own alarm in place of that one (`TestTheStatusNamesTheWaitForAVotersDisk`).
 
 **Still open.** The shard does not wait for a silent voter's disk, or a machine that died just after a reboot would stop it. So a former machine keeps the lease if its successor dies
 before it is recorded (`TestFormerMachinesDoNotWriteThoughASuccessorDiedUnrecorded`, expected to fail).

@@ -54,16 +54,23 @@ func (h *Host) HadSuccessors(hadOne func(node string) bool, onRecord func(node, 
 // withdrawFork takes back what HadSuccessors noted, if all the other voters turn out to be the machines on record, and to have forgotten nothing.
 // The cluster map alone cannot tell a voter that has rebooted or moved from one that was replaced. Without this, a machine that came back
 // from repair would force a Lossy Restart on a healthy shard, and so stop it for the rest of a cut.
+//
+// A replica that has moved away would ask for that Restart without waiting for a silent voter. It counts in no quorum, so a majority's word is enough for it.
 func (hs *historian) withdrawFork() {
 	vf := &hs.verifier
 	if vf.onRecord == nil || vf.compared {
 		return
 	}
-	others := without(vf.picture().voters, hs.host.name)
+	voters := vf.picture().voters
+	others := without(voters, hs.host.name)
 	mayBeFormer := func(node string) bool {
 		return !proved(vf.answer(node)) || !vf.onRecord(node, hs.host.peer(node).heardAt.Address)
 	}
-	if len(others) > 1 && !slices.ContainsFunc(others, mayBeFormer) {
+	needed := len(others)
+	if vf.unplaced() && !slices.Contains(voters, hs.host.name) {
+		needed = len(voters)/2 + 1
+	}
+	if current := len(slices.DeleteFunc(others, mayBeFormer)); current > 1 && current >= needed {
 		vf.onRecord, vf.forkedSince, hs.log.head.Forked = nil, nil, false
 		hs.log.saveHead()
 	}
