@@ -19,6 +19,7 @@ import (
 // If it ended sooner, tokens would still be ahead of the shard, and their reads would undo the gain. Nor may a few go on: their answers can be of any size.
 //
 // Where the link is ample a backlog waits here, for its turn to be applied or for room on the disks, so it is not outrun however slowly it drains.
+// The exception is a backlog of very large entries. Those wait for the stream's window, and small writes behind them can make it seem to grow.
 
 // trialLasts is less than eastGivesWayAfter, so that a leader ends a trial before it hands over a shard that gets nothing.
 const trialLasts = 5 * time.Second
