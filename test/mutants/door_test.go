@@ -175,7 +175,7 @@ var doorMutants = []mutant{
 	{
 		"door: forget the keys of the changes that led to a quota",
 		[]edit{{"shard/quota_history.go", "for _, change := range history(d) {", "for _, change := range history(d)[:1] {"}},
-		catcher{"internal/core", "TestAnEarlierQuotaKeepsItsKeyThoughItsTenantsCreationWasStranded"},
+		catcher{"internal/core", "TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts"},
 	},
 	{
 		"door: go on under a lower disk ID than that which the witness told of",

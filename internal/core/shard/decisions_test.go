@@ -32,15 +32,20 @@ func (l *lone) setQuota(key string, maxBytes uint64) *pb.Response {
 
 // West keeps the key of a stranded change that it has replaced, and the entry that does so is stranded in its turn.
 func TestAReplacedQuotaKeepsItsKeyThroughASecondTakeover(t *testing.T) {
-	east, west := peerShards(t)
-	east.setQuota("first", 100)
-	west.takeOver()
-	west.setQuota("since", 7)
-	east.rejoin(west)
-	east.takeOverIn(3)
-	west.rejoin(east)
-	if got := east.setQuota("first", 100); got.GetTenant().GetMaxBytes() != 7 {
-		t.Errorf("a repeat was answered %v", got)
+	for _, acknowledged := range []bool{false, true} { // Until East knows that West has the change, it keeps the key by itself too.
+		east, west := peerShards(t)
+		east.setQuota("first", 100)
+		west.takeOver()
+		west.setQuota("since", 7)
+		east.rejoin(west)
+		if acknowledged {
+			east.age(east.ShardState().Outbox.End)
+		}
+		east.takeOverIn(3)
+		west.rejoin(east)
+		if got := east.setQuota("first", 100); got.GetTenant().GetMaxBytes() != 7 {
+			t.Errorf("a repeat was answered %v (acknowledged: %t)", got, acknowledged)
+		}
 	}
 }
 
