@@ -472,3 +472,52 @@ func TestATakeoverPassesTheMovesThatFollowedAnOpenTakeoverOnOldDisks(t *testing.
 		}
 	}
 }
+
+// The shards return in turn on disks from while West's takeover was open. East's writes under an epoch bump in between, and no region dies.
+func TestShardsThatReturnInTurnToAnOpenTakeoverPassTheEpochsOfTheTimeBetween(t *testing.T) {
+	knownissue.Expect(t, 185, `the tenant had epoch \d+, and now has`)
+	returnInTurnOnOldDisks(t, true)
+}
+
+func TestShardsThatReturnInTurnToAClosedTakeoverPassTheEpochsOfTheTimeBetween(t *testing.T) {
+	returnInTurnOnOldDisks(t, false)
+}
+
+func returnInTurnOnOldDisks(t *testing.T, takeoverOpen bool) {
+	c := newShardApart(t)
+	c.kill(east)
+	c.epochOfAWrite(west, c.name)
+	oldEast, oldWest := c.copyDisks(east), c.copyDisks(west)
+	c.start(east)
+	if c.converge(); !takeoverOpen {
+		oldEast, oldWest = c.copyDisks(east), c.copyDisks(west)
+	}
+	c.must(west, move(east, c.name))
+	c.awaitOwner(c.name, east)
+	c.moveThereAndBack(c.name)
+	unraised := c.epochOfAWrite(east, c.name)
+	c.converge()
+
+	var mirrored bool
+	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, _ []byte) {
+		mirrored = topic == machine.TopicMirror || topic == machine.TopicMirrorBeat
+	}
+	c.Blocked = func(_, _ machine.Peer) bool { return mirrored }
+	c.Run(time.Second) // for what is in flight
+	oldWest()
+	c.Run(2 * time.Second)
+	for _, n := range nodesHolding(c.cluster, west, replica.DirectoryGroup) {
+		n.kill()
+	}
+	c.startTheDead()
+	c.Run(20 * time.Second)
+	between := c.epochOfAWrite(east, c.name)
+	equal(c.cluster, "that East wrote under an epoch bump", between > unraised, true)
+
+	oldEast()
+	c.heal()
+	c.converge()
+	if epoch := c.epochOfAWrite(east, c.name); epoch <= between {
+		c.Fatalf("the tenant had epoch %d, and now has %d", between, epoch)
+	}
+}
