@@ -38,6 +38,8 @@ type connection struct {
 	secured     atomic.Bool
 	undecrypted atomic.Int64
 	handshake   handshake
+	// answering counts the server's writes that are under way. A write at any other time is TLS's own.
+	answering, writesOfTLS atomic.Int64
 
 	// shown is the credential of the last request that had one.
 	shown atomic.Pointer[pb.Credential]
@@ -140,11 +142,11 @@ const (
 )
 
 func (c *connection) Write(p []byte) (int, error) {
+	if c.onProbation() && c.writes.Add(1) > mostWrites || c.tlsWritesTooOften() {
+		_ = c.Close()
+		return 0, net.ErrClosed
+	}
 	if c.onProbation() {
-		if c.writes.Add(1) > mostWrites {
-			_ = c.Close()
-			return 0, net.ErrClosed
-		}
 		c.postponeDeadlines(limits.HeaderTime)
 	}
 	c.chargeForHello()

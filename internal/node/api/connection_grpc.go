@@ -65,7 +65,11 @@ func (c *securedConnection) Read(p []byte) (int, error) {
 	return n, nil
 }
 
-func (c *securedConnection) Write(p []byte) (int, error) { return c.cork.WriteThrough(c.Conn, p) }
+func (c *securedConnection) Write(p []byte) (int, error) {
+	c.raw.answering.Add(1)
+	defer c.raw.answering.Add(-1)
+	return c.cork.WriteThrough(c.Conn, p)
+}
 
 // grpcConnection hands gRPC one frame at a time, and charges for what each will make gRPC hold before gRPC has seen it.
 //

@@ -115,7 +115,9 @@ func (c *httpConnection) Write(p []byte) (int, error) {
 	})
 	c.raw.hadItsChance()
 	c.raw.pause()
+	c.raw.answering.Add(1)
 	n, err := c.Conn.Write(p)
+	c.raw.answering.Add(-1)
 	if c.raw.handled.Load() {
 		c.raw.resume()
 	}

@@ -43,6 +43,15 @@ func (c *connection) chargeForHello() {
 	}
 }
 
+// mostWritesOfTLS is how many changes of key TLS may answer on one connection. An honest caller asks for one in many gigabytes.
+// If those answers could fill the socket, a thousand readers could be made to wait there, lose their turns, and go on all at once.
+const mostWritesOfTLS = 16
+
+// tlsWritesTooOften is called before each write.
+func (c *connection) tlsWritesTooOften() bool {
+	return c.secured.Load() && c.answering.Load() == 0 && c.writesOfTLS.Add(1) > mostWritesOfTLS
+}
+
 // decrypted is a connection above TLS.
 type decrypted struct {
 	net.Conn

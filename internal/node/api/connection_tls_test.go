@@ -19,6 +19,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewell.dev/homeport/internal/frames"
 )
 
 const probe = "GET /healthz HTTP/1.1\r\nHost: h\r\n\r\n"
@@ -130,4 +132,25 @@ func TestAConnectionOnProbationIsNotWrittenToWithoutEnd(t *testing.T) {
 		}
 	}
 	t.Error("it was never closed")
+}
+
+func TestTLSAnswersOnlyAFewChangesOfKey(t *testing.T) {
+	_, open := opener()
+	raw := open("192.0.2.1", "shop", 0)
+	near, far := net.Pipe()
+	raw.Conn = near
+	go io.Copy(io.Discard, far)
+	defer raw.Close()
+	raw.secured.Store(true)
+	raw.hadItsChance()
+	for range 100 {
+		must((&httpConnection{Conn: raw, raw: raw}).Write([]byte{0}))
+		must((&securedConnection{Conn: raw, raw: raw, cork: &frames.Cork{Conn: raw}}).Write([]byte{0}))
+	}
+	for range 100 {
+		if _, err := raw.Write([]byte{0}); err != nil { // as TLS does, beneath those
+			return
+		}
+	}
+	t.Error("the connection was never closed")
 }
