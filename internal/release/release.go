@@ -31,8 +31,8 @@ const (
 // The formats are older than the levels, and so have higher numbers. Each level has its own, so that even a binary
 // which knows nothing of levels refuses a cluster that has left it behind.
 const (
-	firstWireFormat = 8
-	firstDiskFormat = 15
+	firstWireFormat = 9
+	firstDiskFormat = 16
 )
 
 // WireFormat is the version of the protocol between nodes at this level.

@@ -35,13 +35,13 @@ func TestAFolderIsRefusedToAllButItsOwner(t *testing.T) {
 	refused("a", machine.East, "test", "has format 99")
 }
 
-// Commands in a log of format 14 would not all apply as they did when they were acknowledged.
+// Commands in a log of format 15 would not all apply as they did when they were acknowledged.
 func TestAFolderOfAnEarlierFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	c := running(t, 1, 1)
 	a := c.node("a")
 	c.kill(a)
 	text := a.file(t, "/data/IDENTITY")
-	copy(text[bytes.IndexByte(text, ':')+1:], "14")
+	copy(text[bytes.IndexByte(text, ':')+1:], "15")
 	contents := func() (all []byte) {
 		for _, path := range append(a.files(t, "copies/log", ""), "/data/IDENTITY", "/data/"+diskNameFile) {
 			all = append(append(all, path...), a.file(t, path)...)
@@ -50,7 +50,7 @@ func TestAFolderOfAnEarlierFormatIsRefusedAndLeftAsItIs(t *testing.T) {
 	}
 	before := contents()
 	_, err := Open(c.Start("a", machine.Peer{Site: machine.East, Address: "elsewhere"}, 0), c.config(a))
-	if err == nil || !strings.Contains(err.Error(), "has format 14, which is too old") {
+	if err == nil || !strings.Contains(err.Error(), "has format 15, which is too old") {
 		t.Errorf("got %v, want the folder refused as too old", err)
 	}
 	if !bytes.Equal(contents(), before) {
