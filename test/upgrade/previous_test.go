@@ -8,7 +8,7 @@ import (
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "30a2ee1b5a87e7f03e6a2ed4e0a9a4e76e2fb910"
+const previousRelease = "bd60bc1bd898eccabb7c96f3dadb91116daafdf3"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
