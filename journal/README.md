@@ -334,42 +334,42 @@ what that cost, which test shows it and who found it.
 - [168. Sweeps of an unreadable store never rested](bugs/168-sweeps-of-an-unreadable-store-never-rested.md)
 - [169. An ordered takeover did not happen](bugs/169-an-ordered-takeover-did-not-happen.md)
 - [170. Damage filed items that no loss explains](bugs/170-damage-filed-items-that-no-loss-explains.md)
+- [171. The pieces of a write stayed open once it was in force again](bugs/171-pieces-of-a-write-stayed-open.md)
 - [172. The quota route refused an idempotency key](bugs/172-the-quota-route-refused-a-key.md)
+- [173. A Restart that came late voided a vouch](bugs/173-a-late-restart-voided-a-vouch.md)
+- [174. A replaced shard wrote on its successor's lease](bugs/174-a-replaced-shard-wrote-on-its-successors-lease.md)
+- [175. A rejoin that was cut short dropped stranded quotas and homes](bugs/175-a-rejoin-that-was-cut-short-dropped-a-quota.md)
+- [176. A namesake's stranded creation cost a tenant its stranded quota and home](bugs/176-a-namesakes-creation-blocked-a-stranded-quota.md)
 - [177. A frozen node made calls of gRPC that had been given up](bugs/177-a-frozen-node-made-calls-that-had-been-given-up.md)
 - [178. A frozen gateway made writes that had been given up](bugs/178-a-frozen-gateway-made-writes-that-had-been-given-up.md)
 - [179. A tenant whose creation had been replayed was not found](bugs/179-a-replayed-creation-was-not-found.md)
 - [180. Two builds of one format applied a log differently](bugs/180-two-builds-of-one-format-applied-a-log-differently.md)
 - [181. An error lacked the token that it spoke of](bugs/181-an-error-lacked-the-token-that-it-spoke-of.md)
-- [171. The pieces of a write stayed open once it was in force again](bugs/171-pieces-of-a-write-stayed-open.md)
-- [175. A rejoin that was cut short dropped stranded quotas and homes](bugs/175-a-rejoin-that-was-cut-short-dropped-a-quota.md)
+- [182. Import replaced half of a surrogate pair](bugs/182-import-replaced-half-a-surrogate-pair.md)
+- [183. In a cut, the tools listed only what East knew](bugs/183-the-tools-listed-only-what-east-knew.md)
+- [184. An undo kept two replicas from merging](bugs/184-an-undo-kept-two-replicas-from-merging.md)
+- [185. A shard that was empty in both regions passed for new](bugs/185-a-shard-that-was-empty-in-both-regions-passed-for-new.md)
+- [186. An empty shard was given a cure that did nothing](bugs/186-an-empty-shard-was-given-a-cure-that-did-nothing.md)
+- [187. A move that found a home already right was dropped by a rival takeover](bugs/187-a-move-that-kept-a-home-was-dropped.md)
+- [188. A retry wrote the record of a forced piece again](bugs/188-a-retry-wrote-a-forced-piece-again.md)
+- [189. Two rescues of one write left two ledgers](bugs/189-two-rescues-of-one-write-left-two-ledgers.md)
+- [190. A replaced shard used an old vouch, or its successor's takeover](bugs/190-a-replaced-shard-used-a-vouch-or-a-takeover.md)
+- [191. A read that was once refused stopped a shard](bugs/191-a-read-that-was-once-refused-stopped-a-shard.md)
+- [192. A shard's former machines wrote beside their successors](bugs/192-a-shards-former-machines-wrote-beside-their-successors.md)
+- [193. TLS held memory that nobody was charged for](bugs/193-tls-held-memory-that-nobody-was-charged-for.md)
 - [194. Only one region kept the quota of a stranded tenant](bugs/194-one-region-kept-a-stranded-tenants-quota.md)
 - [195. A rejoin that was cut short dropped the key of a replaced quota](bugs/195-a-rejoin-that-was-cut-short-dropped-a-quotas-key.md)
 - [196. `verify` believed a node that had just started](bugs/196-verify-believed-a-node-that-had-just-started.md)
 - [197. A stranded replay ignored the pieces of its write](bugs/197-a-stranded-replay-ignored-the-pieces-of-its-write.md)
-- [176. A namesake's stranded creation cost a tenant its stranded quota and home](bugs/176-a-namesakes-creation-blocked-a-stranded-quota.md)
-- [185. A shard that was empty in both regions passed for new](bugs/185-a-shard-that-was-empty-in-both-regions-passed-for-new.md)
-- [186. An empty shard was given a cure that did nothing](bugs/186-an-empty-shard-was-given-a-cure-that-did-nothing.md)
-- [189. Two rescues of one write left two ledgers](bugs/189-two-rescues-of-one-write-left-two-ledgers.md)
-- [191. A read that was once refused stopped a shard](bugs/191-a-read-that-was-once-refused-stopped-a-shard.md)
-- [187. A move that found a home already right was dropped by a rival takeover](bugs/187-a-move-that-kept-a-home-was-dropped.md)
-- [188. A retry wrote the record of a forced piece again](bugs/188-a-retry-wrote-a-forced-piece-again.md)
 - [198. The stranded retry of a write ignored that write's pieces](bugs/198-a-stranded-retry-ignored-the-pieces-of-its-write.md)
-- [182. Import replaced half of a surrogate pair](bugs/182-import-replaced-half-a-surrogate-pair.md)
-- [173. A Restart that came late voided a vouch](bugs/173-a-late-restart-voided-a-vouch.md)
-- [174. A replaced shard wrote on its successor's lease](bugs/174-a-replaced-shard-wrote-on-its-successors-lease.md)
-- [184. An undo kept two replicas from merging](bugs/184-an-undo-kept-two-replicas-from-merging.md)
-- [183. In a cut, the tools listed only what East knew](bugs/183-the-tools-listed-only-what-east-knew.md)
-- [190. A replaced shard used an old vouch, or its successor's takeover](bugs/190-a-replaced-shard-used-a-vouch-or-a-takeover.md)
-- [193. TLS held memory that nobody was charged for](bugs/193-tls-held-memory-that-nobody-was-charged-for.md)
-- [192. A shard's former machines wrote beside their successors](bugs/192-a-shards-former-machines-wrote-beside-their-successors.md)
 - [199. gRPC kept the buffers of a large refusal](bugs/199-grpc-kept-the-buffers-of-a-large-refusal.md)
-- [206. Reads that were passed on starved a returning region](bugs/206-passed-on-reads-starved-a-returning-region.md)
 - [200. A revoked token kept its connections](bugs/200-a-revoked-token-kept-its-connections.md)
+- [201. The Python example missed two things that a takeover cut off](bugs/201-the-example-missed-what-a-takeover-cut-off.md)
 - [202. A withheld body locked operators out](bugs/202-a-withheld-body-locked-operators-out.md)
 - [203. net/http kept requests that nobody was charged for](bugs/203-net-http-kept-requests-that-nobody-was-charged-for.md)
 - [204. A gateway retried for a Go client that had died](bugs/204-a-gateway-retried-for-a-go-client-that-had-died.md)
 - [205. A backup in a cut had a former home](bugs/205-a-backup-in-a-cut-had-a-former-home.md)
-- [201. The Python example missed two things that a takeover cut off](bugs/201-the-example-missed-what-a-takeover-cut-off.md)
+- [206. Reads that were passed on starved a returning region](bugs/206-passed-on-reads-starved-a-returning-region.md)
 - [207. A gateway's questions outlived their connections](bugs/207-a-gateways-questions-outlived-their-connections.md)
 - [208. An erased replica lost its proof, and its shard waited for an operator](bugs/208-an-erased-replica-lost-its-proof.md)
 - [209. A body was decrypted outside the gate](bugs/209-a-body-was-decrypted-outside-the-gate.md)

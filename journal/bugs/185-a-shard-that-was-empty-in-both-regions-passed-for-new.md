@@ -29,6 +29,8 @@ Such a takeover now adds the margin of old records. A shard that is re-seeded fr
 **Old disks with an open takeover.** Both shards returned on copies from while West's takeover was open. East's rejoined or was re-seeded, which erased its need for a bump, so neither saw that both had forgotten.
 A death before the bump again gave a takeover with no margin, and up to 11 pairs of writes shared their numbers. Both shards now note that a takeover must add the margin, until they have raised their epochs for a bump
 that they had not heard of at that verdict (`survivorMayBeOld`). To keep the need for a bump would be stricter, but two power losses look the same, and a death could then leave the shard waiting for an operator. The same tester found this.
+That has a cost after a survivor's plain power loss, since the note can last until the next takeover. A tester saw that takeover answer `unavailable` to about a fifth of the repeats of keys that were a minute old, until the other region had rejoined.
+The same tester showed that an earlier binary applies such a takeover differently, which is one reason why [the formats rose again](../decisions/a-new-format-for-the-fixes.md).
 
 **Still open.** Nothing is listed if the disks are lost between the shard's first start and the note. That takes a heartbeat, or at most the rest of a lease if its nodes cannot reach the directory.
 `TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss` is expected to fail. To note a shard before it starts would list a loss in every first start. A fix would hold back its writes until the note is durable.
