@@ -62,6 +62,9 @@ And a reboot gives a later disk. So former machines at their successors' address
 Two remedies were weighed, and neither was built. To give the lease only to the very disk on record would make every reboot wait for the directory, and would not help once the successors are down.
 To record when a disk was first used would not help against a successor that starts on a copy.
 
+**The status can still mislead** about the wait for a voter's disk, as a last tester found. Its alarm depends on the node hearing the other region's directory. If that is dead, or the status is asked at the node that is cut off, the advice is a vouch.
+No fix was tried, for want of time. `TestTheStatusStillNamesTheWaitForAVotersDiskOnceWestIsDead` is expected to fail.
+
 **Not covered,** by reading only. A former machine does not see where its name has been if it has lost its saved map, or if `homeport node add` gives the directory its address before it has called. It could then lead the other former machines.
 At its successor's address, it also passes for the later of the two if the successor's calendar is behind its own last boot, and neither the witness nor a peer remembers it.
 And two sets at the same addresses that both reach the other region disturb its stream, though it takes over for neither. Stop a node's machine before you replace it.
