@@ -374,6 +374,7 @@ what that cost, which test shows it and who found it.
 - [208. An erased replica lost its proof, and its shard waited for an operator](bugs/208-an-erased-replica-lost-its-proof.md)
 - [209. A body was decrypted outside the gate](bugs/209-a-body-was-decrypted-outside-the-gate.md)
 - [210. One address put its handshakes before another's](bugs/210-one-address-put-its-handshakes-before-anothers.md)
+- [211. A creation of no tenant crashed a node](bugs/211-a-creation-of-no-tenant-crashed-a-node.md)
 
 ## Old words and new
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -80,6 +81,9 @@ func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb
 	}
 	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_EXPIRY {
 		return fmt.Errorf("its kind, %d, is newer than this binary", e.Kind)
+	}
+	if e.Kind == shardpb.Kind_KIND_CREATION && len(e.Handovers) == 0 {
+		return errors.New("it creates no tenant")
 	}
 	for _, dictionary := range e.Dictionaries {
 		if !c.keepDictionary(dictionary) {
