@@ -35,7 +35,7 @@ func TestTheLedgerShowsACreationAndAnItemThatIsTooLarge(t *testing.T) {
 
 	s.signIn("west-0")
 	s.see(".verdict", "3 stranded writes await a decision")
-	s.click(".verdict", "Open the ledger")
+	s.openLedger()
 	s.see(".stranded-group", "acme", "Changed since", "Too large to show")
 	s.search("fern")
 	s.until("only fern is listed", `() => document.querySelectorAll('.stranded').length === 2 ? '' : document.body.innerText`)
@@ -46,4 +46,22 @@ func TestTheLedgerShowsACreationAndAnItemThatIsTooLarge(t *testing.T) {
 	s.see(write, "as it found them")
 	s.click(write, "Replay")
 	s.holds("west-0", "fern/records/order-1", "1")
+}
+
+// openLedger does what an operator would while a region rejoins. The overview is still being redrawn, so a click can miss.
+// And the ledger's page is read only once, perhaps too early, in which case it shows a refusal or says that it is not complete.
+func (b *tab) openLedger() {
+	b.t.Helper()
+	b.click(".verdict", "Open the ledger")
+	b.until("the whole ledger is open", `() => {
+		const early = [...document.querySelectorAll('.notice.warn')].some(each => each.innerText.includes('complete'));
+		if (document.querySelector('.stranded-group') && !early) return '';
+		if (performance.now() - (window.lastPressed ??= performance.now()) > 3000) {
+			window.lastPressed = performance.now();
+			const refused = document.querySelector('.notice.bad');
+			const label = !location.hash.startsWith('#/ledger') ? 'Open the ledger' : (early || refused) && 'Refresh';
+			[...document.querySelectorAll('.verdict a, button')].find(each => each.innerText.trim() === label)?.click();
+		}
+		return document.body.innerText;
+	}`)
 }

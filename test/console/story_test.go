@@ -137,7 +137,7 @@ func (s *story) reconcile() {
 	s.cluster.Must(s.cluster.Start("east"))
 	s.click(".masthead", "Overview")
 	s.see(".verdict", "5 stranded writes await a decision")
-	s.click(".verdict", "Open the ledger")
+	s.openLedger()
 	s.see(".stranded-group", "birch", "It builds on seq 1")
 	s.search("acme")
 	s.until("only acme is listed", `() => document.querySelectorAll('.stranded').length === 3 ? '' : document.body.innerText`)
