@@ -62,6 +62,9 @@ And a reboot gives a later disk. So former machines at their successors' address
 Two remedies were weighed, and neither was built. To give the lease only to the very disk on record would make every reboot wait for the directory, and would not help once the successors are down.
 To record when a disk was first used would not help against a successor that starts on a copy.
 
+**A regression that `make audit` caught.** After `vouch disks` with a machine missing, the directory got its lease before it had recorded the new disks, so writes waited for that lease too. The wait for a changed disk is now skipped while that vouch holds.
+A former machine at its successor's address that reached the directory in that moment could so write for the rest of one lease. The audit's story `vouch_disks` is the test. No tester has tried this fix.
+
 **The status can still mislead** about the wait for a voter's disk, as a last tester found. Its alarm depends on the node hearing the other region's directory. If that is dead, or the status is asked at the node that is cut off, the advice is a vouch.
 No fix was tried, for want of time. `TestTheStatusStillNamesTheWaitForAVotersDiskOnceWestIsDead` is expected to fail.
 

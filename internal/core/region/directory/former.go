@@ -58,3 +58,6 @@ func (a *agent) noticeSuccessors(earlier *clusterMap) {
 	}, onRecord)
 	a.host.Outdate(max(is.Disk, a.Disk())) // or its successor would still be on the later disk
 }
+
+// DisksVouched reports whether an operator has lately said that the disks that run are all that is left. Call it on the loop.
+func (s *Service) DisksVouched() bool { return s.host.Vouched() }

@@ -70,7 +70,7 @@ func (l *leadership) refresh() {
 	}
 	l.version = version
 	l.keeper.observe(now, leaseRecord, s.directory.Restart().Nonce)
-	s.addresses.follow(now, s.directory.Near(), s.view.share.expires)
+	s.addresses.follow(now, s.directory.Near(), s.view.share.expires, s.directory.DisksVouched())
 	bulletin := l.keeper.bulletin(now)
 	bulletin.Readdressed = now < s.addresses.formerUntil
 	if bulletin.GetOverlapped() && !s.view.share.bulletin.GetOverlapped() {

@@ -34,7 +34,7 @@ type addresses struct {
 	formerUntil machine.Instant
 }
 
-func (a *addresses) follow(now machine.Instant, near *directory.Topology, expires machine.Instant) {
+func (a *addresses) follow(now machine.Instant, near *directory.Topology, expires machine.Instant, disksVouched bool) {
 	if near == a.near {
 		return
 	}
@@ -42,8 +42,9 @@ func (a *addresses) follow(now machine.Instant, near *directory.Topology, expire
 		switch was := a.near.Member(m.Name); {
 		case was.Peer.Address != "" && was.Peer != m.Peer:
 			a.formerUntil = now.Add(Longest.WaitOut())
-		case was.Disk != 0 && was.Disk != m.Disk && now < expires:
+		case was.Disk != 0 && was.Disk != m.Disk && now < expires && !disksVouched:
 			// Every reboot changes the disk. So this waits only for the lease that there is, which after a region's power loss is none.
+			// If a machine is missing then, the lease comes before the map. But an operator has just said that these disks are all that is left.
 			a.formerUntil = max(a.formerUntil, now.Add(stretch(expires.Sub(now))))
 		}
 	}
@@ -58,7 +59,7 @@ func (s *Service) Disk() uint64 { return s.directory.Disk() }
 // A node that is taking its name back gets no bulletin until it has, and so goes by its own cluster map too.
 func (s *Service) FormerMachineMayWrite(shard replica.GroupID) bool {
 	self, now := s.m.Self(), s.m.Now()
-	s.addresses.follow(now, s.directory.Near(), s.view.share.expires)
+	s.addresses.follow(now, s.directory.Near(), s.view.share.expires, s.directory.DisksVouched())
 	return s.view.share.bulletin.GetReaddressed() || s.addresses.near.HasElsewhere(self.Name, self.Address, s.Disk()) || now < s.addresses.formerUntil ||
 		s.directory.LacksDiskOfVoter(shard)
 }

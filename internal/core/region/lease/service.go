@@ -158,7 +158,7 @@ func (s *Service) publish() {
 func (s *Service) tick() {
 	now := s.m.Now()
 	s.proposals[s.m.Self().Name] = proposal{s.config.settings(), now}
-	s.addresses.follow(now, s.directory.Near(), s.view.share.expires)
+	s.addresses.follow(now, s.directory.Near(), s.view.share.expires, s.directory.DisksVouched())
 	s.logRefusal()
 	if l := s.leadership(); l != nil {
 		l.beat()
