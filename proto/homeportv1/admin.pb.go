@@ -1518,6 +1518,8 @@ type StatusResponse struct {
 	// Shards that have a leader, but whose writes wait for a second replica.
 	ShardsStalled uint32    `protobuf:"varint,61,opt,name=shards_stalled,json=shardsStalled,proto3" json:"shards_stalled,omitempty"`
 	Versions      *Versions `protobuf:"bytes,70,opt,name=versions,proto3" json:"versions,omitempty"`
+	// What waits for an operator. `homeport recover` ends each.
+	Waits         []*Wait `protobuf:"bytes,71,rep,name=waits,proto3" json:"waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1723,6 +1725,13 @@ func (x *StatusResponse) GetShardsStalled() uint32 {
 func (x *StatusResponse) GetVersions() *Versions {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetWaits() []*Wait {
+	if x != nil {
+		return x.Waits
 	}
 	return nil
 }
@@ -2782,9 +2791,17 @@ func (x *FailbackRequest) GetTo() Region {
 
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// "region", "disks", "replaced" or "damage".
-	For           string `protobuf:"bytes,1,opt,name=for,proto3" json:"for,omitempty"`
-	AcceptRisk    bool   `protobuf:"varint,2,opt,name=accept_risk,json=acceptRisk,proto3" json:"accept_risk,omitempty"`
+	// "region", "disks", "replaced", "damage", "recovery" or "fork".
+	// "recovery" says that what the running nodes of both regions have is all that is left, though it may be old.
+	// "fork" keeps this region's side of each shard that has forked. What only the other side has goes to the ledger.
+	For        string `protobuf:"bytes,1,opt,name=for,proto3" json:"for,omitempty"`
+	AcceptRisk bool   `protobuf:"varint,2,opt,name=accept_risk,json=acceptRisk,proto3" json:"accept_risk,omitempty"`
+	// The word holds only for these, which the waits of a status name. With none, it holds for those that wait when it arrives.
+	Histories []string `protobuf:"bytes,3,rep,name=histories,proto3" json:"histories,omitempty"`
+	// Says too that every machine which this region has left is powered off, or runs no node on its former disk.
+	FormerMachinesOff bool `protobuf:"varint,4,opt,name=former_machines_off,json=formerMachinesOff,proto3" json:"former_machines_off,omitempty"`
+	// When the word was given. A recovery counts its epochs from this, so that they pass any that no disk remembers.
+	UnixMs        int64 `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2833,6 +2850,100 @@ func (x *VouchRequest) GetAcceptRisk() bool {
 	return false
 }
 
+func (x *VouchRequest) GetHistories() []string {
+	if x != nil {
+		return x.Histories
+	}
+	return nil
+}
+
+func (x *VouchRequest) GetFormerMachinesOff() bool {
+	if x != nil {
+		return x.FormerMachinesOff
+	}
+	return false
+}
+
+func (x *VouchRequest) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+// Wait is a state that only an operator's word, or the return of what is missing, can end.
+type Wait struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "not_founded", "region_unconfirmed", "shard_unconfirmed", "both_forgot", "predecessor_may_run", "forked",
+	// "voters_missing", "takeover_held_back", "credentials_frozen" or "damaged".
+	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	// Unset if it is the region's directory that waits.
+	Shard *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
+	// The history that waits, as 16 hexadecimal digits. Empty if it has not begun.
+	History       string `protobuf:"bytes,3,opt,name=history,proto3" json:"history,omitempty"`
+	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wait) Reset() {
+	*x = Wait{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wait) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wait) ProtoMessage() {}
+
+func (x *Wait) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wait.ProtoReflect.Descriptor instead.
+func (*Wait) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *Wait) GetCode() string {
+	if x != nil {
+		return x.Code
+	}
+	return ""
+}
+
+func (x *Wait) GetShard() uint32 {
+	if x != nil && x.Shard != nil {
+		return *x.Shard
+	}
+	return 0
+}
+
+func (x *Wait) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *Wait) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 type GetOperationRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2842,7 +2953,7 @@ type GetOperationRequest struct {
 
 func (x *GetOperationRequest) Reset() {
 	*x = GetOperationRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2965,7 @@ func (x *GetOperationRequest) String() string {
 func (*GetOperationRequest) ProtoMessage() {}
 
 func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2978,7 @@ func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationRequest.ProtoReflect.Descriptor instead.
 func (*GetOperationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetOperationRequest) GetId() string {
@@ -2885,7 +2996,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2897,7 +3008,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2910,7 +3021,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ListOperationsResponse struct {
@@ -2922,7 +3033,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2934,7 +3045,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2947,7 +3058,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListOperationsResponse) GetItems() []*Operation {
@@ -2975,7 +3086,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3098,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3111,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Operation) GetId() string {
@@ -3060,7 +3171,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3183,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3196,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 type ListNodesResponse struct {
@@ -3097,7 +3208,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3109,7 +3220,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3122,7 +3233,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListNodesResponse) GetItems() []*Node {
@@ -3158,7 +3269,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3281,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3294,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Node) GetName() string {
@@ -3297,7 +3408,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3309,7 +3420,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3322,7 +3433,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChangeNodeRequest) GetName() string {
@@ -3367,7 +3478,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3379,7 +3490,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3392,7 +3503,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Credential) GetName() string {
@@ -3460,7 +3571,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3583,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3596,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 type PutCredentialRequest struct {
@@ -3497,7 +3608,7 @@ type PutCredentialRequest struct {
 
 func (x *PutCredentialRequest) Reset() {
 	*x = PutCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3620,7 @@ func (x *PutCredentialRequest) String() string {
 func (*PutCredentialRequest) ProtoMessage() {}
 
 func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3633,7 @@ func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCredentialRequest.ProtoReflect.Descriptor instead.
 func (*PutCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PutCredentialRequest) GetCredential() *Credential {
@@ -3541,7 +3652,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3664,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3677,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RevokeCredentialRequest) GetName() string {
@@ -3584,7 +3695,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3707,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3720,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type ListCredentialsResponse struct {
@@ -3621,7 +3732,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3744,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3757,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListCredentialsResponse) GetItems() []*Credential {
@@ -3666,7 +3777,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3789,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3802,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListAuditRequest) GetCursor() string {
@@ -3718,7 +3829,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3730,7 +3841,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3743,7 +3854,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListAuditResponse) GetItems() []*AuditRecord {
@@ -3773,7 +3884,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3896,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3909,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AuditRecord) GetUnixMs() int64 {
@@ -3944,7 +4055,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xc1\a\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xea\a\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -3974,7 +4085,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x11stranded_complete\x18! \x01(\bR\x10strandedComplete\x12#\n" +
 	"\rcopies_behind\x18< \x01(\rR\fcopiesBehind\x12%\n" +
 	"\x0eshards_stalled\x18= \x01(\rR\rshardsStalled\x121\n" +
-	"\bversions\x18F \x01(\v2\x15.homeport.v1.VersionsR\bversions\"\xb3\x01\n" +
+	"\bversions\x18F \x01(\v2\x15.homeport.v1.VersionsR\bversions\x12'\n" +
+	"\x05waits\x18G \x03(\v2\x11.homeport.v1.WaitR\x05waits\"\xb3\x01\n" +
 	"\bVersions\x12\x18\n" +
 	"\arunning\x18\x01 \x03(\tR\arunning\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12%\n" +
@@ -4071,11 +4183,20 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0eevents_counted\x18\x1f \x01(\bR\reventsCounted\x12\x1b\n" +
 	"\tfrom_urls\x18  \x03(\tR\bfromUrls\"6\n" +
 	"\x0fFailbackRequest\x12#\n" +
-	"\x02to\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\"A\n" +
+	"\x02to\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\"\xa8\x01\n" +
 	"\fVouchRequest\x12\x10\n" +
 	"\x03for\x18\x01 \x01(\tR\x03for\x12\x1f\n" +
 	"\vaccept_risk\x18\x02 \x01(\bR\n" +
-	"acceptRisk\"%\n" +
+	"acceptRisk\x12\x1c\n" +
+	"\thistories\x18\x03 \x03(\tR\thistories\x12.\n" +
+	"\x13former_machines_off\x18\x04 \x01(\bR\x11formerMachinesOff\x12\x17\n" +
+	"\aunix_ms\x18\x05 \x01(\x03R\x06unixMs\"q\n" +
+	"\x04Wait\x12\x12\n" +
+	"\x04code\x18\x01 \x01(\tR\x04code\x12\x19\n" +
+	"\x05shard\x18\x02 \x01(\rH\x00R\x05shard\x88\x01\x01\x12\x18\n" +
+	"\ahistory\x18\x03 \x01(\tR\ahistory\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detailB\b\n" +
+	"\x06_shard\"%\n" +
 	"\x13GetOperationRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x17\n" +
 	"\x15ListOperationsRequest\"F\n" +
@@ -4172,7 +4293,7 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),              // 0: homeport.v1.StrandedState
 	(StrandedConflict)(0),           // 1: homeport.v1.StrandedConflict
@@ -4207,67 +4328,69 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*FailoverPlan)(nil),            // 30: homeport.v1.FailoverPlan
 	(*FailbackRequest)(nil),         // 31: homeport.v1.FailbackRequest
 	(*VouchRequest)(nil),            // 32: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 33: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 34: homeport.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),  // 35: homeport.v1.ListOperationsResponse
-	(*Operation)(nil),               // 36: homeport.v1.Operation
-	(*ListNodesRequest)(nil),        // 37: homeport.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 38: homeport.v1.ListNodesResponse
-	(*Node)(nil),                    // 39: homeport.v1.Node
-	(*ChangeNodeRequest)(nil),       // 40: homeport.v1.ChangeNodeRequest
-	(*Credential)(nil),              // 41: homeport.v1.Credential
-	(*WhoAmIRequest)(nil),           // 42: homeport.v1.WhoAmIRequest
-	(*PutCredentialRequest)(nil),    // 43: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 44: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 45: homeport.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil), // 46: homeport.v1.ListCredentialsResponse
-	(*ListAuditRequest)(nil),        // 47: homeport.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),       // 48: homeport.v1.ListAuditResponse
-	(*AuditRecord)(nil),             // 49: homeport.v1.AuditRecord
-	(Region)(0),                     // 50: homeport.v1.Region
-	(*Tenant)(nil),                  // 51: homeport.v1.Tenant
-	(*CommitResponse)(nil),          // 52: homeport.v1.CommitResponse
+	(*Wait)(nil),                    // 33: homeport.v1.Wait
+	(*GetOperationRequest)(nil),     // 34: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 35: homeport.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),  // 36: homeport.v1.ListOperationsResponse
+	(*Operation)(nil),               // 37: homeport.v1.Operation
+	(*ListNodesRequest)(nil),        // 38: homeport.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 39: homeport.v1.ListNodesResponse
+	(*Node)(nil),                    // 40: homeport.v1.Node
+	(*ChangeNodeRequest)(nil),       // 41: homeport.v1.ChangeNodeRequest
+	(*Credential)(nil),              // 42: homeport.v1.Credential
+	(*WhoAmIRequest)(nil),           // 43: homeport.v1.WhoAmIRequest
+	(*PutCredentialRequest)(nil),    // 44: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 45: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 46: homeport.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil), // 47: homeport.v1.ListCredentialsResponse
+	(*ListAuditRequest)(nil),        // 48: homeport.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),       // 49: homeport.v1.ListAuditResponse
+	(*AuditRecord)(nil),             // 50: homeport.v1.AuditRecord
+	(Region)(0),                     // 51: homeport.v1.Region
+	(*Tenant)(nil),                  // 52: homeport.v1.Tenant
+	(*CommitResponse)(nil),          // 53: homeport.v1.CommitResponse
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	50, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	51, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	51, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	52, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
-	50, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
-	52, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
+	51, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	53, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
 	0,  // 7: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
 	5,  // 8: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
 	12, // 9: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	50, // 10: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	51, // 10: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
 	13, // 11: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	50, // 12: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	51, // 12: homeport.v1.Loss.region:type_name -> homeport.v1.Region
 	13, // 13: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
 	14, // 14: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	50, // 15: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	51, // 15: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
 	22, // 16: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	50, // 17: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	51, // 17: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
 	23, // 18: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
 	24, // 19: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
 	20, // 20: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
-	50, // 21: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
-	27, // 22: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	51, // 23: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	50, // 24: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	50, // 25: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	50, // 26: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	50, // 27: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	36, // 28: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	39, // 29: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	50, // 30: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	41, // 31: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	41, // 32: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	49, // 33: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	33, // 21: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
+	51, // 22: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	27, // 23: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
+	52, // 24: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	51, // 25: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	51, // 26: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	51, // 27: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	51, // 28: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	37, // 29: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	40, // 30: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	51, // 31: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	42, // 32: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	42, // 33: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	50, // 34: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_admin_proto_init() }
@@ -4277,13 +4400,14 @@ func file_proto_homeportv1_admin_proto_init() {
 	}
 	file_proto_homeportv1_data_proto_init()
 	file_proto_homeportv1_admin_proto_msgTypes[23].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

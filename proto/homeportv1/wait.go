@@ -1,0 +1,30 @@
+package homeportv1
+
+import "fmt"
+
+// The codes of a Wait.
+const (
+	// WaitNotFounded says that all disks are empty, and nobody has run `homeport init`.
+	WaitNotFounded = "not_founded"
+	// WaitRegionUnconfirmed says that the region may have forgotten or missed something, and the other does not answer.
+	WaitRegionUnconfirmed = "region_unconfirmed"
+	// WaitShardUnconfirmed says the same of one shard.
+	WaitShardUnconfirmed = "shard_unconfirmed"
+	// WaitBothForgot says that the peer answers, but may have forgotten too.
+	WaitBothForgot = "both_forgot"
+	// WaitPredecessorMayRun says that the directory's former machines may still be granting their own lease.
+	WaitPredecessorMayRun = "predecessor_may_run"
+	// WaitForked says that the shard and its peer each lack an entry that both once had.
+	WaitForked = "forked"
+	// WaitVotersMissing says that a restarted group waits for a machine whose disk may have more.
+	WaitVotersMissing = "voters_missing"
+	// WaitTakeoverHeldBack says that a shard does not take over, since its records may be old.
+	WaitTakeoverHeldBack = "takeover_held_back"
+	// WaitCredentialsFrozen says that no credential can be changed, since former machines may go on honouring it.
+	WaitCredentialsFrozen = "credentials_frozen"
+	// WaitDamaged says that every replica of the shard is damaged.
+	WaitDamaged = "damaged"
+)
+
+// HistoryName returns a history as a Wait and a VouchRequest name it.
+func HistoryName(history uint64) string { return fmt.Sprintf("%016x", history) }
