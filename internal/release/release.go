@@ -13,7 +13,7 @@ import (
 )
 
 // Name is this release, as CHANGELOG.md has it.
-const Name = "0.1.0"
+const Name = "0.2.0"
 
 // Level is a feature level. A release adds one if it has anything that the release before it would misread or ignore.
 type Level uint32
