@@ -55,6 +55,7 @@ type keeper struct {
 	settling
 	epochBumping
 	wishes
+	heardWords
 }
 
 // newKeeper begins a leadership. An earlier leader granted only what was asked before a quorum last

@@ -58,6 +58,7 @@ type Service struct {
 	leading *leadership
 	// disksVouchLasts is until when an operator's word for the disks is fresh.
 	disksVouchLasts machine.Instant
+	early           earlyWord
 	backlog         backlog
 	lapses          uint64
 

@@ -1,0 +1,120 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// recoveryLasts is how long a directory's leader acts on a recovery, or on the word that former machines are off.
+// It covers the leases that are still to be waited out, and the agreement of an epoch bump.
+const recoveryLasts = time.Minute
+
+// OperatorWord is what an operator has said to a directory.
+type OperatorWord struct {
+	// Recovery says that what the running nodes of both regions have is all that is left, though it may be old.
+	Recovery bool
+	// FormerMachinesOff says that every machine which this region has left is powered off.
+	FormerMachinesOff bool
+	// Histories are those that the operator saw waiting. With none, the word is for whichever hears it.
+	Histories []string
+	// Date is when the word was given, by its giver's calendar, or zero.
+	Date time.Time
+}
+
+func wordOf(r *pb.VouchRequest) OperatorWord {
+	w := OperatorWord{
+		Recovery:          r.GetFor() == "recovery",
+		FormerMachinesOff: r.GetFormerMachinesOff(),
+		Histories:         r.GetHistories(),
+	}
+	if r.GetUnixMs() != 0 {
+		w.Date = time.UnixMilli(r.GetUnixMs())
+	}
+	return w
+}
+
+// HoldsFor reports whether the word is for that history. One that began after the operator looked may be on other
+// disks, or have a predecessor that the operator took for the region.
+func (w OperatorWord) HoldsFor(history uint64) bool {
+	return len(w.Histories) == 0 || slices.Contains(w.Histories, pb.HistoryName(history))
+}
+
+// heardWords is what an operator has told this leader of the directory's present history.
+type heardWords struct {
+	// recovery is the last such word, which came at recoveryAt.
+	recovery   OperatorWord
+	recoveryAt machine.Instant
+	// declaredAt is when the former machines were last declared off, or zero.
+	declaredAt machine.Instant
+}
+
+func (k *keeper) hear(now machine.Instant, w OperatorWord) {
+	if w.FormerMachinesOff {
+		k.declaredAt = now
+	}
+	if w.Recovery && k.waiting() {
+		k.recovery, k.recoveryAt = w, now
+		k.proposedEpochBumps = 0 // It was counted without the word's date.
+	}
+}
+
+func (k *keeper) hasRecoveryWord(now machine.Instant) bool {
+	return k.recoveryAt != 0 && now.Sub(k.recoveryAt) < recoveryLasts
+}
+
+// Hear takes an operator's word for the "region", for the machines that were "replaced", or for a "recovery".
+// Call it at the directory's leader.
+func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
+	l, word := s.leadership(), wordOf(r)
+	if l == nil {
+		done(notLeading())
+		return
+	}
+	if !word.HoldsFor(l.keeper.incarnation) {
+		done(l.keeper.refuseWordForOthers(word))
+		return
+	}
+	l.keeper.hear(s.m.Now(), word)
+	switch r.GetFor() {
+	case "region":
+		s.Vouch(done)
+	case "replaced":
+		s.VouchReplaced(done)
+	default:
+		l.beat()
+		done(nil)
+	}
+}
+
+// refuseWordForOthers answers a word that does not name this history. A recovery may be for shards alone.
+func (k *keeper) refuseWordForOthers(w OperatorWord) *pb.Error {
+	if w.Recovery {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_CONFLICT, "the word does not name the present history of %s's directory, "+
+		"which is %s; look at the status again", k.region.Name(), pb.HistoryName(k.incarnation))
+}
+
+// HearOfDisks takes what a word for the disks says of former machines. Call it on the loop of every node, since that
+// word may be what lets the directory elect a leader.
+func (s *Service) HearOfDisks(r *pb.VouchRequest) {
+	s.early = earlyWord{wordOf(r), s.m.Now()}
+	if l := s.leadership(); l != nil {
+		l.keeper.hearEarly(s.m.Now(), s.early)
+	}
+}
+
+// earlyWord is one that a node keeps in case it is about to lead the directory.
+type earlyWord struct {
+	OperatorWord
+	at machine.Instant
+}
+
+func (k *keeper) hearEarly(now machine.Instant, w earlyWord) {
+	if w.at != 0 && now.Sub(w.at) < WordLasts && w.HoldsFor(k.incarnation) {
+		k.hear(w.at, w.OperatorWord)
+	}
+}
