@@ -102,6 +102,13 @@ func (vf *verifier) mayHaveLost(voters []string) bool {
 	return unproved > 1 || unproved == len(voters)
 }
 
+// presumedWhole reports whether the standing word rules out the loss that no proof does.
+func (vf *verifier) presumedWhole(voters []string) bool {
+	doubted := len(vf.lacking(presumed, voters))
+	contradicted := vf.log.head.Forked || vf.hadSuccessor()
+	return vf.host.config.VouchAfter > 0 && doubted <= 1 && doubted < len(voters) && !contradicted
+}
+
 // canSpare reports whether the group needs no operator to go on without this voter.
 func (vf *verifier) canSpare(node string, voters []string) bool {
 	others, waited := without(voters, node), vf.host.now-vf.suspectSince

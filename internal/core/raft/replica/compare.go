@@ -39,6 +39,15 @@ type suspectedLoss struct {
 	term  uint64
 	whole bool
 	lossy bool
+	// presumed is as in a Restart.
+	presumed bool
+}
+
+// join returns a suspicion that covers both.
+func (a suspectedLoss) join(b suspectedLoss) suspectedLoss {
+	both := suspectedLoss{term: max(a.term, b.term), whole: a.whole || b.whole, lossy: a.lossy || b.lossy}
+	both.presumed = both.lossy && a.presumed == a.lossy && b.presumed == b.lossy
+	return both
 }
 
 // verifier compares a replica with the others after it opens, since its disk may be old or empty.
@@ -158,6 +167,7 @@ func (vf *verifier) conclude(p picture, others []string) {
 			term += vf.unheardTerms(others)
 		}
 		vf.suspectedLoss, vf.suspectedRestartID = suspectedLoss{term: term, whole: sound == 0, lossy: lossy}, p.restartID
+		vf.suspectedLoss.presumed = lossy && vf.presumedWhole(p.voters)
 		vf.owe(vf.suspectedLoss)
 	}
 	vf.logger().Debug("compared logs", "term", term, "best", bestLog.index, "last", vf.log.last().index, "suspects_loss", suspectsLoss)
@@ -200,7 +210,7 @@ func (vf *verifier) found() bool {
 // carries its sender's suspected loss, so a leader learns of it with the votes that elect it.
 func (vf *verifier) owe(d suspectedLoss) {
 	if d.term > vf.applied.RestartTerm {
-		vf.owed = suspectedLoss{term: max(vf.owed.term, d.term), whole: vf.owed.whole || d.whole, lossy: vf.owed.lossy || d.lossy}
+		vf.owed = vf.owed.join(d)
 	}
 }
 

@@ -83,6 +83,8 @@ type Restart struct {
 	Whole bool
 	// Lossy says that it could not be proved that the group still has every entry that it had committed.
 	Lossy bool
+	// Presumed says that it is Lossy, but that nothing was lost if the standing word is true (Config.VouchAfter).
+	Presumed bool
 }
 
 // Status is one replica's standing in its group.

@@ -32,6 +32,7 @@ const (
 	flagWhole
 	flagLossy
 	flagWantsSnapshot
+	flagPresumed
 )
 
 // travels reports whether messages of a type pass between nodes.
@@ -51,7 +52,7 @@ func appendEnvelope(b []byte, e envelope) []byte {
 	}
 	m := e.message
 	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.suspectedLoss.whole, flagWhole) | flagIf(e.suspectedLoss.lossy, flagLossy)
-	flags |= flagIf(e.wantsSnapshot, flagWantsSnapshot)
+	flags |= flagIf(e.wantsSnapshot, flagWantsSnapshot) | flagIf(e.suspectedLoss.presumed, flagPresumed)
 	b = appendNumbers(b, uint64(e.group), flags, e.recoveryGeneration, uint64(e.restartID), e.suspectedLoss.term, uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = appendBytesField(b, m.Context)
@@ -72,6 +73,7 @@ func (d *decoder) envelope() envelope {
 	e.recoveryGeneration, e.restartID, e.sound = d.number(), uint32(d.number()), flags&flagSound != 0
 	e.wantsSnapshot = flags&flagWantsSnapshot != 0
 	e.suspectedLoss = suspectedLoss{term: d.number(), whole: flags&flagWhole != 0, lossy: flags&flagLossy != 0}
+	e.suspectedLoss.presumed = flags&flagPresumed != 0
 
 	v := &struct {
 		raftpb.Message

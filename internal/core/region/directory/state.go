@@ -110,6 +110,9 @@ func (s *state) execute(b storage.Batch, c *directorypb.Command) error {
 	if c.Swap != nil {
 		return s.swap(b, c.Swap)
 	}
+	if c.BeginHistory != 0 {
+		s.restart(b, replica.Restart{Nonce: c.BeginHistory, Whole: true, Lossy: true})
+	}
 	if c.Amendment != nil {
 		s.amend(b, c.Amendment)
 	}
@@ -122,7 +125,7 @@ func (s *state) execute(b storage.Batch, c *directorypb.Command) error {
 // restart marks every placement unsure, since the entries that changed them last may have been forgotten.
 func (s *state) restart(b storage.Batch, r replica.Restart) {
 	if r.Whole && r.Lossy {
-		s.counters.RestartNonce = r.Nonce
+		s.beginHistory(r)
 	}
 	unsure := &clusterMap{}
 	for _, g := range s.clusterMap.Groups {

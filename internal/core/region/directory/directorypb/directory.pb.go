@@ -1523,11 +1523,13 @@ func (x *Saved) GetRemote() *ClusterMap {
 
 // Command is an entry of the directory's Raft log.
 type Command struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Id            uint64                  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Amendment     *ClusterMap             `protobuf:"bytes,2,opt,name=amendment,proto3" json:"amendment,omitempty"`
-	Swap          *Swap                   `protobuf:"bytes,3,opt,name=swap,proto3" json:"swap,omitempty"`
-	Audit         *homeportv1.AuditRecord `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
+	state     protoimpl.MessageState  `protogen:"open.v1"`
+	Id        uint64                  `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Amendment *ClusterMap             `protobuf:"bytes,2,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	Swap      *Swap                   `protobuf:"bytes,3,opt,name=swap,proto3" json:"swap,omitempty"`
+	Audit     *homeportv1.AuditRecord `protobuf:"bytes,4,opt,name=audit,proto3" json:"audit,omitempty"`
+	// Begins that history, as a restart on unproved disks would.
+	BeginHistory  uint64 `protobuf:"fixed64,500,opt,name=begin_history,json=beginHistory,proto3" json:"begin_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1588,6 +1590,13 @@ func (x *Command) GetAudit() *homeportv1.AuditRecord {
 		return x.Audit
 	}
 	return nil
+}
+
+func (x *Command) GetBeginHistory() uint64 {
+	if x != nil {
+		return x.BeginHistory
+	}
+	return 0
 }
 
 type Swap struct {
@@ -1713,7 +1722,9 @@ type Counters struct {
 	RestartNonce uint64  `protobuf:"fixed64,4,opt,name=restart_nonce,json=restartNonce,proto3" json:"restart_nonce,omitempty"`
 	Levels       *Levels `protobuf:"bytes,5,opt,name=levels,proto3" json:"levels,omitempty"`
 	// As in the cluster map.
-	Refounded     bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
+	Refounded bool `protobuf:"varint,185,opt,name=refounded,proto3" json:"refounded,omitempty"`
+	// The earlier histories since which the standing word has covered every restart, oldest first.
+	PresumedSince []uint64 `protobuf:"fixed64,500,rep,packed,name=presumed_since,json=presumedSince,proto3" json:"presumed_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1788,6 +1799,13 @@ func (x *Counters) GetRefounded() bool {
 		return x.Refounded
 	}
 	return false
+}
+
+func (x *Counters) GetPresumedSince() []uint64 {
+	if x != nil {
+		return x.PresumedSince
+	}
+	return nil
 }
 
 var File_internal_core_region_directory_directorypb_directory_proto protoreflect.FileDescriptor
@@ -1908,12 +1926,13 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x05_pull\"s\n" +
 	"\x05Saved\x122\n" +
 	"\x04near\x18\x01 \x01(\v2\x1e.homeport.directory.ClusterMapR\x04near\x126\n" +
-	"\x06remote\x18\x02 \x01(\v2\x1e.homeport.directory.ClusterMapR\x06remote\"\xb5\x01\n" +
+	"\x06remote\x18\x02 \x01(\v2\x1e.homeport.directory.ClusterMapR\x06remote\"\xdb\x01\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12<\n" +
 	"\tamendment\x18\x02 \x01(\v2\x1e.homeport.directory.ClusterMapR\tamendment\x12,\n" +
 	"\x04swap\x18\x03 \x01(\v2\x18.homeport.directory.SwapR\x04swap\x12.\n" +
-	"\x05audit\x18\x04 \x01(\v2\x18.homeport.v1.AuditRecordR\x05audit\"Y\n" +
+	"\x05audit\x18\x04 \x01(\v2\x18.homeport.v1.AuditRecordR\x05audit\x12$\n" +
+	"\rbegin_history\x18\xf4\x03 \x01(\x06R\fbeginHistory\"Y\n" +
 	"\x04Swap\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
@@ -1921,14 +1940,15 @@ const file_internal_core_region_directory_directorypb_directory_proto_rawDesc = 
 	"\x06_value\":\n" +
 	"\bDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x82\x02\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xaa\x02\n" +
 	"\bCounters\x12.\n" +
 	"\x13cluster_map_version\x18\x01 \x01(\x04R\x11clusterMapVersion\x12)\n" +
 	"\x10document_version\x18\x02 \x01(\x04R\x0fdocumentVersion\x12#\n" +
 	"\raudit_records\x18\x03 \x01(\x04R\fauditRecords\x12#\n" +
 	"\rrestart_nonce\x18\x04 \x01(\x06R\frestartNonce\x122\n" +
 	"\x06levels\x18\x05 \x01(\v2\x1a.homeport.directory.LevelsR\x06levels\x12\x1d\n" +
-	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded*=\n" +
+	"\trefounded\x18\xb9\x01 \x01(\bR\trefounded\x12&\n" +
+	"\x0epresumed_since\x18\xf4\x03 \x03(\x06R\rpresumedSince*=\n" +
 	"\x04Duty\x12\x10\n" +
 	"\fDUTY_SERVING\x10\x00\x12\x11\n" +
 	"\rDUTY_DRAINING\x10\x01\x12\x10\n" +

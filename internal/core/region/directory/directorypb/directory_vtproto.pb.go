@@ -515,6 +515,7 @@ func (m *Command) CloneVT() *Command {
 	r.Id = m.Id
 	r.Amendment = m.Amendment.CloneVT()
 	r.Swap = m.Swap.CloneVT()
+	r.BeginHistory = m.BeginHistory
 	if rhs := m.Audit; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *homeportv1.AuditRecord
@@ -591,6 +592,11 @@ func (m *Counters) CloneVT() *Counters {
 	r.RestartNonce = m.RestartNonce
 	r.Levels = m.Levels.CloneVT()
 	r.Refounded = m.Refounded
+	if rhs := m.PresumedSince; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PresumedSince = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1998,6 +2004,14 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeginHistory != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BeginHistory))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa1
+	}
 	if m.Audit != nil {
 		if vtmsg, ok := interface{}(m.Audit).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2175,6 +2189,17 @@ func (m *Counters) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PresumedSince) > 0 {
+		for iNdEx := len(m.PresumedSince) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PresumedSince[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PresumedSince)*8))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Refounded {
 		i--
@@ -2824,6 +2849,9 @@ func (m *Command) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.BeginHistory != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2890,6 +2918,9 @@ func (m *Counters) SizeVT() (n int) {
 	}
 	if m.Refounded {
 		n += 3
+	}
+	if len(m.PresumedSince) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.PresumedSince)*8)) + len(m.PresumedSince)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6174,6 +6205,16 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 500:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeginHistory", wireType)
+			}
+			m.BeginHistory = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BeginHistory = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6588,6 +6629,58 @@ func (m *Counters) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Refounded = bool(v != 0)
+		case 500:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.PresumedSince = append(m.PresumedSince, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.PresumedSince) == 0 {
+					m.PresumedSince = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.PresumedSince = append(m.PresumedSince, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PresumedSince", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,31 @@
+package directory
+
+import (
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/directory/directorypb"
+)
+
+// presumedRestarts bounds the power losses in a row that the standing word covers, if none of them is confirmed.
+const presumedRestarts = 16
+
+func (s *state) beginHistory(r replica.Restart) {
+	var since []uint64
+	if r.Presumed {
+		since = slices.Concat(s.counters.PresumedSince, []uint64{s.counters.RestartNonce})
+	}
+	s.counters.PresumedSince = since[max(0, len(since)-presumedRestarts):]
+	s.counters.RestartNonce = r.Nonce
+}
+
+// PresumedWholeSince reports whether the directory has lost nothing since an earlier history, if the standing word is
+// true that no disk is ever restored.
+func (s *Service) PresumedWholeSince(history uint64) bool {
+	return history != 0 && s.state != nil && slices.Contains(s.state.counters.PresumedSince, history)
+}
+
+// BeginHistory has the directory go on as after a restart on disks that may be old. Call it at the leader.
+func (s *Service) BeginHistory(done func(error)) {
+	s.propose(&directorypb.Command{BeginHistory: s.m.Random() | 1}, done)
+}
