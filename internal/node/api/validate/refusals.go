@@ -46,3 +46,8 @@ func tooManyFields() *pb.Error {
 }
 
 func notProtobuf() *pb.Error { return Invalid("the request is not protobuf") }
+
+// mostHistories is one for each shard and the directory, in both regions.
+const mostHistories = 2 * (limits.Shards + 1)
+
+func tooManyHistories() *pb.Error { return TooLarge("a word may name %d histories", mostHistories) }

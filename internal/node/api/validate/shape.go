@@ -22,6 +22,7 @@ var listBounds = map[protoreflect.FullName]*listBound{
 	"homeport.v1.CommitRequest.ops":      {limits.CommitOps, TooManyOps},
 	"homeport.v1.MoveRequest.tenants":    {limits.MoveTenants, TooManyTenants},
 	"homeport.v1.ClearLossesRequest.ids": {limits.PageItems, TooManyLosses},
+	"homeport.v1.VouchRequest.histories": {mostHistories, tooManyHistories},
 }
 
 // conditions are the fields that guard a request, and do not if they are empty. One that is sent empty was meant to have a value.
