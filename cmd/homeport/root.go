@@ -30,7 +30,8 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 	group(root, "Operate it:",
 		statusCommand(), tenantCommand(), moveCommand(), failoverCommand(), failbackCommand(),
 		vouchCommand(), operationsCommand(), takeoversCommand(), lossesCommand(), strandedCommand(), verifyCommand(),
-		credentialCommand(), auditCommand(), backupCommand(), restoreCommand(), upgradeCommand(), versionCommand())
+		credentialCommand(), auditCommand(), backupCommand(), restoreCommand(), rehearseCommand(),
+		upgradeCommand(), versionCommand())
 
 	group(root, "Read and write:",
 		getCommand(), putCommand(), deleteCommand(), listCommand(), logCommand(),

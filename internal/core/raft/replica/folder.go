@@ -33,6 +33,8 @@ type identity struct {
 	Region  string `json:"region"`
 	Node    string `json:"node"`
 	Shards  int    `json:"shards"` // zero if the folder does not say
+	// CopiedFrom has the clusters that the folder belonged to before a rehearsal renamed it.
+	CopiedFrom []string `json:"copied_from,omitempty"`
 }
 
 func identityOf(self machine.Sender, c Config) identity {
@@ -56,14 +58,21 @@ func openFolder(fs vfs.FS, dir string, self identity, newest release.Level) (*fo
 	if err := durable.MakeFolder(fs, dir); err != nil {
 		return nil, fmt.Errorf("creating the data folder: %w", err)
 	}
-	var err error
-	if f.lock, err = fs.Lock(f.path(lockFile)); err != nil {
-		return nil, fmt.Errorf("cannot lock the data folder %s; is another process using it? %w", dir, err)
+	if err := f.acquire(); err != nil {
+		return nil, err
 	}
 	if err := f.claim(self, cmp.Or(newest, release.Newest)); err != nil {
 		return nil, errors.Join(err, f.close())
 	}
 	return f, nil
+}
+
+func (f *folder) acquire() (err error) {
+	f.lock, err = f.fs.Lock(f.path(lockFile))
+	if err != nil {
+		return fmt.Errorf("cannot lock the data folder %s; is another process using it? %w", f.dir, err)
+	}
+	return nil
 }
 
 func (f *folder) claim(self identity, newest release.Level) error {
@@ -97,6 +106,7 @@ func (f *folder) claim(self identity, newest release.Level) error {
 			f.dir, owner.Shards, self.Shards)
 	}
 	f.owner.Format = owner.Format
+	f.owner.CopiedFrom = owner.CopiedFrom
 	return nil
 }
 
