@@ -1519,9 +1519,13 @@ type StatusResponse struct {
 	ShardsStalled uint32    `protobuf:"varint,61,opt,name=shards_stalled,json=shardsStalled,proto3" json:"shards_stalled,omitempty"`
 	Versions      *Versions `protobuf:"bytes,70,opt,name=versions,proto3" json:"versions,omitempty"`
 	// What waits for an operator. `homeport recover` ends each.
-	Waits         []*Wait `protobuf:"bytes,71,rep,name=waits,proto3" json:"waits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Waits []*Wait `protobuf:"bytes,71,rep,name=waits,proto3" json:"waits,omitempty"`
+	// The history of the region's directory, as in Wait.
+	History string `protobuf:"bytes,580,opt,name=history,proto3" json:"history,omitempty"`
+	// The witness can be reached. It may be "down" even so, if it gives this region no lease or vote.
+	WitnessAnswers bool `protobuf:"varint,581,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1734,6 +1738,20 @@ func (x *StatusResponse) GetWaits() []*Wait {
 		return x.Waits
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *StatusResponse) GetWitnessAnswers() bool {
+	if x != nil {
+		return x.WitnessAnswers
+	}
+	return false
 }
 
 // Versions says what the nodes of both regions run, and how far an upgrade has got.
@@ -1976,7 +1994,11 @@ type ShardStatus struct {
 	// Names the last takeover that it carried out, if that one left out terms. A forgotten takeover may have had the same term.
 	TakeoverId uint64 `protobuf:"fixed64,62,opt,name=takeover_id,json=takeoverId,proto3" json:"takeover_id,omitempty"`
 	// The term in full, which a re-seed raises too. It is for the nodes' own use.
-	ExactTerm     uint64 `protobuf:"varint,63,opt,name=exact_term,json=exactTerm,proto3" json:"exact_term,omitempty"`
+	ExactTerm uint64 `protobuf:"varint,63,opt,name=exact_term,json=exactTerm,proto3" json:"exact_term,omitempty"`
+	// As in Wait.
+	History string `protobuf:"bytes,580,opt,name=history,proto3" json:"history,omitempty"`
+	// Its leader has the right to acknowledge writes to the tenants that it owns.
+	Writable      bool `protobuf:"varint,581,opt,name=writable,proto3" json:"writable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2198,6 +2220,20 @@ func (x *ShardStatus) GetExactTerm() uint64 {
 		return x.ExactTerm
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetHistory() string {
+	if x != nil {
+		return x.History
+	}
+	return ""
+}
+
+func (x *ShardStatus) GetWritable() bool {
+	if x != nil {
+		return x.Writable
+	}
+	return false
 }
 
 // NodeTraffic counts the requests that entered the region at one node, since that node started.
@@ -2798,7 +2834,8 @@ type VouchRequest struct {
 	AcceptRisk bool   `protobuf:"varint,2,opt,name=accept_risk,json=acceptRisk,proto3" json:"accept_risk,omitempty"`
 	// The word holds only for these, which the waits of a status name. With none, it holds for those that wait when it arrives.
 	Histories []string `protobuf:"bytes,3,rep,name=histories,proto3" json:"histories,omitempty"`
-	// Says too that every machine which this region has left is powered off, or runs no node on its former disk.
+	// Says too that every machine which this region has left is powered off, or has rebooted and runs no node.
+	// To stop its process is not enough.
 	FormerMachinesOff bool `protobuf:"varint,4,opt,name=former_machines_off,json=formerMachinesOff,proto3" json:"former_machines_off,omitempty"`
 	// When the word was given. A recovery counts its epochs from this, so that they pass any that no disk remembers.
 	UnixMs        int64 `protobuf:"varint,5,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
@@ -2875,7 +2912,8 @@ func (x *VouchRequest) GetUnixMs() int64 {
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "not_founded", "region_unconfirmed", "shard_unconfirmed", "both_forgot", "predecessor_may_run", "forked",
-	// "voters_missing", "takeover_held_back", "credentials_frozen" or "damaged".
+	// "voters_missing", "takeover_held_back", "credentials_frozen", "damaged", "lease_lapsed", "witness_awaited",
+	// "rival_founding" or "tokens_refused".
 	Code string `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	// Unset if it is the region's directory that waits.
 	Shard *uint32 `protobuf:"varint,2,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
@@ -4055,7 +4093,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xea\a\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xaf\b\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -4086,7 +4124,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\rcopies_behind\x18< \x01(\rR\fcopiesBehind\x12%\n" +
 	"\x0eshards_stalled\x18= \x01(\rR\rshardsStalled\x121\n" +
 	"\bversions\x18F \x01(\v2\x15.homeport.v1.VersionsR\bversions\x12'\n" +
-	"\x05waits\x18G \x03(\v2\x11.homeport.v1.WaitR\x05waits\"\xb3\x01\n" +
+	"\x05waits\x18G \x03(\v2\x11.homeport.v1.WaitR\x05waits\x12\x19\n" +
+	"\ahistory\x18\xc4\x04 \x01(\tR\ahistory\x12(\n" +
+	"\x0fwitness_answers\x18\xc5\x04 \x01(\bR\x0ewitnessAnswers\"\xb3\x01\n" +
 	"\bVersions\x12\x18\n" +
 	"\arunning\x18\x01 \x03(\tR\arunning\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12%\n" +
@@ -4101,7 +4141,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0ebacklog_events\x18\x03 \x01(\x04R\rbacklogEvents\x12\x1f\n" +
 	"\vlag_unknown\x18\x04 \x01(\bR\n" +
 	"lagUnknown\x12(\n" +
-	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\x97\a\n" +
+	"\x10catch_up_seconds\x18\x05 \x01(\x01R\x0ecatchUpSeconds\"\xcf\a\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x12\x14\n" +
@@ -4135,7 +4175,9 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\vtakeover_id\x18> \x01(\x06R\n" +
 	"takeoverId\x12\x1d\n" +
 	"\n" +
-	"exact_term\x18? \x01(\x04R\texactTerm\"\xef\x01\n" +
+	"exact_term\x18? \x01(\x04R\texactTerm\x12\x19\n" +
+	"\ahistory\x18\xc4\x04 \x01(\tR\ahistory\x12\x1b\n" +
+	"\bwritable\x18\xc5\x04 \x01(\bR\bwritable\"\xef\x01\n" +
 	"\vNodeTraffic\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x14\n" +

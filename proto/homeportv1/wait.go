@@ -1,12 +1,15 @@
 package homeportv1
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // The codes of a Wait.
 const (
 	// WaitNotFounded says that all disks are empty, and nobody has run `homeport init`.
 	WaitNotFounded = "not_founded"
-	// WaitRegionUnconfirmed says that the region may have forgotten or missed something, and the other does not answer.
+	// WaitRegionUnconfirmed says that the region may have forgotten something, and the other does not answer.
 	WaitRegionUnconfirmed = "region_unconfirmed"
 	// WaitShardUnconfirmed says the same of one shard.
 	WaitShardUnconfirmed = "shard_unconfirmed"
@@ -24,7 +27,25 @@ const (
 	WaitCredentialsFrozen = "credentials_frozen"
 	// WaitDamaged says that every replica of the shard is damaged.
 	WaitDamaged = "damaged"
+	// WaitLeaseLapsed says that the region remembers, but may have been taken over or replaced while nobody could tell it.
+	WaitLeaseLapsed = "lease_lapsed"
+	// WaitWitnessAwaited says that only the witness would know whether either region still writes on other machines.
+	WaitWitnessAwaited = "witness_awaited"
+	// WaitRivalFounding says that the other region was founded again, and that its earlier directory is silent.
+	WaitRivalFounding = "rival_founding"
+	// WaitTokensRefused says that only the bootstrap token is honoured, since the other region may have revoked any other.
+	WaitTokensRefused = "tokens_refused"
 )
 
-// HistoryName returns a history as a Wait and a VouchRequest name it.
-func HistoryName(history uint64) string { return fmt.Sprintf("%016x", history) }
+// HistoryName returns a history as a Wait and a VouchRequest name it. Zero stands for none.
+func HistoryName(history uint64) string {
+	if history == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%016x", history)
+}
+
+// Covers reports whether the word holds for a history.
+func (r *VouchRequest) Covers(history uint64) bool {
+	return len(r.GetHistories()) == 0 || slices.Contains(r.GetHistories(), HistoryName(history))
+}

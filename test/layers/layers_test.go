@@ -18,7 +18,7 @@ import (
 var rows = [][]string{
 	{"cmd"},
 	{"bench", "operate/archive", "operate/reconcile", "operate/verify"},
-	{"test/history", "operate/snapshot"},
+	{"test/history", "operate/snapshot", "operate/recovery"},
 	{"local", "node", "gateway"},
 	{"node/api"},
 	{"node/api/rest", "node/api/lean"},

@@ -162,6 +162,8 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 	default:
 		if what := request.GetVouch().GetFor(); what == "disks" || what == "damage" {
 			r.gatherer.vouchDisks(actor, request, reply)
+		} else if what == "recovery" || what == "fork" {
+			r.gatherer.tellShards(actor, request, reply)
 		} else {
 			if hurries(request) {
 				r.gatherer.hurry(actor)
@@ -185,6 +187,8 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 	case q.GetHurry():
 		r.host.Hurry()
 		answer(&routerpb.Answer{})
+	case q.GetWord() != nil:
+		r.hearWord(q, answer)
 	case q.GetVouchDisks() != nil:
 		r.hearVouch(q, answer)
 	case q.Body != nil && (int(q.Group) < len(r.local.shards) || q.Group == directoryGroup):

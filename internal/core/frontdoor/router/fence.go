@@ -45,7 +45,7 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 		needsLink = epoch == 0 // or it was evicted meanwhile, and may be new
 	}
 	switch noRoom, passing := w.lackOfRoom(j, s); {
-	case !w.fence.leaseCovers(s, standing) || s.ShardState().Outbox.EpochBumps < standing.EpochBumps || s.ShardState().NeedsEpochBump:
+	case !w.fence.admits(s, standing):
 		w.hesitate(j, w.fence.errFenced(), standing.Deposed != w.region)
 	case (noRoom != nil || needsLink && !w.mirror.Linked(s.ID)) && !j.lookedForRepeat && s.MayRemember(commit.GetTenant(), commit.GetIdempotencyKey()):
 		// A repeat writes nothing, and both regions may have the first already.
@@ -94,6 +94,12 @@ func (w *writer) acknowledge(j *job, result shard.Result) {
 type fence struct {
 	region pb.Region
 	lease  lease.Holder
+}
+
+// admits reports whether the shard may propose a write.
+func (f *fence) admits(s *shard.Shard, standing lease.Standing) bool {
+	a := s.ShardState()
+	return f.leaseCovers(s, standing) && a.Outbox.EpochBumps >= standing.EpochBumps && !a.NeedsEpochBump
 }
 
 // leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.

@@ -62,7 +62,7 @@ func (o *orderRunner) carryOut(j *job) {
 	case *pb.Request_SetQuota:
 		o.directory.AuditAndAnswer(j.Actor, "set_quota", describeQuota(request.GetSetQuota()), reply)
 	case *pb.Request_Vouch:
-		if what := request.GetVouch().For; what == "disks" || what == "damage" {
+		if what := request.GetVouch().For; what == "disks" || what == "damage" || what == "fork" {
 			o.directory.AuditAndAnswer(j.Actor, "vouch", "for the "+what+" of "+o.region.Name(), reply)
 		} else {
 			o.orders.Do(j.Actor, request, reply)

@@ -60,6 +60,10 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		status.Link.LagUnknown = !pb.LagKnown(status.Link.LagSeconds)
 		status.State = r.state(standing, s, status, states)
 		status.Alarms = append(append(r.alarms(standing, status, states, awaitsOther), status.Alarms...), s.alarms...)
+		status.History = pb.HistoryName(r.lease.History())
+		status.WitnessAnswers = standing.WitnessAnswers
+		status.Waits = s.waits
+		status.Alarms = append(waitAlarms(s.waits), status.Alarms...)
 		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})
 	})
 }

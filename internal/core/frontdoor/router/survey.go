@@ -48,6 +48,7 @@ type survey struct {
 	shards         []*pb.ShardStatus
 	traffic        []*pb.NodeTraffic
 	alarms         []string
+	waits          []*pb.Wait
 	replicasBehind uint32
 	rescuing       []uint32 // see routerpb.Answer
 	leaseTerm      uint64   // the same
@@ -80,7 +81,7 @@ func (v *surveys) askEach(peers []machine.Peer, q *routerpb.Question, done func(
 				done(answers)
 			}
 		}
-		if deadline := v.m.Now().Add(surveyWait); q.GetVouchDisks() != nil {
+		if deadline := v.m.Now().Add(surveyWait); q.GetVouchDisks() != nil || q.GetWord() != nil {
 			v.peers.askInTime(peer, q, deadline, 0, 0, answered)
 		} else {
 			v.peers.line.Ask(peer, q, deadline, answered)
@@ -116,6 +117,7 @@ func (v *surveys) reportRescuing() *routerpb.Answer {
 func (v *surveys) report() *routerpb.Answer {
 	a := v.reportRescuing()
 	a.Alarms = v.mirror.Alarms()
+	a.Waits = v.waits()
 	standing := v.lease.Standing()
 	if v.lease.Holds(standing.Term) {
 		a.LeaseTerm = standing.Term
@@ -124,6 +126,7 @@ func (v *surveys) report() *routerpb.Answer {
 		if s.Status().Ready {
 			report := v.mirror.Report(s)
 			report.StrandedComplete = report.StrandedComplete && v.fence.leaseCovers(s, standing) // or else it may have missed a takeover
+			report.Writable = s.Status().Leading && s.ShardState().Writable() && !report.Stalled && v.fence.admits(s, standing)
 			a.Shards = append(a.Shards, report)
 			// Followers say so too, since the leader may be the node that is out of reach.
 			if state := s.ShardState(); state.Writable() && state.NeedsEpochBump && standing.RemoteDirectoryUp && v.directory.LacksDiskOfVoter(replica.GroupID(s.ID)) {
@@ -244,6 +247,7 @@ func (v *surveys) surveyFor(answer func(*routerpb.Answer)) {
 		shards := slices.DeleteFunc(slices.Clone(s.shards), func(report *pb.ShardStatus) bool { return report == nil })
 		answer(&routerpb.Answer{
 			Shards: shards, Traffic: s.traffic, Alarms: s.alarms, ReplicasBehind: s.replicasBehind, Rescuing: s.rescuing, LeaseTerm: s.leaseTerm,
+			Waits: s.waits,
 		})
 	})
 }
@@ -285,6 +289,7 @@ func (s *survey) add(a *routerpb.Answer) {
 		}
 	}
 	s.traffic = append(s.traffic, a.GetTraffic()...)
+	s.waits = mergeWaits(s.waits, a.GetWaits())
 	s.replicasBehind += a.GetReplicasBehind()
 	s.rescuing = append(s.rescuing, a.GetRescuing()...)
 	s.leaseTerm = max(s.leaseTerm, a.GetLeaseTerm())

@@ -136,17 +136,28 @@ func (l *leadership) vouch(actor string, r *pb.VouchRequest, reply func(*pb.Resp
 			"tenant until they meet; repeat with accept_risk", l.region.Other().Name()).Response())
 		return
 	}
-	give, what := l.lease.Vouch, "for the region "+l.region.Name()
-	if r.GetFor() == "replaced" {
-		give, what = l.lease.VouchReplaced, "that the machines which were replaced are stopped"
-	}
-	give(func(err *pb.Error) {
+	l.lease.Hear(r, func(err *pb.Error) {
 		if err != nil {
 			reply(err.Response())
 			return
 		}
-		l.directory.AuditAndAnswer(actor, "vouch", what, reply)
+		l.directory.AuditAndAnswer(actor, "vouch", describeWord(l.region, r), reply)
 	})
+}
+
+// describeWord is what the audit trail says of a word.
+func describeWord(region pb.Region, word *pb.VouchRequest) string {
+	what := "for the " + word.GetFor() + " " + region.Name()
+	switch word.GetFor() {
+	case "replaced":
+		what = "that the machines which were replaced are stopped"
+	case "recovery":
+		what = "that what the running nodes have is all that is left"
+	}
+	if word.GetFormerMachinesOff() {
+		what += ", and that the former machines are powered off"
+	}
+	return what
 }
 
 func leaderChanged() *pb.Error {

@@ -92,4 +92,8 @@ type Holder interface {
 	Holds(term uint64) bool
 	// Lapses counts the times that this node's lease ran out and was then renewed. It alone must be called on the loop.
 	Lapses() uint64
+	// History returns that of the region's directory, or zero if the node has not heard of one.
+	History() uint64
+	// Waits lists what keeps the region as a whole waiting for an operator.
+	Waits() []*pb.Wait
 }

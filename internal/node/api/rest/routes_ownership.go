@@ -129,14 +129,21 @@ func postFailback(in *input) *pb.Request {
 }
 
 type vouch struct {
-	For        string `json:"for" enum:"region,disks,replaced"`
+	For        string `json:"for" enum:"region,disks,replaced,damage,recovery,fork"`
 	AcceptRisk flag   `json:"accept_risk" enum:"true" doc:"A false word can strand or lose acknowledged writes."`
+
+	Histories         []string `json:"histories,omitempty" doc:"The word holds only for these, which the status's waits name."`
+	FormerMachinesOff flag     `json:"former_machines_off,omitempty" doc:"Every machine that the region has left is powered off."`
+	UnixMs            int64    `json:"unix_ms,omitempty" doc:"When the word was given. A recovery needs it, to count epochs from."`
 }
 
 func postVouch(in *input) *pb.Request {
 	var body vouch
 	in.decode(smallBody, &body)
-	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: body.For, AcceptRisk: bool(body.AcceptRisk)}}}
+	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{
+		For: body.For, AcceptRisk: bool(body.AcceptRisk),
+		Histories: body.Histories, FormerMachinesOff: bool(body.FormerMachinesOff), UnixMs: body.UnixMs,
+	}}}
 }
 
 func getOperation(in *input) *pb.Request {

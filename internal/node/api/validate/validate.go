@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"math"
 	"net"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -79,8 +78,7 @@ func validOrder(request *pb.Request) *pb.Error {
 	case *pb.Request_Failback:
 		return Region("to", body.Failback.To)
 	case *pb.Request_Vouch:
-		return cmp.Or(That(slices.Contains([]string{"region", "disks", "replaced", "damage"}, body.Vouch.For), `"for" must be "region", "disks", "replaced" or "damage"`),
-			That(body.Vouch.AcceptRisk, "a false word can strand or lose acknowledged writes; if you are sure, set accept_risk"))
+		return validWord(body.Vouch)
 	case *pb.Request_ClearLosses:
 		return validLossIDs(body.ClearLosses.GetIds())
 	case *pb.Request_GetOperation:

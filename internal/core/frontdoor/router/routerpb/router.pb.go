@@ -53,6 +53,7 @@ type Question struct {
 	//	*Question_VouchDisks
 	//	*Question_Replaced
 	//	*Question_Hurry
+	//	*Question_Word
 	Body          isQuestion_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -219,6 +220,15 @@ func (x *Question) GetHurry() bool {
 	return false
 }
 
+func (x *Question) GetWord() *homeportv1.VouchRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Question_Word); ok {
+			return x.Word
+		}
+	}
+	return nil
+}
+
 type isQuestion_Body interface {
 	isQuestion_Body()
 }
@@ -249,6 +259,11 @@ type Question_Hurry struct {
 	Hurry bool `protobuf:"varint,40,opt,name=hurry,proto3,oneof"`
 }
 
+type Question_Word struct {
+	// An operator's word that the shards must hear.
+	Word *homeportv1.VouchRequest `protobuf:"bytes,580,opt,name=word,proto3,oneof"`
+}
+
 func (*Question_Request) isQuestion_Body() {}
 
 func (*Question_Move) isQuestion_Body() {}
@@ -260,6 +275,8 @@ func (*Question_VouchDisks) isQuestion_Body() {}
 func (*Question_Replaced) isQuestion_Body() {}
 
 func (*Question_Hurry) isQuestion_Body() {}
+
+func (*Question_Word) isQuestion_Body() {}
 
 type Survey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -375,6 +392,7 @@ type Answer struct {
 	Shards         []*homeportv1.ShardStatus `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Traffic        []*homeportv1.NodeTraffic `protobuf:"bytes,5,rep,name=traffic,proto3" json:"traffic,omitempty"`
 	Alarms         []string                  `protobuf:"bytes,6,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	Waits          []*homeportv1.Wait        `protobuf:"bytes,580,rep,name=waits,proto3" json:"waits,omitempty"`
 	ReplicasBehind uint32                    `protobuf:"varint,60,opt,name=replicas_behind,json=replicasBehind,proto3" json:"replicas_behind,omitempty"`
 	// The shards of which some replica, in either region, has writes that are yet to be filed in the ledger.
 	Rescuing []uint32 `protobuf:"varint,61,rep,packed,name=rescuing,proto3" json:"rescuing,omitempty"`
@@ -485,6 +503,13 @@ func (x *Answer) GetAlarms() []string {
 	return nil
 }
 
+func (x *Answer) GetWaits() []*homeportv1.Wait {
+	if x != nil {
+		return x.Waits
+	}
+	return nil
+}
+
 func (x *Answer) GetReplicasBehind() uint32 {
 	if x != nil {
 		return x.ReplicasBehind
@@ -566,7 +591,7 @@ var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileD
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xaa\x04\n" +
+	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xdc\x04\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -586,14 +611,15 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\vvouch_disks\x18\a \x01(\v2\x1b.homeport.router.VouchDisksH\x00R\n" +
 	"vouchDisks\x12\x1c\n" +
 	"\breplaced\x18\x14 \x01(\tH\x00R\breplaced\x12\x16\n" +
-	"\x05hurry\x18( \x01(\bH\x00R\x05hurryB\x06\n" +
+	"\x05hurry\x18( \x01(\bH\x00R\x05hurry\x120\n" +
+	"\x04word\x18\xc4\x04 \x01(\v2\x19.homeport.v1.VouchRequestH\x00R\x04wordB\x06\n" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
 	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"$\n" +
 	"\n" +
 	"VouchDisks\x12\x16\n" +
-	"\x06damage\x18\x01 \x01(\bR\x06damage\"\xe9\x04\n" +
+	"\x06damage\x18\x01 \x01(\bR\x06damage\"\x93\x05\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -604,7 +630,8 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"last_order\x18' \x01(\x06R\tlastOrder\x120\n" +
 	"\x06shards\x18\x04 \x03(\v2\x18.homeport.v1.ShardStatusR\x06shards\x122\n" +
 	"\atraffic\x18\x05 \x03(\v2\x18.homeport.v1.NodeTrafficR\atraffic\x12\x16\n" +
-	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12'\n" +
+	"\x06alarms\x18\x06 \x03(\tR\x06alarms\x12(\n" +
+	"\x05waits\x18\xc4\x04 \x03(\v2\x11.homeport.v1.WaitR\x05waits\x12'\n" +
 	"\x0freplicas_behind\x18< \x01(\rR\x0ereplicasBehind\x12\x1a\n" +
 	"\brescuing\x18= \x03(\rR\brescuing\x12\x1d\n" +
 	"\n" +
@@ -633,29 +660,33 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP() []b
 
 var file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_core_frontdoor_router_routerpb_router_proto_goTypes = []any{
-	(*Question)(nil),               // 0: homeport.router.Question
-	(*Survey)(nil),                 // 1: homeport.router.Survey
-	(*VouchDisks)(nil),             // 2: homeport.router.VouchDisks
-	(*Answer)(nil),                 // 3: homeport.router.Answer
-	(*homeportv1.Request)(nil),     // 4: homeport.v1.Request
-	(*shardpb.Move)(nil),           // 5: homeport.shard.Move
-	(*homeportv1.Response)(nil),    // 6: homeport.v1.Response
-	(*homeportv1.ShardStatus)(nil), // 7: homeport.v1.ShardStatus
-	(*homeportv1.NodeTraffic)(nil), // 8: homeport.v1.NodeTraffic
+	(*Question)(nil),                // 0: homeport.router.Question
+	(*Survey)(nil),                  // 1: homeport.router.Survey
+	(*VouchDisks)(nil),              // 2: homeport.router.VouchDisks
+	(*Answer)(nil),                  // 3: homeport.router.Answer
+	(*homeportv1.Request)(nil),      // 4: homeport.v1.Request
+	(*shardpb.Move)(nil),            // 5: homeport.shard.Move
+	(*homeportv1.VouchRequest)(nil), // 6: homeport.v1.VouchRequest
+	(*homeportv1.Response)(nil),     // 7: homeport.v1.Response
+	(*homeportv1.ShardStatus)(nil),  // 8: homeport.v1.ShardStatus
+	(*homeportv1.NodeTraffic)(nil),  // 9: homeport.v1.NodeTraffic
+	(*homeportv1.Wait)(nil),         // 10: homeport.v1.Wait
 }
 var file_internal_core_frontdoor_router_routerpb_router_proto_depIdxs = []int32{
-	4, // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
-	5, // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
-	1, // 2: homeport.router.Question.survey:type_name -> homeport.router.Survey
-	2, // 3: homeport.router.Question.vouch_disks:type_name -> homeport.router.VouchDisks
-	6, // 4: homeport.router.Answer.response:type_name -> homeport.v1.Response
-	7, // 5: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
-	8, // 6: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4,  // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
+	5,  // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
+	1,  // 2: homeport.router.Question.survey:type_name -> homeport.router.Survey
+	2,  // 3: homeport.router.Question.vouch_disks:type_name -> homeport.router.VouchDisks
+	6,  // 4: homeport.router.Question.word:type_name -> homeport.v1.VouchRequest
+	7,  // 5: homeport.router.Answer.response:type_name -> homeport.v1.Response
+	8,  // 6: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
+	9,  // 7: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
+	10, // 8: homeport.router.Answer.waits:type_name -> homeport.v1.Wait
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_frontdoor_router_routerpb_router_proto_init() }
@@ -670,6 +701,7 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_init() {
 		(*Question_VouchDisks)(nil),
 		(*Question_Replaced)(nil),
 		(*Question_Hurry)(nil),
+		(*Question_Word)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1,0 +1,145 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// steady is how long a step must have been called for. A cluster passes through waits that end by themselves.
+	steady = 3 * time.Second
+	// takesEffect is how long a step gets before another is tried. It may have to wait out a lease and raise the epochs.
+	takesEffect = 12 * time.Second
+	// mostTries bounds the repeats of a step, since each may cost a term or a raise of the epochs.
+	mostTries = 3
+)
+
+// ErrChanged says that the operator agreed to a plan for a cluster that has since become another.
+var ErrChanged = errors.New("some nodes have restarted on other disks since the plan was shown")
+
+// UnshownError says that the next step needs more than the operator has agreed to.
+type UnshownError struct {
+	Step Step
+	// Needs is the assumption or the loss that was not shown.
+	Needs string
+}
+
+func (e *UnshownError) Error() string {
+	return fmt.Sprintf("the next step is to %s, and you were not shown that it %s", e.Step.Does, e.Needs)
+}
+
+// Run is one recovery. Its caller shows it fresh statuses about once a second.
+type Run struct {
+	options Options
+	ask     func(Plan) error
+	// agreed is nil until the operator has been asked. histories has the first that each group was seen in since.
+	agreed    *Plan
+	histories map[group]string
+	// wanted is since when each step of the present plan has been called for, and tries how often each was given.
+	wanted map[string]time.Duration
+	tries  map[string]int
+	// last is the step that was given last, at lastGiven.
+	last      Step
+	lastGiven time.Duration
+}
+
+// Begin starts a recovery. ask shows the operator a plan, and returns an error unless they agree. It is called at most
+// once, before the first step.
+func Begin(options Options, ask func(Plan) error) *Run {
+	return &Run{options: options, ask: ask, tries: map[string]int{}}
+}
+
+// Next returns the step to give now, if any, or says that the recovery is done: nothing waits for a word, and every
+// tenant is writable. elapsed counts from the date in the options. An error ends the run.
+func (r *Run) Next(statuses Statuses, elapsed time.Duration) (step *Step, done bool, err error) {
+	options := r.options
+	options.Date = options.Date.Add(elapsed)
+	plan, err := Make(statuses, options)
+	switch {
+	case errors.Is(err, ErrNoAnswer):
+		return nil, false, nil
+	case err != nil:
+		return nil, false, err
+	case len(plan.Steps) == 0 && statuses.Writable():
+		return nil, true, nil
+	}
+	changed := r.agreed != nil && r.noteHistories(statuses)
+	r.noteWanted(plan, elapsed)
+	step = r.due(plan, elapsed)
+	switch {
+	case step == nil:
+		return nil, false, nil
+	case r.agreed == nil:
+		r.agreed, r.histories = &plan, statuses.histories()
+		return nil, false, r.ask(plan) // The answer may take minutes, so the statuses must be read again.
+	case changed:
+		return nil, false, ErrChanged
+	case r.unshown(*step) == nil:
+		r.tries[step.Does]++
+		r.last, r.lastGiven = *step, elapsed
+		return step, false, nil
+	case elapsed-max(r.wanted[step.Does], r.lastGiven) >= takesEffect:
+		return nil, false, r.unshown(*step)
+	default:
+		return nil, false, nil
+	}
+}
+
+// noteHistories remembers the first history that each group is seen in, and reports whether any has another by now.
+// The operator spoke of the disks that the nodes had then:
+//
+//  1. The operator agrees that East's disks are current, and East goes on, and writes.
+//  2. East is started on copies of those disks, and waits again.
+//  3. To repeat the word would be false, and would lose the writes of step 1 unannounced.
+func (r *Run) noteHistories(statuses Statuses) (changed bool) {
+	now := statuses.histories()
+	for group, first := range r.histories {
+		changed = changed || now[group] != "" && now[group] != first
+	}
+	maps.Copy(now, r.histories)
+	r.histories = now
+	return changed
+}
+
+func (r *Run) noteWanted(plan Plan, elapsed time.Duration) {
+	wanted := map[string]time.Duration{}
+	for _, step := range plan.Steps {
+		since, was := r.wanted[step.Does]
+		if !was {
+			since = elapsed
+		}
+		wanted[step.Does] = since
+	}
+	r.wanted = wanted
+}
+
+// due returns the first of the steps that were tried least, so that one which does not help holds no other up.
+func (r *Run) due(plan Plan, elapsed time.Duration) *Step {
+	pause := steady
+	if plan.needs(r.last) {
+		pause = takesEffect
+	}
+	if len(plan.Steps) == 0 || r.last.Does != "" && elapsed-r.lastGiven < pause {
+		return nil
+	}
+	step := slices.MinFunc(plan.Steps, func(a, b Step) int { return r.tries[a.Does] - r.tries[b.Does] })
+	if r.tries[step.Does] >= mostTries || elapsed-r.wanted[step.Does] < steady {
+		return nil
+	}
+	return &step
+}
+
+func (r *Run) unshown(step Step) error {
+	for _, assumption := range step.Assumes {
+		if !slices.Contains(r.agreed.Assumes(), assumption) {
+			return &UnshownError{step, "assumes that " + assumption.String()}
+		}
+	}
+	if step.Loses != "" && !slices.Contains(r.agreed.Loses(), step.Loses) {
+		return &UnshownError{step, "could lose " + step.Loses}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package recovery
+
+import (
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+var regions = []pb.Region{pb.East, pb.West}
+
+// Statuses has each region's status, with its shards. A region that does not answer has none.
+type Statuses map[pb.Region]*pb.StatusResponse
+
+// lists reports whether the region has a wait with one of the codes.
+func (s Statuses) lists(region pb.Region, codes ...string) bool {
+	return slices.ContainsFunc(s[region].GetWaits(), func(w *pb.Wait) bool { return slices.Contains(codes, w.Code) })
+}
+
+// listing returns the regions that do.
+func (s Statuses) listing(codes ...string) []pb.Region {
+	return slices.DeleteFunc(slices.Clone(regions), func(r pb.Region) bool { return !s.lists(r, codes...) })
+}
+
+func (s Statuses) answering() []pb.Region {
+	return slices.DeleteFunc(slices.Clone(regions), func(r pb.Region) bool { return s[r] == nil })
+}
+
+// alone reports whether the region answers, and neither it nor the operator reaches the other.
+func (s Statuses) alone(region pb.Region) bool {
+	return s[region] != nil && s[region.Other()] == nil && !s[region].GetLink().GetUp()
+}
+
+// deposed reports whether the other region answers, and is the survivor. Of two rivals the higher term wins, or East.
+func (s Statuses) deposed(region pb.Region) bool {
+	own, other := s[region], s[region.Other()]
+	if other == nil {
+		return false
+	}
+	latest := other
+	if own.GetTerm() > other.Term || own.GetTerm() == other.Term && region == pb.East && own.GetDeposed().Valid() {
+		latest = own
+	}
+	return latest.Deposed == region
+}
+
+// Writers returns the regions that answer, and have not been taken over by one that does.
+func (s Statuses) Writers() []pb.Region { return slices.DeleteFunc(s.answering(), s.deposed) }
+
+// Writable reports whether every tenant is owned by a shard whose leader has the right to write.
+func (s Statuses) Writable() bool {
+	writers := s.Writers()
+	if len(writers) == 0 || len(writers) == 1 && s[writers[0]].Deposed != writers[0].Other() {
+		return false
+	}
+	owned, known := map[uint32]uint64{}, map[uint32]uint64{}
+	for _, region := range writers {
+		if len(s[region].Shards) != int(s[region].ShardCount) {
+			return false
+		}
+		for _, shard := range s[region].Shards {
+			tookOver := len(writers) == 2 || shard.Term >= s[region].Term
+			if !shard.Writable || !tookOver {
+				return false
+			}
+			owned[shard.Shard] += shard.TenantsOwned
+			known[shard.Shard] = max(known[shard.Shard], shard.Tenants)
+		}
+	}
+	for id, tenants := range known {
+		if owned[id] < tenants {
+			return false
+		}
+	}
+	return true
+}
+
+// group is a shard of one region, or its directory.
+type group struct {
+	region    pb.Region
+	shard     uint32
+	directory bool
+}
+
+// histories returns that of each group which has begun one. A shard with no leader may be about to begin another.
+func (s Statuses) histories() map[group]string {
+	histories := map[group]string{}
+	for region, status := range s {
+		if status.GetHistory() != "" {
+			histories[group{region: region, directory: true}] = status.History
+		}
+		for _, shard := range status.GetShards() {
+			if shard.History != "" && shard.Leader != "" {
+				histories[group{region: region, shard: shard.Shard}] = shard.History
+			}
+		}
+	}
+	return histories
+}
+
+// historyNames returns all that a word may hold for: those of the directories, and of the shards that cannot write.
+func (s Statuses) historyNames() (names []string) {
+	for _, region := range s.answering() {
+		names = append(names, s[region].History)
+		for _, wait := range s[region].Waits {
+			names = append(names, wait.History)
+		}
+		for _, shard := range s[region].Shards {
+			if !shard.Writable {
+				names = append(names, shard.History)
+			}
+		}
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return name == "" })
+}

@@ -1,0 +1,212 @@
+package recovery
+
+import (
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// planner has a method for each way out of a wait. Each returns its steps, if the statuses call for any.
+type planner struct {
+	Statuses
+	Options
+}
+
+// steps puts first what gives groups their leaders, then what lets the regions confirm each other, and last what has
+// one go on without the other.
+func (p planner) steps() []Step {
+	return slices.Concat(
+		each(p.listing(pb.WaitVotersMissing), p.spareVoters),
+		p.declareFormerMachinesOff(),
+		p.goOnFromWhatIsLeft(),
+		p.chooseFork(),
+		each(p.listing(pb.WaitDamaged), p.giveUpDamage),
+		each(p.listing(pb.WaitRivalFounding), p.takeOverFromEarlierFounding),
+		each(p.where(p.mustTakeOver), p.takeOver),
+		each(p.where(p.isHeldBack), p.takeOverWithWhatIsLeft),
+		each(p.where(p.mustGoOnUnconfirmed), p.goOnUnconfirmed),
+		each(p.where(p.mustRelieve), p.takeOverByVote),
+		each(p.listing(pb.WaitCredentialsFrozen), p.thawCredentials),
+	)
+}
+
+func each(regions []pb.Region, step func(pb.Region) Step) (steps []Step) {
+	for _, region := range regions {
+		steps = append(steps, step(region))
+	}
+	return steps
+}
+
+func (p planner) where(holds func(pb.Region) bool) []pb.Region {
+	return slices.DeleteFunc(p.answering(), func(r pb.Region) bool { return !holds(r) })
+}
+
+// words says the same to each of the regions, for the histories that have been seen.
+func (p planner) words(what string, to ...pb.Region) (orders []Order) {
+	for _, region := range to {
+		word := &pb.VouchRequest{For: what, AcceptRisk: true, Histories: p.historyNames(), UnixMs: p.Date.UnixMilli()}
+		orders = append(orders, Order{region, &pb.Request{Body: &pb.Request_Vouch{Vouch: word}}})
+	}
+	return orders
+}
+
+// withFormerMachinesOff has a step's words say that too.
+func withFormerMachinesOff(step Step) Step {
+	for _, order := range step.Orders {
+		order.Request.GetVouch().FormerMachinesOff = true
+		step.Assumes = append(step.Assumes, Assumption{FormerMachinesOff, order.Region})
+	}
+	return step
+}
+
+func (p planner) failover(survivor pb.Region, order *pb.FailoverRequest) Order {
+	order.From = survivor.Other()
+	order.UnixMs = p.Date.UnixMilli()
+	return Order{survivor, &pb.Request{Body: &pb.Request_Failover{Failover: order}}}
+}
+
+func (p planner) spareVoters(region pb.Region) Step {
+	return Step{
+		Does:    about(region, "let %[1]s go on without its missing nodes"),
+		Orders:  p.words("disks", region),
+		Assumes: []Assumption{{NothingElseLeft, region}, {FormerMachinesOff, region}},
+		Loses:   about(region, "writes that only %[1]s's missing nodes have, if a running node is on an old or empty disk"),
+	}
+}
+
+func (p planner) declareFormerMachinesOff() []Step {
+	if len(p.listing(pb.WaitPredecessorMayRun)) == 0 {
+		return nil
+	}
+	step := Step{Does: "declare the former machines powered off", Orders: p.words("replaced", p.answering()...)}
+	return []Step{withFormerMachinesOff(step)}
+}
+
+func (p planner) goOnFromWhatIsLeft() []Step {
+	forgetful := p.listing(pb.WaitBothForgot)
+	if len(forgetful) == 0 {
+		return nil
+	}
+	step := Step{
+		Does:    "let both regions go on from the disks that they have",
+		Orders:  p.words("recovery", forgetful...),
+		Assumes: ofBoth(NothingElseLeft),
+		Loses:   "writes that neither region's running nodes have; `homeport losses` will list when those were made",
+	}
+	if len(p.listing(pb.WaitPredecessorMayRun, pb.WaitWitnessAwaited)) > 0 {
+		step = withFormerMachinesOff(step)
+	}
+	return []Step{step}
+}
+
+func (p planner) chooseFork() []Step {
+	if len(p.listing(pb.WaitForked)) == 0 {
+		return nil
+	}
+	return []Step{{
+		Does:   about(p.Keep, "keep %[1]s's side of the shards that have forked"),
+		Orders: p.words("fork", p.Keep),
+		Loses:  about(p.Keep, "writes that only %[2]s's side of a fork has; they go to the ledger"),
+	}}
+}
+
+func (p planner) giveUpDamage(region pb.Region) Step {
+	return Step{
+		Does:    about(region, "give up %[1]s's damaged shards for %[2]s's records"),
+		Orders:  p.words("damage", region),
+		Assumes: []Assumption{{DamageLasts, region}},
+		Loses:   about(region, "writes that only %[1]s's damaged shards have; what can be read of them goes to the ledger"),
+	}
+}
+
+// takeOverFromEarlierFounding fences the other region's silent directory, so that the one which answers can rejoin.
+func (p planner) takeOverFromEarlierFounding(region pb.Region) Step {
+	step := p.takeOverOn(Assumption{FormerMachinesOff, region.Other()})
+	step.Does = about(region, "have %[1]s take over from %[2]s's former machines")
+	return step
+}
+
+// mustTakeOver reports whether the other region is gone, and this one has yet to take over, or must do so in a new term.
+// A word for the region would leave the other's tenants without a writer, and would be false if that had taken over.
+func (p planner) mustTakeOver(region pb.Region) bool {
+	unsure := p.lists(region, pb.WaitRegionUnconfirmed, pb.WaitLeaseLapsed, pb.WaitShardUnconfirmed)
+	return p.alone(region) && (p.Statuses[region].Deposed != region.Other() || unsure)
+}
+
+func (p planner) takeOver(region pb.Region) Step {
+	step := p.takeOverOn(Assumption{RegionDown, region.Other()})
+	step.Does = about(region, "have %[1]s take over from %[2]s")
+	return step
+}
+
+// takeOverOn orders a takeover from a region, which the assumption says cannot be writing.
+func (p planner) takeOverOn(down Assumption) Step {
+	region := down.Region.Other()
+	step := Step{Assumes: []Assumption{down}, Loses: strands(region)}
+	unconfirmed := p.lists(region, pb.WaitRegionUnconfirmed, pb.WaitWitnessAwaited)
+	if unconfirmed {
+		step.Orders = p.words("disks", region)
+		step.Assumes = append(step.Assumes, Assumption{NothingElseLeft, region})
+	}
+	order := &pb.FailoverRequest{ConfirmDown: true}
+	if witness := p.Statuses[region].Witness; witness == "down" || witness == "up" && unconfirmed {
+		order.WitnessStopped = true
+		step.Assumes = append(step.Assumes, Assumption{Fact: WitnessStopped})
+	}
+	step.Orders = append(step.Orders, p.failover(region, order))
+	return step
+}
+
+func strands(survivor pb.Region) string {
+	return about(survivor, "writes that %[2]s had not sent to %[1]s; they go to the ledger if its disks come back")
+}
+
+func (p planner) isHeldBack(region pb.Region) bool {
+	survivor := p.Statuses[region].Deposed == region.Other()
+	held := p.lists(region, pb.WaitTakeoverHeldBack) || survivor && p.lists(region, pb.WaitTokensRefused)
+	return held && !p.deposed(region)
+}
+
+func (p planner) takeOverWithWhatIsLeft(region pb.Region) Step {
+	return Step{
+		Does:    about(region, "let %[1]s's shards take over with the records that they have"),
+		Orders:  p.words("disks", region),
+		Assumes: []Assumption{{NothingElseLeft, region}},
+		Loses:   about(region, "if %[1]s's disks are old, even `both` writes and revocations, until %[2]s's disks come back"),
+	}
+}
+
+// mustGoOnUnconfirmed reports whether the region waits for another that runs, but cannot confirm it. While the link is up
+// and all the other's nodes run, that confirmation is on its way, unless the witness holds it up.
+func (p planner) mustGoOnUnconfirmed(region pb.Region) bool {
+	if p.alone(region) || p.deposed(region) || p.Statuses[region].Deposed == region {
+		return false
+	}
+	other := p.Statuses[region.Other()]
+	unheard := !p.Statuses[region].GetLink().GetUp() || len(other.GetNodesSilent()) > 0
+	return p.lists(region, pb.WaitWitnessAwaited, pb.WaitLeaseLapsed) ||
+		unheard && p.lists(region, pb.WaitRegionUnconfirmed, pb.WaitShardUnconfirmed, pb.WaitTokensRefused)
+}
+
+func (p planner) goOnUnconfirmed(region pb.Region) Step {
+	return withFormerMachinesOff(Step{
+		Does:    about(region, "let %[1]s write without %[2]s's confirmation"),
+		Orders:  p.words("region", region),
+		Assumes: []Assumption{{DisksCurrent, region}, {NotTakenOver, region}},
+	})
+}
+
+// mustRelieve reports whether the other region has shards whose machines are gone, and this one could serve their tenants.
+func (p planner) mustRelieve(region pb.Region) bool {
+	own, other := p.Statuses[region], p.Statuses[region.Other()]
+	crippled := other.GetShardsSilent() > 0 && len(other.GetNodesSilent()) > 1
+	return crippled && own.ShardsSilent == 0 && own.Witness == "up" && !own.Deposed.Valid()
+}
+
+func (p planner) takeOverByVote(region pb.Region) Step {
+	return Step{
+		Does:   about(region, "have %[1]s take over from %[2]s, with the witness's vote"),
+		Orders: []Order{p.failover(region, &pb.FailoverRequest{})},
+		Loses:  strands(region),
+	}
+}
