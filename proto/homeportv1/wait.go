@@ -9,7 +9,7 @@ import (
 const (
 	// WaitNotFounded says that all disks are empty, and nobody has run `homeport init`.
 	WaitNotFounded = "not_founded"
-	// WaitRegionUnconfirmed says that the region may have forgotten something, and the other does not answer.
+	// WaitRegionUnconfirmed says that the region may have forgotten or missed something, and the other does not answer.
 	WaitRegionUnconfirmed = "region_unconfirmed"
 	// WaitShardUnconfirmed says the same of one shard.
 	WaitShardUnconfirmed = "shard_unconfirmed"
@@ -45,7 +45,7 @@ func HistoryName(history uint64) string {
 	return fmt.Sprintf("%016x", history)
 }
 
-// Covers reports whether the word holds for a history.
+// Covers reports whether the word holds for a history. One that has not begun could not be named.
 func (r *VouchRequest) Covers(history uint64) bool {
-	return len(r.GetHistories()) == 0 || slices.Contains(r.GetHistories(), HistoryName(history))
+	return len(r.GetHistories()) == 0 || history == 0 || slices.Contains(r.GetHistories(), HistoryName(history))
 }

@@ -237,7 +237,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 		StrandedOpen: s.state.StrandedOpen - s.state.CreationsOpen, CreationsOpen: s.state.CreationsOpen,
 		LossesOpen: openLosses(s.state.Losses), Alarm: s.state.Alarm,
 		Ruler: ownership.Term(a.Term).Founder(), TakeoverId: a.TakeoverId, ExactTerm: a.Term, BacklogEvents: a.Outbox.End - s.KnownDelivered(),
-		History: pb.HistoryName(uint64(s.group.RestartID())),
+		History: pb.HistoryName(s.History()),
 	}
 	if s.status.Leading {
 		report.Leader, report.Stalled = s.m.Self().Name, s.group.Stalled()
@@ -255,3 +255,6 @@ func (s *Shard) Report() *pb.ShardStatus {
 	}
 	return report
 }
+
+// History returns that of the shard's Raft group, or zero if none has begun.
+func (s *Shard) History() uint64 { return uint64(s.group.RestartID()) }

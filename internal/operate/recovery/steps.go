@@ -75,10 +75,11 @@ func (p planner) spareVoters(region pb.Region) Step {
 }
 
 func (p planner) declareFormerMachinesOff() []Step {
-	if len(p.listing(pb.WaitPredecessorMayRun)) == 0 {
+	successors := p.listing(pb.WaitPredecessorMayRun)
+	if len(successors) == 0 {
 		return nil
 	}
-	step := Step{Does: "declare the former machines powered off", Orders: p.words("replaced", p.answering()...)}
+	step := Step{Does: "declare the former machines powered off", Orders: p.words("replaced", successors...)}
 	return []Step{withFormerMachinesOff(step)}
 }
 
@@ -147,6 +148,7 @@ func (p planner) takeOverOn(down Assumption) Step {
 	if unconfirmed {
 		step.Orders = p.words("disks", region)
 		step.Assumes = append(step.Assumes, Assumption{NothingElseLeft, region})
+		step = withFormerMachinesOff(step)
 	}
 	order := &pb.FailoverRequest{ConfirmDown: true}
 	if witness := p.Statuses[region].Witness; witness == "down" || witness == "up" && unconfirmed {
@@ -208,5 +210,13 @@ func (p planner) takeOverByVote(region pb.Region) Step {
 		Does:   about(region, "have %[1]s take over from %[2]s, with the witness's vote"),
 		Orders: []Order{p.failover(region, &pb.FailoverRequest{})},
 		Loses:  strands(region),
+	}
+}
+
+func (p planner) thawCredentials(region pb.Region) Step {
+	return Step{
+		Does:    about(region, "let %[1]s change credentials again"),
+		Orders:  p.words("replaced", region),
+		Assumes: ofBoth(FormerMachinesOff),
 	}
 }

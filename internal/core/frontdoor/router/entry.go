@@ -159,17 +159,10 @@ func (r *Router) Do(actor string, request *pb.Request, reply func(*pb.Response))
 		r.gatherer.clearLosses(actor, request, reply)
 	case *pb.Request_Digest:
 		r.gatherer.digest(actor, request, reply)
+	case *pb.Request_Vouch:
+		r.gatherer.vouch(actor, request, reply)
 	default:
-		if what := request.GetVouch().GetFor(); what == "disks" || what == "damage" {
-			r.gatherer.vouchDisks(actor, request, reply)
-		} else if what == "recovery" || what == "fork" {
-			r.gatherer.tellShards(actor, request, reply)
-		} else {
-			if hurries(request) {
-				r.gatherer.hurry(actor)
-			}
-			r.jobs.askGroup(directoryGroup, actor, request, reply)
-		}
+		r.jobs.askGroup(directoryGroup, actor, request, reply)
 	}
 }
 
@@ -189,8 +182,6 @@ func (r *Router) serveNear(from machine.Sender, q *routerpb.Question, answer fun
 		answer(&routerpb.Answer{})
 	case q.GetWord() != nil:
 		r.hearWord(q, answer)
-	case q.GetVouchDisks() != nil:
-		r.hearVouch(q, answer)
 	case q.Body != nil && (int(q.Group) < len(r.local.shards) || q.Group == directoryGroup):
 		if j := (&job{Question: q, source: nearNode, expiry: machine.Instant(q.ClientExpiry), reply: answer}); !j.changes() {
 			j.asker = asker{r.peers.line, from.Peer}
@@ -253,19 +244,4 @@ func (r *Router) showRemote(from machine.Sender, q *routerpb.Question, answer fu
 	} else {
 		r.jobs.stepQueue.wait(held.Account, do)
 	}
-}
-
-func (r *Router) hearVouch(q *routerpb.Question, answer func(*routerpb.Answer)) {
-	if r.peers.refuseIfLate(q, answer) {
-		return
-	}
-	if q.GetVouchDisks().Damage {
-		r.m.Log().Warn("an operator vouched that this region's damage will last", "actor", q.Actor)
-		r.Mirror.VouchDamage()
-	} else {
-		r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
-		r.host.VouchDisks()
-		r.Mirror.VouchDisks()
-	}
-	answer(&routerpb.Answer{})
 }

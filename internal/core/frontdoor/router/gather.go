@@ -295,12 +295,3 @@ func hurries(request *pb.Request) bool { return request.GetVouch().GetFor() == "
 func (g *gatherer) hurry(actor string) {
 	g.surveys.askAll(&routerpb.Question{Actor: actor, Body: &routerpb.Question_Hurry{Hurry: true}}, true, func([]*routerpb.Answer) {})
 }
-
-// vouchDisks tells every node, since the directory may be among the groups that wait. It is recorded
-// once the directory can record again, and in each node's log regardless.
-func (g *gatherer) vouchDisks(actor string, request *pb.Request, reply func(*pb.Response)) {
-	word := &routerpb.VouchDisks{Damage: request.GetVouch().For == "damage"}
-	g.surveys.askAll(&routerpb.Question{Actor: actor, Body: &routerpb.Question_VouchDisks{VouchDisks: word}}, true, func([]*routerpb.Answer) {
-		g.jobs.askGroup(directoryGroup, actor, withoutExpiry(request), func(*pb.Response) { reply(done()) })
-	})
-}

@@ -81,7 +81,7 @@ func (v *surveys) askEach(peers []machine.Peer, q *routerpb.Question, done func(
 				done(answers)
 			}
 		}
-		if deadline := v.m.Now().Add(surveyWait); q.GetVouchDisks() != nil || q.GetWord() != nil {
+		if deadline := v.m.Now().Add(surveyWait); q.GetWord() != nil {
 			v.peers.askInTime(peer, q, deadline, 0, 0, answered)
 		} else {
 			v.peers.line.Ask(peer, q, deadline, answered)

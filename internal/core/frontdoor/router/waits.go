@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -11,7 +12,7 @@ import (
 // waits lists what this node knows to be waiting for an operator. It needs no leader of any group.
 func (v *surveys) waits() []*pb.Wait {
 	here, other := v.region.Name(), v.region.Other().Name()
-	waits := v.lease.Waits()
+	waits := append(v.lease.Waits(), v.standingWaits()...)
 	if v.directory.AwaitsCredentials() && !v.lease.Standing().RemoteDirectoryUp {
 		waits = append(waits, &pb.Wait{
 			Code: pb.WaitTokensRefused, History: pb.HistoryName(v.lease.History()),
@@ -27,6 +28,36 @@ func (v *surveys) waits() []*pb.Wait {
 		})
 	}
 	return append(waits, v.mirror.Waits()...)
+}
+
+// standingWaits lists those that any node can tell from the region's standing. A detail says what an operator sees, why,
+// and how to end it without a word.
+func (v *surveys) standingWaits() (waits []*pb.Wait) {
+	standing, history := v.lease.Standing(), pb.HistoryName(v.lease.History())
+	names := strings.NewReplacer("HERE", v.region.Name(), "OTHER", v.region.Other().Name())
+	list := func(when bool, code, detail string) {
+		if when {
+			waits = append(waits, &pb.Wait{Code: code, History: history, Detail: names.Replace(detail)})
+		}
+	}
+	alone := !standing.Waiting && !standing.Absent && !standing.LinkUp
+	list(standing.AwaitsWitness, pb.WaitWitnessAwaited,
+		"HERE and OTHER take no writes, because only the witness knows whether either still runs on other machines. "+
+			"Start it. If it runs, power those machines off and restart it")
+	list(alone && standing.Deposed == v.region.Other() && !v.lease.Holds(standing.Term), pb.WaitLeaseLapsed,
+		"HERE has lost its lease since it took over, and OTHER may have taken over in turn. "+
+			"Start OTHER, on empty disks if its own are gone")
+	list(standing.MovedUnseen && !standing.RemoteDirectoryUp, pb.WaitLeaseLapsed,
+		"HERE takes no writes, because it has moved its directory off the machines that OTHER knows. Mend the link")
+	list(standing.Disowned && standing.Vouched, pb.WaitLeaseLapsed,
+		"HERE gets no lease, because OTHER or the witness knows another directory of HERE, and cannot tell that "+
+			"the word for this one is later. If that one is to be kept, stop these machines and keep their disks")
+	list(standing.Stranger, pb.WaitRivalFounding,
+		"OTHER has been founded again, and HERE ignores that while the earlier machines may still be running. Start those")
+	list(standing.NamesakeMayRun, pb.WaitCredentialsFrozen,
+		"no change of credentials is acknowledged, because a region was started on other machines, and its former ones "+
+			"may still honour them. Power those off")
+	return waits
 }
 
 // mergeWaits lists each once, with the directory's first.

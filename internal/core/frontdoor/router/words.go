@@ -5,10 +5,37 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// tellShards takes an operator's word to every node, and then to the directory, which records it.
-func (g *gatherer) tellShards(actor string, request *pb.Request, reply func(*pb.Response)) {
-	q := &routerpb.Question{Actor: actor, Body: &routerpb.Question_Word{Word: request.GetVouch()}}
-	g.surveys.askAll(q, true, func([]*routerpb.Answer) {
+// vouch takes an operator's word to those whom it concerns.
+func (g *gatherer) vouch(actor string, request *pb.Request, reply func(*pb.Response)) {
+	switch request.GetVouch().GetFor() {
+	case "disks", "damage":
+		g.vouchDisks(actor, request, reply)
+	case "recovery", "fork":
+		g.vouchShards(actor, request, reply)
+	default:
+		if hurries(request) {
+			g.hurry(actor)
+		}
+		g.jobs.askGroup(directoryGroup, actor, request, reply)
+	}
+}
+
+func (g *gatherer) tellEveryNode(actor string, word *pb.VouchRequest, then func()) {
+	q := &routerpb.Question{Actor: actor, Body: &routerpb.Question_Word{Word: word}}
+	g.surveys.askAll(q, true, func([]*routerpb.Answer) { then() })
+}
+
+// vouchDisks tells every node, since the directory may be among the groups that wait. It is recorded
+// once the directory can record again, and in each node's log regardless.
+func (g *gatherer) vouchDisks(actor string, request *pb.Request, reply func(*pb.Response)) {
+	g.tellEveryNode(actor, request.GetVouch(), func() {
+		g.jobs.askGroup(directoryGroup, actor, withoutExpiry(request), func(*pb.Response) { reply(done()) })
+	})
+}
+
+// vouchShards tells every node, and then the directory, which may be waiting for the same word.
+func (g *gatherer) vouchShards(actor string, request *pb.Request, reply func(*pb.Response)) {
+	g.tellEveryNode(actor, request.GetVouch(), func() {
 		g.jobs.askGroup(directoryGroup, actor, request, func(response *pb.Response) {
 			if response.GetError() != nil {
 				response = response.CloneVT()
@@ -23,7 +50,18 @@ func (r *Router) hearWord(q *routerpb.Question, answer func(*routerpb.Answer)) {
 	if r.peers.refuseIfLate(q, answer) {
 		return
 	}
-	r.m.Log().Warn("an operator gave a word", "for", q.GetWord().GetFor(), "actor", q.Actor)
-	r.Mirror.Hear(q.GetWord().CloneVT())
+	word := q.GetWord().CloneVT()
+	switch word.For {
+	case "disks":
+		r.m.Log().Warn("an operator vouched for this region's disks", "actor", q.Actor)
+		r.host.VouchDisks()
+		r.Mirror.VouchDisks(word)
+	case "damage":
+		r.m.Log().Warn("an operator vouched that this region's damage will last", "actor", q.Actor)
+		r.Mirror.VouchDamage(word)
+	default:
+		r.m.Log().Warn("an operator vouched for a "+word.For, "actor", q.Actor)
+		r.Mirror.Hear(word)
+	}
 	answer(&routerpb.Answer{})
 }

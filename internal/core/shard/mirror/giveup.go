@@ -9,13 +9,16 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // VouchDamage is an operator's word that no sounder disks will come, in either region, for the shards that wait for those. See replica/giveup.go.
 // It reaches only the shards that are waiting as it is given.
-func (mr *Mirror) VouchDamage() {
+func (mr *Mirror) VouchDamage(word *pb.VouchRequest) {
 	for _, id := range mr.awaitingDisks() {
-		mr.replicas[id].shard.GiveUp()
+		if word.Covers(mr.replicas[id].shard.History()) {
+			mr.replicas[id].shard.GiveUp()
+		}
 	}
 }
 

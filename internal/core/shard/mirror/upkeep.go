@@ -12,6 +12,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 const (
@@ -59,10 +60,16 @@ type upkeep struct {
 // This is not replica.Host.Vouched, which is about machines here and lasts for a time. Giving up a
 // re-seed loses what the survivor wrote. So the word reaches only shards that were already waiting as it was
 // given, in that term, and is void once the peer shard is heard.
-func (mr *Mirror) VouchDisks() {
-	mr.lease.VouchDisks()
+func (mr *Mirror) VouchDisks(word *pb.VouchRequest) {
+	mr.lease.HearOfDisks(word)
+	if word.Covers(mr.lease.History()) {
+		mr.lease.VouchDisks()
+	}
 	standing := mr.lease.Standing()
 	for _, s := range mr.streams {
+		if !word.Covers(s.shard.History()) {
+			continue
+		}
 		if a := s.shard.ShardState(); standing.Deposed == mr.region.Other() && (a.MayBeOld() || !standing.LinkUp && a.AwaitsSeed()) {
 			s.vouchedFor = standing.Term
 		}

@@ -27,7 +27,8 @@ func (mr *Mirror) Waits() (waits []*pb.Wait) {
 // wait describes one. Its detail says what an operator sees, why, and how to end it without a word.
 func (mr *Mirror) wait(id uint32, code, detail string) *pb.Wait {
 	names := strings.NewReplacer("HERE", mr.region.Name(), "OTHER", mr.region.Other().Name())
-	return &pb.Wait{Code: code, Shard: &id, History: mr.replicas[id].shard.Report().History, Detail: names.Replace(detail)}
+	history := pb.HistoryName(mr.replicas[id].shard.History())
+	return &pb.Wait{Code: code, Shard: &id, History: history, Detail: names.Replace(detail)}
 }
 
 func (s *stream) waits() []*pb.Wait {

@@ -50,7 +50,6 @@ type Question struct {
 	//	*Question_Request
 	//	*Question_Move
 	//	*Question_Survey
-	//	*Question_VouchDisks
 	//	*Question_Replaced
 	//	*Question_Hurry
 	//	*Question_Word
@@ -193,15 +192,6 @@ func (x *Question) GetSurvey() *Survey {
 	return nil
 }
 
-func (x *Question) GetVouchDisks() *VouchDisks {
-	if x != nil {
-		if x, ok := x.Body.(*Question_VouchDisks); ok {
-			return x.VouchDisks
-		}
-	}
-	return nil
-}
-
 func (x *Question) GetReplaced() string {
 	if x != nil {
 		if x, ok := x.Body.(*Question_Replaced); ok {
@@ -245,10 +235,6 @@ type Question_Survey struct {
 	Survey *Survey `protobuf:"bytes,6,opt,name=survey,proto3,oneof"`
 }
 
-type Question_VouchDisks struct {
-	VouchDisks *VouchDisks `protobuf:"bytes,7,opt,name=vouch_disks,json=vouchDisks,proto3,oneof"`
-}
-
 type Question_Replaced struct {
 	// Asks whether the group has given up this node, and has another leader.
 	Replaced string `protobuf:"bytes,20,opt,name=replaced,proto3,oneof"`
@@ -260,7 +246,7 @@ type Question_Hurry struct {
 }
 
 type Question_Word struct {
-	// An operator's word that the shards must hear.
+	// An operator's word that every node must hear.
 	Word *homeportv1.VouchRequest `protobuf:"bytes,580,opt,name=word,proto3,oneof"`
 }
 
@@ -269,8 +255,6 @@ func (*Question_Request) isQuestion_Body() {}
 func (*Question_Move) isQuestion_Body() {}
 
 func (*Question_Survey) isQuestion_Body() {}
-
-func (*Question_VouchDisks) isQuestion_Body() {}
 
 func (*Question_Replaced) isQuestion_Body() {}
 
@@ -332,51 +316,6 @@ func (x *Survey) GetOnlyRescuing() bool {
 	return false
 }
 
-type VouchDisks struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In place of all else: no sounder ones will come for the shards that are damaged on every replica.
-	Damage        bool `protobuf:"varint,1,opt,name=damage,proto3" json:"damage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VouchDisks) Reset() {
-	*x = VouchDisks{}
-	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VouchDisks) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VouchDisks) ProtoMessage() {}
-
-func (x *VouchDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VouchDisks.ProtoReflect.Descriptor instead.
-func (*VouchDisks) Descriptor() ([]byte, []int) {
-	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *VouchDisks) GetDamage() bool {
-	if x != nil {
-		return x.Damage
-	}
-	return false
-}
-
 type Answer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Response *homeportv1.Response   `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
@@ -419,7 +358,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[3]
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +370,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[3]
+	mi := &file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +383,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Answer) GetResponse() *homeportv1.Response {
@@ -591,7 +530,7 @@ var File_internal_core_frontdoor_router_routerpb_router_proto protoreflect.FileD
 
 const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\n" +
-	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\xdc\x04\n" +
+	"4internal/core/frontdoor/router/routerpb/router.proto\x12\x0fhomeport.router\x1a'internal/core/shard/shardpb/shard.proto\x1a\x1cproto/homeportv1/admin.proto\x1a\x1fproto/homeportv1/homeport.proto\"\x9c\x04\n" +
 	"\bQuestion\x12\x14\n" +
 	"\x05actor\x18\x01 \x01(\tR\x05actor\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\rR\x05group\x12\x1d\n" +
@@ -607,19 +546,14 @@ const file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc = "" +
 	"\rclient_expiry\x18\x1f \x01(\x03R\fclientExpiry\x120\n" +
 	"\arequest\x18\x04 \x01(\v2\x14.homeport.v1.RequestH\x00R\arequest\x12*\n" +
 	"\x04move\x18\x05 \x01(\v2\x14.homeport.shard.MoveH\x00R\x04move\x121\n" +
-	"\x06survey\x18\x06 \x01(\v2\x17.homeport.router.SurveyH\x00R\x06survey\x12>\n" +
-	"\vvouch_disks\x18\a \x01(\v2\x1b.homeport.router.VouchDisksH\x00R\n" +
-	"vouchDisks\x12\x1c\n" +
+	"\x06survey\x18\x06 \x01(\v2\x17.homeport.router.SurveyH\x00R\x06survey\x12\x1c\n" +
 	"\breplaced\x18\x14 \x01(\tH\x00R\breplaced\x12\x16\n" +
 	"\x05hurry\x18( \x01(\bH\x00R\x05hurry\x120\n" +
 	"\x04word\x18\xc4\x04 \x01(\v2\x19.homeport.v1.VouchRequestH\x00R\x04wordB\x06\n" +
 	"\x04body\"E\n" +
 	"\x06Survey\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\bR\x06region\x12#\n" +
-	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"$\n" +
-	"\n" +
-	"VouchDisks\x12\x16\n" +
-	"\x06damage\x18\x01 \x01(\bR\x06damage\"\x93\x05\n" +
+	"\ronly_rescuing\x18\x02 \x01(\bR\fonlyRescuing\"\x93\x05\n" +
 	"\x06Answer\x121\n" +
 	"\bresponse\x18\x01 \x01(\v2\x15.homeport.v1.ResponseR\bresponse\x12\x1a\n" +
 	"\bdeclined\x18\x02 \x01(\bR\bdeclined\x12\x18\n" +
@@ -658,35 +592,33 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_rawDescGZIP() []b
 	return file_internal_core_frontdoor_router_routerpb_router_proto_rawDescData
 }
 
-var file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_core_frontdoor_router_routerpb_router_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_core_frontdoor_router_routerpb_router_proto_goTypes = []any{
 	(*Question)(nil),                // 0: homeport.router.Question
 	(*Survey)(nil),                  // 1: homeport.router.Survey
-	(*VouchDisks)(nil),              // 2: homeport.router.VouchDisks
-	(*Answer)(nil),                  // 3: homeport.router.Answer
-	(*homeportv1.Request)(nil),      // 4: homeport.v1.Request
-	(*shardpb.Move)(nil),            // 5: homeport.shard.Move
-	(*homeportv1.VouchRequest)(nil), // 6: homeport.v1.VouchRequest
-	(*homeportv1.Response)(nil),     // 7: homeport.v1.Response
-	(*homeportv1.ShardStatus)(nil),  // 8: homeport.v1.ShardStatus
-	(*homeportv1.NodeTraffic)(nil),  // 9: homeport.v1.NodeTraffic
-	(*homeportv1.Wait)(nil),         // 10: homeport.v1.Wait
+	(*Answer)(nil),                  // 2: homeport.router.Answer
+	(*homeportv1.Request)(nil),      // 3: homeport.v1.Request
+	(*shardpb.Move)(nil),            // 4: homeport.shard.Move
+	(*homeportv1.VouchRequest)(nil), // 5: homeport.v1.VouchRequest
+	(*homeportv1.Response)(nil),     // 6: homeport.v1.Response
+	(*homeportv1.ShardStatus)(nil),  // 7: homeport.v1.ShardStatus
+	(*homeportv1.NodeTraffic)(nil),  // 8: homeport.v1.NodeTraffic
+	(*homeportv1.Wait)(nil),         // 9: homeport.v1.Wait
 }
 var file_internal_core_frontdoor_router_routerpb_router_proto_depIdxs = []int32{
-	4,  // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
-	5,  // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
-	1,  // 2: homeport.router.Question.survey:type_name -> homeport.router.Survey
-	2,  // 3: homeport.router.Question.vouch_disks:type_name -> homeport.router.VouchDisks
-	6,  // 4: homeport.router.Question.word:type_name -> homeport.v1.VouchRequest
-	7,  // 5: homeport.router.Answer.response:type_name -> homeport.v1.Response
-	8,  // 6: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
-	9,  // 7: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
-	10, // 8: homeport.router.Answer.waits:type_name -> homeport.v1.Wait
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	3, // 0: homeport.router.Question.request:type_name -> homeport.v1.Request
+	4, // 1: homeport.router.Question.move:type_name -> homeport.shard.Move
+	1, // 2: homeport.router.Question.survey:type_name -> homeport.router.Survey
+	5, // 3: homeport.router.Question.word:type_name -> homeport.v1.VouchRequest
+	6, // 4: homeport.router.Answer.response:type_name -> homeport.v1.Response
+	7, // 5: homeport.router.Answer.shards:type_name -> homeport.v1.ShardStatus
+	8, // 6: homeport.router.Answer.traffic:type_name -> homeport.v1.NodeTraffic
+	9, // 7: homeport.router.Answer.waits:type_name -> homeport.v1.Wait
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_frontdoor_router_routerpb_router_proto_init() }
@@ -698,7 +630,6 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_init() {
 		(*Question_Request)(nil),
 		(*Question_Move)(nil),
 		(*Question_Survey)(nil),
-		(*Question_VouchDisks)(nil),
 		(*Question_Replaced)(nil),
 		(*Question_Hurry)(nil),
 		(*Question_Word)(nil),
@@ -709,7 +640,7 @@ func file_internal_core_frontdoor_router_routerpb_router_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc), len(file_internal_core_frontdoor_router_routerpb_router_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
