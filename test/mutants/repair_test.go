@@ -404,7 +404,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: give up a damaged shard on a word that was meant for a missing machine",
-		[]edit{{"frontdoor/router/entry.go", "r.Mirror.VouchDisks()", "r.Mirror.VouchDisks()\nr.Mirror.VouchDamage()"}},
+		[]edit{{"frontdoor/router/words.go", "r.Mirror.VouchDisks(word)", "r.Mirror.VouchDisks(word)\nr.Mirror.VouchDamage(word)"}},
 		catcher{"internal/core", "TestReplicasThatCannotBeMergedGiveEveryRecordToTheLedgerAtAWord"},
 	},
 	{

@@ -435,7 +435,7 @@ var mutants = []mutant{
 	// P2 One writer
 	{
 		"skip the lease check before the commit",
-		[]edit{{"frontdoor/router/fence.go", "case !w.fence.leaseCovers(s, standing) ||", "case"}},
+		[]edit{{"frontdoor/router/fence.go", "return f.leaseCovers(s, standing) &&", "return"}},
 		catcher{"internal/core", "TestARegionWithoutALeaseAppliesNothing"},
 	},
 	{

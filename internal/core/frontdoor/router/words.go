@@ -12,10 +12,9 @@ func (g *gatherer) vouch(actor string, request *pb.Request, reply func(*pb.Respo
 		g.vouchDisks(actor, request, reply)
 	case "recovery", "fork":
 		g.vouchShards(actor, request, reply)
+	case "region":
+		g.vouchRegion(actor, request, reply)
 	default:
-		if hurries(request) {
-			g.hurry(actor)
-		}
 		g.jobs.askGroup(directoryGroup, actor, request, reply)
 	}
 }
@@ -23,6 +22,17 @@ func (g *gatherer) vouch(actor string, request *pb.Request, reply func(*pb.Respo
 func (g *gatherer) tellEveryNode(actor string, word *pb.VouchRequest, then func()) {
 	q := &routerpb.Question{Actor: actor, Body: &routerpb.Question_Word{Word: word}}
 	g.surveys.askAll(q, true, func([]*routerpb.Answer) { then() })
+}
+
+// vouchRegion tells the directory and, once that has taken the word, every node.
+func (g *gatherer) vouchRegion(actor string, request *pb.Request, reply func(*pb.Response)) {
+	g.hurry(actor)
+	g.jobs.askGroup(directoryGroup, actor, request, func(response *pb.Response) {
+		if response.GetError() == nil {
+			g.tellEveryNode(actor, request.GetVouch().CloneVT(), func() {})
+		}
+		reply(response)
+	})
 }
 
 // vouchDisks tells every node, since the directory may be among the groups that wait. It is recorded
@@ -60,8 +70,8 @@ func (r *Router) hearWord(q *routerpb.Question, answer func(*routerpb.Answer)) {
 		r.m.Log().Warn("an operator vouched that this region's damage will last", "actor", q.Actor)
 		r.Mirror.VouchDamage(word)
 	default:
-		r.m.Log().Warn("an operator vouched for a "+word.For, "actor", q.Actor)
-		r.Mirror.Hear(word)
+		r.m.Log().Warn("an operator vouched", "for", word.For, "actor", q.Actor)
 	}
+	r.Mirror.Hear(word)
 	answer(&routerpb.Answer{})
 }

@@ -2,5 +2,5 @@ package mirror
 
 import pb "tidewell.dev/homeport/proto/homeportv1"
 
-// Hear takes an operator's word for a "recovery" or a "fork". Every node of the region is told.
+// Hear takes an operator's word. Every node of the region is told of each, but for "replaced".
 func (mr *Mirror) Hear(*pb.VouchRequest) {}
