@@ -12,7 +12,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // In these stories a shard is damaged on all of East's replicas, and West lacks some of its writes.
@@ -521,9 +520,8 @@ func TestReassembledKeysThatOnlyTheLogKnowsForSuchFileNoFalseDelete(t *testing.T
 	reassembledKeysFileNoFalseDelete(t, func(c *cluster, n *node, _ *memfs.FS) { c.spoilText(n, "reassembled") })
 }
 
-// Nothing is left that says so.
+// Only the mark on each page of their index says so.
 func TestReassembledKeysThatHaveLostEveryTraceOfThatFileNoFalseDelete(t *testing.T) {
-	knownissue.Expect(t, 60, "the number of false deletes")
 	reassembledKeysFileNoFalseDelete(t, func(c *cluster, n *node, before *memfs.FS) {
 		spoilHeadsSince(before, n.disk)
 		c.spoilText(n, "reassembled")

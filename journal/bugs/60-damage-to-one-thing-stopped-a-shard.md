@@ -100,9 +100,12 @@ The test is `TestADiskThatHasLostItsStateAndItsPositionGivesTheLedgerADeleteBesi
 If the log had also lost every head since a reassembly, a record that lay in a hole was filed as deleted. The keys now say so themselves: by their list of holes until the marker is applied, and then by two keys with no value,
 one on each side of the records (`findsReassembled`). The tests are the two named `…ReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete`.
 
-**Still open:** if the pages of the index that have those keys are destroyed too, nothing says that the keys were reassembled, and the false deletes are filed. Only a forced replay carries them out.
-`TestReassembledKeysThatHaveLostEveryTraceOfThatFileNoFalseDelete` is expected to fail. We first filed no such delete unless the index showed one of the two keys to be absent, and also weighed distrusting a log that has a gap.
-Either would drop the real deletes of a disk that was never reassembled and has lost its first and last pages. That takes fewer faults, and loses data.
+If the pages of the index that have those keys were destroyed too, the false deletes were still filed: 32 in `TestReassembledKeysThatHaveLostEveryTraceOfThatFileNoFalseDelete`. Now every page of reassembled keys has a mark
+(`segments/mark.go`). A delete is inferred only from a page that can be read, and no page can be read without its mark. The store takes the mark from the checkpoint's position as that is saved, so a snapshot and a merge have it too.
+It is a bit that earlier stores left zero, so those open as they are, and the two keys still speak for keys that 0.1.0 reassembled. Each checkpoint reads one more page, and the first after the re-seed writes the index again.
+
+We first filed no such delete unless the index showed one of the two keys to be absent, and also weighed distrusting a log that has a gap.
+Either would drop the real deletes of a disk that was never reassembled and has lost its first and last pages. That takes fewer faults, and loses data. So would a mark that stayed on a page until that was next written.
 
 Some trimmed deletes have no copy left, like any write whose disks are all lost. A loss is listed for each, and the files are kept, with an alarm.
 

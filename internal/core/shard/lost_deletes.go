@@ -75,7 +75,7 @@ func (a *audit) auditKeys() {
 	}
 	a.strandByLedger()
 	a.listExtents()
-	if a.old.Undated && !a.findsReassembled() {
+	if a.old.Undated && !a.old.Reassembled && !a.findsReassembled() {
 		a.listUndated()
 	}
 	var tenants []namedRow

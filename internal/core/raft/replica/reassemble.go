@@ -91,6 +91,16 @@ func (g *Group) Holes() (*Holes, error) {
 	return holes, nil
 }
 
+// marksReassembled has the store mark every page of reassembled keys, by whichever way they are saved. Damage may leave
+// nothing else that says so, and a record that lay in a hole would then be taken for deleted (shard/lost_deletes.go).
+func marksReassembled(key, value []byte) (marked, decides bool) {
+	applied := &replicapb.Applied{}
+	if !bytes.Equal(key, GroupID(engine.SpaceOf(key)).appliedKey()) || applied.UnmarshalVT(value) != nil {
+		return false, false
+	}
+	return applied.Reassembled, true
+}
+
 // awaitsMarker reports whether a checkpoint's index shows a list of holes, even a damaged one. It blocks.
 func awaitsMarker(id GroupID, checkpoint segments.Reader) bool {
 	value, err := checkpoint.Get(id.holesKey(), nil)

@@ -16,6 +16,7 @@ func openStore(m machine.Machine, f *folder, c Config, saved []engine.SpaceID, s
 	e, err := segments.Open(engine.Config{
 		FS: f.fs, Dir: f.path(storeFolder), MemoryBytes: c.MemoryBytes - 2*unsaved, UnsavedBytes: unsaved,
 		NewJob: c.NewJob, Wall: m.Wall, Log: m.Log(), Saved: saved, Secret: secret, Spare: spare,
+		Marks: marksReassembled,
 		Labelled: func(key []byte) bool {
 			id := GroupID(engine.SpaceOf(key))
 			return c.Labelled != nil && id != DirectoryGroup && c.Labelled(id, key)

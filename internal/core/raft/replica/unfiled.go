@@ -69,7 +69,7 @@ type OldKeys struct {
 	// Unindexed reports whether the index has been found damaged. SearchLabels yields the values that have labels, in force or not.
 	Unindexed    func() bool
 	SearchLabels func(yield func(key, value []byte)) error
-	// Reassembled says that the checkpoint has holes (reassemble.go). KeepFiles has the files copied though their index is sound.
+	// Reassembled says that the checkpoint may have holes (reassemble.go). KeepFiles has the files copied though their index is sound.
 	Reassembled bool
 	KeepFiles   func()
 	// Extents has one for all the keys, unless they were reassembled or their checkpoint cannot be told.
@@ -131,7 +131,8 @@ func (er *eraser) setAsideOwed(holdings []byte, done func(ok bool)) {
 			old.Entries, sources = er.entriesAfterCheckpoint(fragments, last)
 			old.Batch = er.keys.Batch()
 			keep, saved := false, savedIn(er.id, er.repairer.savedKeys())
-			old.Reassembled, old.KeepFiles = saved.GetMarker() != nil, func() { keep = true }
+			old.KeepFiles = func() { keep = true }
+			old.Reassembled = saved.GetMarker() != nil || saved == nil && er.repairer.savedKeys().MayBeMarked()
 			old.Extents = extentsOf(saved, engine.Range{Start: er.id.Prefix(), End: er.id.holesKey()})
 			old.Undated = saved == nil && len(old.Summary) > 0 && !reassembled && !awaitsMarker(er.id, er.repairer.savedKeys())
 			for _, e := range entriesOf(fragments) {

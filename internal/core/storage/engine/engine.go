@@ -31,6 +31,9 @@ type Config struct {
 	// Labelled, if set, names the keys whose values can be found without the index. Secret seals their labels, and is the same at every start.
 	Labelled func(key []byte) bool
 	Secret   uint64
+	// Marks, if set, is shown the values of keys of at most four bytes as they are saved. One of those may decide whether
+	// every page of its space's index has a mark from then on. That key must be the first of its space.
+	Marks func(key, value []byte) (marked, decides bool)
 }
 
 // Stats say how an engine is coping.

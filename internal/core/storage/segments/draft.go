@@ -21,6 +21,8 @@ type draft struct {
 	rest func()
 	// compacts says that the job is a compaction, which must leave room for checkpoints.
 	compacts bool
+	// marked says that its pages get the mark (mark.go).
+	marked bool
 
 	// Values live until they are overwritten, bases for some tens of checkpoints, and most deltas until the
 	// next. Kept apart, the short-lived leave segments that empty by themselves.
@@ -45,6 +47,7 @@ func newDraft(from *version, small bool, rest func()) *draft {
 	s := from.space
 	d := &draft{space: s, rest: rest, values: &stream{space: s}, bases: &stream{space: s, mirrored: true}, deltas: &stream{space: s, mirrored: true}}
 	d.next = &version{space: s, pages: make([]page, 0, len(from.pages)+len(from.pages)/16), segments: maps.Clone(from.segments)}
+	d.marked = from.mayBeMarked()
 	if small {
 		d.values, d.deltas = d.bases, d.bases
 	}
@@ -112,6 +115,7 @@ func (d *draft) seal(s *stream, withRoot bool) {
 // A key that is a whole section holds something like a replica's applied index. That changes at every checkpoint, so no other
 // replica has the same value, and the rest is of no use without it. It goes with the deltas, which are mirrored.
 func (d *draft) store(key, value []byte) payload {
+	d.noteMark(key, value)
 	switch {
 	case value == nil:
 		return nil
@@ -206,6 +210,9 @@ func (d *draft) endPage() {
 }
 
 func (d *draft) addPage(base block) {
+	if d.marked {
+		base.mark()
+	}
 	d.next.pages = append(d.next.pages, page{low: d.low, base: d.writeBlock(d.bases, base, d.hot), locates: base.holds(payload.located)})
 	d.rest()
 }

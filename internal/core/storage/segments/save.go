@@ -19,6 +19,8 @@ type checkpoint struct {
 	*draft
 	from    *version
 	dropped []engine.Range // those that do not end before the current page
+	// wasMarked is true of the pages that it begins with.
+	wasMarked bool
 
 	changes, survivors, delta blockWriter
 	keys                      overlay
@@ -39,6 +41,7 @@ func (s *Space) save(changes engine.Changes) error {
 	}
 	c := checkpoint{draft: newDraft(from, changes.Bytes < large, s.store.newJob()), from: from, dropped: changes.Dropped}
 
+	c.wasMarked = c.marked
 	from.readAhead(changes)
 
 	var page, count int
@@ -94,7 +97,7 @@ func (v *version) prefetch(h *handle) {
 func (c *checkpoint) revise(index int) {
 	p, changes := c.from.pages[index], c.changes.finish()
 	drops := c.dropsFrom(c.from.span(index))
-	rewrites := drops || p.base == nil || c.underfull() && c.readable(p)
+	rewrites := drops || p.base == nil || (c.underfull() || c.marked != c.wasMarked) && c.readable(p)
 	if changes == nil && !rewrites {
 		c.keep(p)
 		return
@@ -128,7 +131,8 @@ func (c *checkpoint) revise(index int) {
 	c.rest()
 }
 
-// readable reports whether a page can fill up the one before it. That only saves room, so a damaged page must not fail the checkpoint for it.
+// readable reports whether a page can fill up the one before it, or have its mark changed.
+// A damaged page needs neither, and must not fail the checkpoint for it.
 func (c *checkpoint) readable(p page) bool {
 	_, deltaErr := c.from.peek(p.delta, &c.deltaBuffer)
 	_, baseErr := c.from.peek(p.base, &c.baseBuffer)

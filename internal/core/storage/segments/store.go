@@ -29,6 +29,8 @@ type Store struct {
 	// labelled and secret are for label.go.
 	labelled func(key []byte) bool
 	secret   uint64
+	// marks is for mark.go.
+	marks func(key, value []byte) (marked, decides bool)
 
 	cache   cache
 	written atomic.Uint64
@@ -71,6 +73,7 @@ func tuningFor(c engine.Config) tuning {
 func Open(c engine.Config) (*Store, error) {
 	st := &Store{fs: c.FS, dir: c.Dir, log: c.Log, tuning: tuningFor(c), newJob: c.NewJob, wall: c.Wall, spaces: map[engine.SpaceID]*Space{}}
 	st.labelled, st.secret = c.Labelled, c.Secret
+	st.marks = c.Marks
 	if st.cache.room = c.MemoryBytes; st.newJob == nil {
 		st.newJob = func() func() { return func() {} }
 	}

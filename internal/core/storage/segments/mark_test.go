@@ -1,0 +1,37 @@
+package segments
+
+import (
+	"testing"
+
+	"tidewell.dev/homeport/internal/vfs/memfs"
+)
+
+func TestEveryPageHasTheMarkUntilItIsCleared(t *testing.T) {
+	fs := memfs.NewCrashable()
+	s := newSubject(t, 1, fs)
+	s.store.marks = func(key, value []byte) (marked, decides bool) { return string(value) == "on", string(key) == "kea" }
+	wantEveryPage := func(marked bool) {
+		t.Helper()
+		restarted := s.reopened(fs.CrashClone(memfs.Crash{}))
+		restarted.holds(restarted.space, s.model)
+		v := restarted.space.current.Load()
+		if len(v.pages) < 5 || restarted.space.MayBeMarked() != marked {
+			t.Fatalf("that a space of %d pages is marked is not %v", len(v.pages), marked)
+		}
+		for i, p := range v.pages {
+			if base, _ := v.fetch(p.base); base.marked() != marked {
+				t.Fatalf("that page %d is marked is not %v", i, marked)
+			}
+		}
+	}
+	s.churn(1000, 1000)
+	for _, setting := range []string{"on", "off"} {
+		s.save(Edit{Pairs: map[string][]byte{"kea": []byte(setting)}})
+		wantEveryPage(setting == "on")
+		for range 10 {
+			s.churn(300, 2000)
+			s.compact()
+		}
+		wantEveryPage(setting == "on")
+	}
+}
