@@ -14,6 +14,6 @@ We did not have the retry leave that record out. It may be a new use of the key,
 
 **The cost.** That one write waits for the operator, or needs a new key. Once a shard's ledger has had a decision, each write with a key asks its Bloom filter twice more.
 
-**What is left** is a piece with no whole, which is part of [bug 171](171-pieces-of-a-write-stayed-open.md).
+**A piece with no whole** is part of [bug 171](171-pieces-of-a-write-stayed-open.md).
 
 **Found by** an independent tester of the core, on real processes.

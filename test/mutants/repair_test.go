@@ -364,17 +364,17 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: let only the log say that keys were reassembled",
-		[]edit{{"shard/lost_deletes.go", " && !a.findsReassembled()", ""}},
+		[]edit{{"shard/lost_deletes.go", " && !a.findsReassembled()", ""}, unmarkedPages},
 		catcher{"internal/core", "TestReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete"},
 	},
 	{
 		"repair: overlook the list of holes of keys that have lost their position",
-		[]edit{{"raft/replica/unfiled.go", " && !awaitsMarker(er.id, er.repairer.savedKeys())", ""}},
+		[]edit{{"raft/replica/unfiled.go", " && !awaitsMarker(er.id, er.repairer.savedKeys())", ""}, unmarkedPages},
 		catcher{"internal/core", "TestNewlyReassembledKeysThatHaveLostTheirPositionAndEveryLaterHeadFileNoFalseDelete"},
 	},
 	{
 		"repair: take the holes of keys that have lost their extents for deletes",
-		[]edit{{"raft/replica/unfiled.go", " && !reassembled", " && (true || reassembled)"}},
+		[]edit{{"raft/replica/unfiled.go", " && !reassembled", " && (true || reassembled)"}, unmarkedPages},
 		catcher{"internal/core", "TestReassembledKeysThatOnlyTheLogKnowsForSuchFileNoFalseDelete"},
 	},
 	{

@@ -40,6 +40,8 @@ func (v verdict) superseding(item []byte, actor string) *shardpb.Resolution {
 type present interface {
 	// findIdempotencyRecord returns the idempotency record of a tenant's idempotency key, or nil.
 	findIdempotencyRecord(tenant, key string) *idempotencyRecord
+	// idempotencyRecordUnder is the same, given the hash of the two.
+	idempotencyRecordUnder(h keyHash) *idempotencyRecord
 	storedRow(tenant string) *row
 	logs() *ownership.ShardState
 	// defaultQuota is the most bytes that a tenant with no quota of its own may hold, or zero for no limit.

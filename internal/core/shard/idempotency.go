@@ -79,9 +79,13 @@ func (s *Shard) Remembers(tenant, key string) (found bool) {
 	return found
 }
 
-// findIdempotencyRecord asks the store for every generation, since a reader has no Bloom filter.
 func (r *reading) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
-	h, v := hashKey(tenant, key), r.shard.ahead.Load()
+	return r.idempotencyRecordUnder(hashKey(tenant, key))
+}
+
+// idempotencyRecordUnder asks the store for every generation, since a reader has no Bloom filter.
+func (r *reading) idempotencyRecordUnder(h keyHash) *idempotencyRecord {
+	v := r.shard.ahead.Load()
 	for generation := range keptGenerations(v.idempotencyGeneration, v.heldGenerations) {
 		if found := parseIdempotencyRecord(r.get(r.idempotencyRecord(generation, h))); found != nil {
 			return found
@@ -94,7 +98,10 @@ func (c *change) findIdempotencyRecord(tenant, key string) *idempotencyRecord {
 	if key == "" {
 		return nil
 	}
-	h := hashKey(tenant, key)
+	return c.idempotencyRecordUnder(hashKey(tenant, key))
+}
+
+func (c *change) idempotencyRecordUnder(h keyHash) *idempotencyRecord {
 	for generation := range c.bloomFilter.generationsWith(h, c.state) {
 		if r := parseIdempotencyRecord(c.get(c.idempotencyRecord(generation, h))); r != nil {
 			r.generation = generation

@@ -153,6 +153,7 @@ func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
 	l.watchItem(c, name, item)
 	if !isCreation(item) {
 		l.addNamesake(c, hashKey(e.Tenant, replayKey(item)), name)
+		l.listPiece(c, item)
 		l.keepEarlierRetry(c, item)
 		c.noteFiledDeletes(name, e)
 	}

@@ -152,7 +152,7 @@ func (l *ledger) supersedeRepeats(c *change, e *shardpb.Entry) {
 		of = &shardpb.Item{}
 		c.load(c.item(e.Resolutions[0].Item), of)
 	}
-	for _, name := range append(l.openRepeats(c, e, e.IdempotencyKey, of), l.piecesOfDiscarded(c, e)...) {
+	for _, name := range append(l.openRepeats(c, e, e.IdempotencyKey, of), l.piecesMadeBy(c, e)...) {
 		e.Resolutions = append(e.Resolutions, &shardpb.Resolution{Item: name, State: superseded, RemadeBy: e.Seq, Replaced: e.Replaced})
 	}
 	e.Resolutions = l.withOtherListings(c, e.Resolutions)
@@ -208,10 +208,15 @@ func writtenBefore(a, b *shardpb.Item) bool {
 	return cmp.Or(cmp.Compare(a.Write.Epoch, b.Write.Epoch), cmp.Compare(a.Write.Seq, b.Write.Seq)) < 0
 }
 
-func (s *source) namesakesOf(tenant, key string) (items []*shardpb.Item) {
+func (s *source) namesakesOf(tenant, key string) []*shardpb.Item {
 	var namesakes shardpb.Namesakes
 	s.load(s.namesakes(hashKey(tenant, key)), &namesakes)
-	for _, name := range namesakes.Items {
+	return s.itemsNamed(namesakes.Items)
+}
+
+// itemsNamed leaves out those that the ledger lacks.
+func (s *source) itemsNamed(names [][]byte) (items []*shardpb.Item) {
+	for _, name := range names {
 		if item := (&shardpb.Item{}); s.load(s.item(name), item) {
 			items = append(items, item)
 		}
@@ -249,6 +254,9 @@ func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
 	}
 	if whole := s.wholeOf(item); whole.GetRemadeBy() != 0 {
 		return verdict{made: true, madeBy: whole.RemadeBy, replaced: whole.Replaced}
+	}
+	if retry := retryOfPiece(original, now); retry != nil {
+		return verdict{made: true, madeBy: retry.seq, replaced: retry.replaced}
 	}
 	holder := now.findIdempotencyRecord(w.Tenant, key)
 	retry := holder

@@ -105,6 +105,8 @@ type audit struct {
 	// survey is nil until it is needed. opless has, by their names, the large items whose operations the index does not lead to.
 	survey *survey
 	opless map[string]*shardpb.Item
+	// requests is nil until a record needs it.
+	requests requestsByPlace
 	// created has the creations that are known from a log.
 	created map[creation]bool
 	// deletedAt has the records whose deletes are known from a log, each with its last offset. deleted has their names, in order.
@@ -330,6 +332,7 @@ func (a *audit) recordAuditor(owed func(key []byte, item *shardpb.Item)) func(ke
 		item := placedItem(p, &shardpb.Entry{
 			Tenant: tenant, Epoch: r.epoch, Seq: r.seq, Ops: []*pb.Op{{Key: name, Value: bytes.Clone(r.compressed)}},
 			Fingerprint: xxh3.HashStringSeed(p.ETag()+name, xxh3.Hash(r.compressed)), Incomplete: true,
+			PieceOf: a.requestOfRecord(r),
 		})
 		item.Offset = item.Write.Fingerprint // One write may have left several records.
 		owed(key, item)
@@ -492,7 +495,7 @@ func bareLogs(a *ownership.ShardState) *ownership.ShardState {
 func placedItem(p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	item := &shardpb.Item{Origin: p.Origin, Offset: p.Incarnation, LogIncarnation: p.Incarnation, LogOffset: p.Offset, MayBeInForce: p.Incarnation == 0, Write: &shardpb.Entry{
 		Kind: e.Kind, UnixMs: e.UnixMs, Incarnation: p.Offset, Term: uint64(p.Term), Tenant: e.Tenant, Epoch: e.Epoch, Seq: e.Seq, Handovers: e.Handovers,
-		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete,
+		Ops: e.Ops, IdempotencyKey: e.IdempotencyKey, Fingerprint: e.Fingerprint, Incomplete: e.Incomplete, PieceOf: e.PieceOf,
 	}}
 	if isCreation(item) {
 		item.BaseEpoch = baseEpoch(e.Handovers[0].Epoch, e.EpochBumps) + e.Handovers[0].ImportedEpochs

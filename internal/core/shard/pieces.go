@@ -228,23 +228,33 @@ func hasRecord(item *shardpb.Item, op *pb.Op) bool {
 }
 
 // rescuedUnder returns the rescued writes that a commit with this key and fingerprint repeats.
-func (l *ledger) rescuedUnder(c *change, tenant, key string, fingerprint uint64) []*shardpb.Item {
-	if key == "" || c.state.StrandedStates == 0 || !l.filed.mayHold(0, hashKey(tenant, key)) { // Its callers need an item that has been decided.
-		return nil
-	}
-	return slices.DeleteFunc(c.namesakesOf(tenant, key), func(item *shardpb.Item) bool { return !isRescued(item) || item.Write.Fingerprint != fingerprint })
+func (l *ledger) rescuedUnder(c *change, h keyHash, fingerprint uint64) []*shardpb.Item {
+	return slices.DeleteFunc(c.itemsNamed(l.findNamesakes(c, h)), func(item *shardpb.Item) bool {
+		return !isRescued(item) || item.Write.GetFingerprint() != fingerprint
+	})
 }
 
-// piecesOfDiscarded names the open pieces of a write that an entry makes again, though its whole item was discarded.
-func (l *ledger) piecesOfDiscarded(c *change, e *shardpb.Entry) (names [][]byte) {
-	for _, whole := range l.rescuedUnder(c, e.Tenant, e.IdempotencyKey, e.Fingerprint) {
+// piecesMadeBy names the open pieces of a write that an entry makes again, though they have no whole item, or that was
+// discarded.
+func (l *ledger) piecesMadeBy(c *change, e *shardpb.Entry) (names [][]byte) {
+	h := hashKey(e.Tenant, e.IdempotencyKey)
+	add := func(name []byte) {
+		added := slices.ContainsFunc(names, func(other []byte) bool { return slices.Equal(other, name) })
+		if !added && !resolves(e.Resolutions, name) {
+			names = append(names, name)
+		}
+	}
+	for _, whole := range l.rescuedUnder(c, h, e.Fingerprint) {
 		if whole.State != discarded {
 			continue
 		}
 		for _, name := range c.openPieces(whole) {
-			if !resolves(e.Resolutions, name) && !slices.ContainsFunc(names, func(other []byte) bool { return slices.Equal(other, name) }) {
-				names = append(names, name)
-			}
+			add(name)
+		}
+	}
+	for _, piece := range l.piecesUnder(c, h, e.Fingerprint) {
+		if piece.State == open {
+			add(nameOf(piece))
 		}
 	}
 	return names
@@ -253,14 +263,56 @@ func (l *ledger) piecesOfDiscarded(c *change, e *shardpb.Entry) (names [][]byte)
 // repeatsForcedPiece reports whether a commit would write a record again that a piece of it has written. It is refused then. To leave that record out
 // would lose it silently if the commit were no retry, but a new use of the key. Once the whole is closed, the refusal ends as any replay's key expires.
 func (l *ledger) repeatsForcedPiece(c *change, r *pb.CommitRequest, fingerprint uint64) bool {
-	return slices.ContainsFunc(l.rescuedUnder(c, r.Tenant, r.IdempotencyKey, fingerprint), func(whole *shardpb.Item) bool {
+	if r.IdempotencyKey == "" || c.state.StrandedStates == 0 {
+		return false
+	}
+	h := hashKey(r.Tenant, r.IdempotencyKey)
+	if l.hasForcedPiece(c, h, fingerprint) {
+		return true
+	}
+	return slices.ContainsFunc(l.rescuedUnder(c, h, fingerprint), func(whole *shardpb.Item) bool {
 		c.loadOps(whole)
 		piece := c.leaveOutMadePieces(whole)
 		if piece == nil || whole.State == open {
 			return piece != nil
 		}
-		replay := c.findIdempotencyRecord(r.Tenant, replayKey(piece))
-		return replay != nil && !c.hasExpired(r.Tenant, replay)
+		return c.remembersReplayOf(piece)
+	})
+}
+
+// remembersReplayOf reports whether the key that a piece was replayed under has yet to expire.
+func (c *change) remembersReplayOf(piece *shardpb.Item) bool {
+	replay := c.findIdempotencyRecord(piece.Write.Tenant, replayKey(piece))
+	return replay != nil && !c.hasExpired(piece.Write.Tenant, replay)
+}
+
+// closeWholeOf follows the replay of a piece, and supersedes the whole write if nothing of it is left to make.
+//
+// The whole stays open behind an earlier write to one of its records. Say a piece a=2 is forced, and then, in the order
+// of the ledger, a=1 and the whole a=2 that a later disk has brought. Only that last replay leaves a as it should be.
+func (rs *resolver) closeWholeOf(c *change, piece *shardpb.Item) {
+	c.metHidden = false
+	whole := c.wholeOf(c.original(piece))
+	if whole.GetState() != open {
+		return
+	}
+	c.loadOps(whole)
+	if c.followsOpenWrite(whole) {
+		return
+	}
+	last := c.leaveOutMadePieces(whole)
+	if last != nil && len(whole.Write.Ops) == 0 && !c.metHidden {
+		rs.supersedeByPieces(c, whole, last, "")
+	}
+}
+
+func (s *source) followsOpenWrite(whole *shardpb.Item) bool {
+	isOpen := func(name []byte) bool {
+		earlier := &shardpb.Item{}
+		return s.load(s.item(name), earlier) && earlier.State == open
+	}
+	return slices.ContainsFunc(whole.Write.Ops, func(op *pb.Op) bool {
+		return s.anyRescuedOp(whole, op.Key, 0, whole.LogOffset, isOpen)
 	})
 }
 

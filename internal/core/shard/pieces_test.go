@@ -2,11 +2,11 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // The salvage could read only the first of a write's two records. A returning disk has both, and not the entry.
@@ -241,21 +241,54 @@ func TestARetryDoesNotWriteTheRecordOfAForcedPieceAgain(t *testing.T) {
 	}
 }
 
-// No disk has brought the whole write, so nothing has its idempotency key.
-func TestARetryIsMatchedWithPiecesThatHaveNoWhole(t *testing.T) {
-	knownissue.Expect(t, 171, "the retry undid a later write")
-	east, _ := peerShards(t)
-	request, pieces, _ := aWriteAndItsPieces(t)
-	east.fileRescued(pieces...)
-	east.retryOverAForcedPiece(request, 1)()
-}
-
 func TestAWholeWriteIsClosedOnceAllItsPiecesAreForced(t *testing.T) {
-	knownissue.Expect(t, 171, "the whole is still open")
 	east, _ := peerShards(t)
 	request, pieces, whole := aWriteAndItsPieces(t)
 	east.fileRescued(append(pieces, whole)...)
 	if east.retryOverAForcedPiece(request, len(pieces)); east.ledger()[2].State == open {
 		t.Fatal("the whole is still open")
+	}
+}
+
+func TestAWholeWriteStaysOpenBehindAnEarlierWriteToItsRecord(t *testing.T) {
+	east, _ := peerShards(t)
+	_, pieces, whole := aWriteAndItsPieces(t)
+	at := ownership.Position{Origin: pb.East, Incarnation: 9, Offset: 99}
+	earlier := placedItem(at, &shardpb.Entry{Tenant: "acme", Epoch: 1, Ops: []*pb.Op{{Key: "a"}}, Fingerprint: 3})
+	east.fileRescued(pieces...)
+	east.bumpEpochs(1)
+	east.fileRescued(earlier, whole)
+	for _, item := range east.ledger() {
+		east.resolve(&pb.ResolveRequest{Id: item.Id, Force: true})
+	}
+	east.wantDocument("a", "1")
+}
+
+// Its disk may have earlier writes still to file, so nothing can close it but an operator.
+func TestTheReplayOfAWholeThatCameAfterItsPiecesWereForcedWritesNothing(t *testing.T) {
+	east, _ := peerShards(t)
+	request, pieces, whole := aWriteAndItsPieces(t)
+	east.fileRescued(pieces...)
+	retry := east.retryOverAForcedPiece(request, len(pieces))
+	east.fileRescued(whole)
+	east.resolve(&pb.ResolveRequest{Id: east.ledger()[2].Id, Force: true})
+	if state := east.ledger()[2].State; state != superseded {
+		t.Fatalf("the whole is %v", state)
+	}
+	retry()
+}
+
+// Its log must make the entries that it made then, since the other region has those.
+func TestAReplayThatAnEarlierReleaseProposedClosesNoWhole(t *testing.T) {
+	east, _ := peerShards(t)
+	_, pieces, whole := aWriteAndItsPieces(t)
+	east.fileRescued(append(pieces, whole)...)
+	end := east.ShardState().Outbox.End
+	for _, piece := range east.ledger()[:2] {
+		east.propose(resolveCommand(&pb.ResolveRequest{Id: piece.Id, Force: true}), nil, func(Result) {})
+	}
+	east.world.Run(time.Second)
+	if made := east.ShardState().Outbox.End - end; made != 2 {
+		t.Fatalf("two replays made %d entries", made)
 	}
 }

@@ -388,11 +388,7 @@ func (l *ledger) wasRescued(c *change, item *shardpb.Item) bool {
 func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 	c.keepDeferred(e.Deferred)
 	for _, item := range e.Rescued {
-		// Both regions may rescue one write at once, and each files its own item first. They must end with the same.
-		if filed := (&shardpb.Item{}); item.MayBeInForce && c.load(c.item(nameOf(item)), filed) && !filed.MayBeInForce {
-			filed.MayBeInForce = true
-			c.set(c.item(nameOf(item)), codec.Encode(filed))
-		}
+		l.addToFiled(c, item)
 		if item = item.CloneVT(); c.get(c.item(nameOf(item))) == nil && !c.hides(c.item(nameOf(item))) {
 			c.restated = true
 			stamp(item.Write, itemPosition(item))
@@ -403,6 +399,24 @@ func (l *ledger) enactRescue(c *change, e *shardpb.Entry) {
 			}
 		}
 	}
+}
+
+// addToFiled gives the ledger's item what only another copy of it says. Both regions may rescue one write at once, from
+// different disks, and each files its own item first. They must end with the same.
+func (l *ledger) addToFiled(c *change, item *shardpb.Item) {
+	if !item.MayBeInForce && item.Write.PieceOf == nil {
+		return
+	}
+	filed := &shardpb.Item{}
+	if found := c.load(c.item(nameOf(item)), filed); !found || c.err != nil {
+		return
+	}
+	filed.MayBeInForce = filed.MayBeInForce || item.MayBeInForce
+	if filed.Write.PieceOf == nil {
+		filed.Write.PieceOf = item.Write.PieceOf
+		l.listPiece(c, filed)
+	}
+	c.set(c.item(nameOf(item)), codec.Encode(filed))
 }
 
 // beganAt returns the first epoch of a rescued creation's tenant. A command tells only which one it was to begin after.

@@ -120,6 +120,7 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64, proposals
 		}
 		return true
 	})
+	r.givePiecesTheirKeys(origin, writes)
 	if origin == r.shard.region {
 		r.completeFromCommands(writes, offsetRange{first, through}, proposals)
 	}

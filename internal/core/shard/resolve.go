@@ -194,6 +194,9 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
 		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under}},
 	}, before, added)
+	if r.ClosesWhole {
+		rs.closeWholeOf(c, item)
+	}
 	return nil
 }
 

@@ -166,6 +166,9 @@ func (s *Shard) Propose(c *shardpb.Command, done func(Result)) {
 		done(refused(e))
 		return
 	}
+	if r := c.GetResolve(); r != nil {
+		r.ClosesWhole = true
+	}
 	s.propose(c, nil, done)
 }
 

@@ -1257,6 +1257,8 @@ type Resolve struct {
 	Actor   string                     `protobuf:"bytes,2,opt,name=actor,proto3" json:"actor,omitempty"`
 	// It is a discard, whose answer is to wait until the other region has it.
 	AwaitDelivery bool `protobuf:"varint,120,opt,name=await_delivery,json=awaitDelivery,proto3" json:"await_delivery,omitempty"`
+	// The replay of a write's last piece closes the whole. Only commands of earlier releases lack this. See pieces.go.
+	ClosesWhole   bool `protobuf:"varint,600,opt,name=closes_whole,json=closesWhole,proto3" json:"closes_whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1308,6 +1310,13 @@ func (x *Resolve) GetActor() string {
 func (x *Resolve) GetAwaitDelivery() bool {
 	if x != nil {
 		return x.AwaitDelivery
+	}
+	return false
+}
+
+func (x *Resolve) GetClosesWhole() bool {
+	if x != nil {
+		return x.ClosesWhole
 	}
 	return false
 }
@@ -2619,6 +2628,8 @@ type Entry struct {
 	Rescued      []*Item `protobuf:"bytes,95,rep,name=rescued,proto3" json:"rescued,omitempty"`
 	// Of a write that was made up from its records, since its entry was lost.
 	Incomplete bool `protobuf:"varint,96,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Of such a write, if its replica still had its idempotency record. See keyed_pieces.go.
+	PieceOf *KeyedRequest `protobuf:"bytes,600,opt,name=piece_of,json=pieceOf,proto3" json:"piece_of,omitempty"`
 	// Of an expiry, or of a takeover that is one too: the keys of the writes up to here.
 	KeysThrough *LogEnds `protobuf:"bytes,140,opt,name=keys_through,json=keysThrough,proto3" json:"keys_through,omitempty"`
 	// Of a takeover: the keys up to here may expire in the survivor without the other region's word. See key_doubts.go.
@@ -2881,6 +2892,13 @@ func (x *Entry) GetIncomplete() bool {
 	return false
 }
 
+func (x *Entry) GetPieceOf() *KeyedRequest {
+	if x != nil {
+		return x.PieceOf
+	}
+	return nil
+}
+
 func (x *Entry) GetKeysThrough() *LogEnds {
 	if x != nil {
 		return x.KeysThrough
@@ -2944,6 +2962,60 @@ func (x *Entry) GetDeferred() []*Item {
 	return nil
 }
 
+// KeyedRequest is what an idempotency record tells of its write's request.
+type KeyedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the tenant and the idempotency key.
+	KeyHash       []byte `protobuf:"bytes,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	Fingerprint   uint64 `protobuf:"fixed64,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyedRequest) Reset() {
+	*x = KeyedRequest{}
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyedRequest) ProtoMessage() {}
+
+func (x *KeyedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyedRequest.ProtoReflect.Descriptor instead.
+func (*KeyedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *KeyedRequest) GetKeyHash() []byte {
+	if x != nil {
+		return x.KeyHash
+	}
+	return nil
+}
+
+func (x *KeyedRequest) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
 // Setting is a change of a tenant's quota or of its home. See lost_decisions.go.
 type Setting struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2959,7 +3031,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3043,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[24]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3056,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Setting) GetTenant() string {
@@ -3047,7 +3119,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3131,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[25]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3144,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Decision) GetOrigin() homeportv1.Region {
@@ -3204,7 +3276,7 @@ type KeyList struct {
 
 func (x *KeyList) Reset() {
 	*x = KeyList{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3216,7 +3288,7 @@ func (x *KeyList) String() string {
 func (*KeyList) ProtoMessage() {}
 
 func (x *KeyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[26]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3229,7 +3301,7 @@ func (x *KeyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyList.ProtoReflect.Descriptor instead.
 func (*KeyList) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *KeyList) GetStart() []byte {
@@ -3305,7 +3377,7 @@ type FirstStranded struct {
 
 func (x *FirstStranded) Reset() {
 	*x = FirstStranded{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3389,7 @@ func (x *FirstStranded) String() string {
 func (*FirstStranded) ProtoMessage() {}
 
 func (x *FirstStranded) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[27]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3402,7 @@ func (x *FirstStranded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstStranded.ProtoReflect.Descriptor instead.
 func (*FirstStranded) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *FirstStranded) GetEpoch() uint64 {
@@ -3365,7 +3437,7 @@ type Undo struct {
 
 func (x *Undo) Reset() {
 	*x = Undo{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3449,7 @@ func (x *Undo) String() string {
 func (*Undo) ProtoMessage() {}
 
 func (x *Undo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[28]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3462,7 @@ func (x *Undo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Undo.ProtoReflect.Descriptor instead.
 func (*Undo) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Undo) GetBefore() [][]byte {
@@ -3441,7 +3513,7 @@ type Handover struct {
 
 func (x *Handover) Reset() {
 	*x = Handover{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3453,7 +3525,7 @@ func (x *Handover) String() string {
 func (*Handover) ProtoMessage() {}
 
 func (x *Handover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[29]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3466,7 +3538,7 @@ func (x *Handover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handover.ProtoReflect.Descriptor instead.
 func (*Handover) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Handover) GetTenant() string {
@@ -3550,7 +3622,7 @@ type Resolution struct {
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3562,7 +3634,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[30]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3575,7 +3647,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Resolution) GetItem() []byte {
@@ -3633,7 +3705,7 @@ type Beneath struct {
 
 func (x *Beneath) Reset() {
 	*x = Beneath{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3717,7 @@ func (x *Beneath) String() string {
 func (*Beneath) ProtoMessage() {}
 
 func (x *Beneath) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[31]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3730,7 @@ func (x *Beneath) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beneath.ProtoReflect.Descriptor instead.
 func (*Beneath) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{31}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Beneath) GetSeq() uint64 {
@@ -3717,7 +3789,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3729,7 +3801,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[32]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3742,7 +3814,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{32}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Item) GetWrite() *Entry {
@@ -3915,7 +3987,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3927,7 +3999,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[33]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3940,7 +4012,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{33}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Watch) GetPeriods() []*WatchPeriod {
@@ -3988,7 +4060,7 @@ type WatchPeriod struct {
 
 func (x *WatchPeriod) Reset() {
 	*x = WatchPeriod{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4000,7 +4072,7 @@ func (x *WatchPeriod) String() string {
 func (*WatchPeriod) ProtoMessage() {}
 
 func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[34]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4013,7 +4085,7 @@ func (x *WatchPeriod) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchPeriod.ProtoReflect.Descriptor instead.
 func (*WatchPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{34}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WatchPeriod) GetTerm() uint64 {
@@ -4064,7 +4136,7 @@ type Fork struct {
 
 func (x *Fork) Reset() {
 	*x = Fork{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4076,7 +4148,7 @@ func (x *Fork) String() string {
 func (*Fork) ProtoMessage() {}
 
 func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[35]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4089,7 +4161,7 @@ func (x *Fork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fork.ProtoReflect.Descriptor instead.
 func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{35}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Fork) GetTerm() uint64 {
@@ -4123,7 +4195,7 @@ type Namesakes struct {
 
 func (x *Namesakes) Reset() {
 	*x = Namesakes{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4135,7 +4207,7 @@ func (x *Namesakes) String() string {
 func (*Namesakes) ProtoMessage() {}
 
 func (x *Namesakes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[36]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4148,7 +4220,7 @@ func (x *Namesakes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Namesakes.ProtoReflect.Descriptor instead.
 func (*Namesakes) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{36}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Namesakes) GetItems() [][]byte {
@@ -4271,7 +4343,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4283,7 +4355,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[37]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4296,7 +4368,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{37}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *State) GetShardState() *ownership.ShardState {
@@ -4734,7 +4806,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4746,7 +4818,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[38]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4759,7 +4831,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{38}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Replay) GetAfter() uint64 {
@@ -4794,7 +4866,7 @@ type LogEnds struct {
 
 func (x *LogEnds) Reset() {
 	*x = LogEnds{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +4878,7 @@ func (x *LogEnds) String() string {
 func (*LogEnds) ProtoMessage() {}
 
 func (x *LogEnds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[39]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +4891,7 @@ func (x *LogEnds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnds.ProtoReflect.Descriptor instead.
 func (*LogEnds) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{39}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *LogEnds) GetEast() uint64 {
@@ -4851,7 +4923,7 @@ type KeyAges struct {
 
 func (x *KeyAges) Reset() {
 	*x = KeyAges{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4863,7 +4935,7 @@ func (x *KeyAges) String() string {
 func (*KeyAges) ProtoMessage() {}
 
 func (x *KeyAges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[40]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4876,7 +4948,7 @@ func (x *KeyAges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyAges.ProtoReflect.Descriptor instead.
 func (*KeyAges) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{40}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *KeyAges) GetOldThrough() uint64 {
@@ -4912,7 +4984,7 @@ type KeyDoubts struct {
 
 func (x *KeyDoubts) Reset() {
 	*x = KeyDoubts{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4924,7 +4996,7 @@ func (x *KeyDoubts) String() string {
 func (*KeyDoubts) ProtoMessage() {}
 
 func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[41]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4937,7 +5009,7 @@ func (x *KeyDoubts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDoubts.ProtoReflect.Descriptor instead.
 func (*KeyDoubts) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{41}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *KeyDoubts) GetThrough() *LogEnds {
@@ -4974,7 +5046,7 @@ type KeyBracket struct {
 
 func (x *KeyBracket) Reset() {
 	*x = KeyBracket{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4986,7 +5058,7 @@ func (x *KeyBracket) String() string {
 func (*KeyBracket) ProtoMessage() {}
 
 func (x *KeyBracket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[42]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4999,7 +5071,7 @@ func (x *KeyBracket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBracket.ProtoReflect.Descriptor instead.
 func (*KeyBracket) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{42}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *KeyBracket) GetFirst() uint64 {
@@ -5036,7 +5108,7 @@ type GenerationEnd struct {
 
 func (x *GenerationEnd) Reset() {
 	*x = GenerationEnd{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5120,7 @@ func (x *GenerationEnd) String() string {
 func (*GenerationEnd) ProtoMessage() {}
 
 func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[43]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5133,7 @@ func (x *GenerationEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationEnd.ProtoReflect.Descriptor instead.
 func (*GenerationEnd) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{43}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GenerationEnd) GetGeneration() uint32 {
@@ -5097,7 +5169,7 @@ type HeldGenerations struct {
 
 func (x *HeldGenerations) Reset() {
 	*x = HeldGenerations{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5181,7 @@ func (x *HeldGenerations) String() string {
 func (*HeldGenerations) ProtoMessage() {}
 
 func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[44]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5194,7 @@ func (x *HeldGenerations) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldGenerations.ProtoReflect.Descriptor instead.
 func (*HeldGenerations) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{44}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *HeldGenerations) GetTerm() uint64 {
@@ -5161,7 +5233,7 @@ type TakeoverRecord struct {
 
 func (x *TakeoverRecord) Reset() {
 	*x = TakeoverRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5173,7 +5245,7 @@ func (x *TakeoverRecord) String() string {
 func (*TakeoverRecord) ProtoMessage() {}
 
 func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[45]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5186,7 +5258,7 @@ func (x *TakeoverRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TakeoverRecord.ProtoReflect.Descriptor instead.
 func (*TakeoverRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{45}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TakeoverRecord) GetTerm() uint64 {
@@ -5252,7 +5324,7 @@ type OrderRecord struct {
 
 func (x *OrderRecord) Reset() {
 	*x = OrderRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5336,7 @@ func (x *OrderRecord) String() string {
 func (*OrderRecord) ProtoMessage() {}
 
 func (x *OrderRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[46]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5277,7 +5349,7 @@ func (x *OrderRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrderRecord.ProtoReflect.Descriptor instead.
 func (*OrderRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{46}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OrderRecord) GetOrder() uint64 {
@@ -5359,7 +5431,7 @@ type Milestone struct {
 
 func (x *Milestone) Reset() {
 	*x = Milestone{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5371,7 +5443,7 @@ func (x *Milestone) String() string {
 func (*Milestone) ProtoMessage() {}
 
 func (x *Milestone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[47]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5384,7 +5456,7 @@ func (x *Milestone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Milestone.ProtoReflect.Descriptor instead.
 func (*Milestone) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{47}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Milestone) GetAgeMs() uint64 {
@@ -5442,7 +5514,7 @@ type LossRecord struct {
 
 func (x *LossRecord) Reset() {
 	*x = LossRecord{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5454,7 +5526,7 @@ func (x *LossRecord) String() string {
 func (*LossRecord) ProtoMessage() {}
 
 func (x *LossRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[48]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5467,7 +5539,7 @@ func (x *LossRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossRecord.ProtoReflect.Descriptor instead.
 func (*LossRecord) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{48}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LossRecord) GetSerial() uint64 {
@@ -5500,7 +5572,7 @@ type Losses struct {
 
 func (x *Losses) Reset() {
 	*x = Losses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5512,7 +5584,7 @@ func (x *Losses) String() string {
 func (*Losses) ProtoMessage() {}
 
 func (x *Losses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[49]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5525,7 +5597,7 @@ func (x *Losses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Losses.ProtoReflect.Descriptor instead.
 func (*Losses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{49}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Losses) GetRecords() []*LossRecord {
@@ -5545,7 +5617,7 @@ type ClearLosses struct {
 
 func (x *ClearLosses) Reset() {
 	*x = ClearLosses{}
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5557,7 +5629,7 @@ func (x *ClearLosses) String() string {
 func (*ClearLosses) ProtoMessage() {}
 
 func (x *ClearLosses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[50]
+	mi := &file_internal_core_shard_shardpb_shard_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5570,7 +5642,7 @@ func (x *ClearLosses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClearLosses.ProtoReflect.Descriptor instead.
 func (*ClearLosses) Descriptor() ([]byte, []int) {
-	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{50}
+	return file_internal_core_shard_shardpb_shard_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ClearLosses) GetIds() []string {
@@ -5691,11 +5763,12 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\rdecides_homes\x18\t \x01(\bR\fdecidesHomes\x12\x16\n" +
 	"\x06logged\x18\n" +
 	" \x01(\bR\x06logged\x12\x1b\n" +
-	"\tinbox_key\x18\v \x01(\x06R\binboxKey\"}\n" +
+	"\tinbox_key\x18\v \x01(\x06R\binboxKey\"\xa1\x01\n" +
 	"\aResolve\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.homeport.v1.ResolveRequestR\arequest\x12\x14\n" +
 	"\x05actor\x18\x02 \x01(\tR\x05actor\x12%\n" +
-	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\"\xb8\x02\n" +
+	"\x0eawait_delivery\x18x \x01(\bR\rawaitDelivery\x12\"\n" +
+	"\fcloses_whole\x18\xd8\x04 \x01(\bR\vclosesWhole\"\xb8\x02\n" +
 	"\x05Batch\x12+\n" +
 	"\x06origin\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06origin\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -5812,7 +5885,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\tLostValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\rR\x04size\x12\x10\n" +
-	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xf1\v\n" +
+	"\x03crc\x18\x03 \x01(\aR\x03crc\"\xab\f\n" +
 	"\x05Entry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12\x16\n" +
@@ -5849,7 +5922,8 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\arescued\x18_ \x03(\v2\x14.homeport.shard.ItemR\arescued\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18` \x01(\bR\n" +
-	"incomplete\x12;\n" +
+	"incomplete\x128\n" +
+	"\bpiece_of\x18\xd8\x04 \x01(\v2\x1c.homeport.shard.KeyedRequestR\apieceOf\x12;\n" +
 	"\fkeys_through\x18\x8c\x01 \x01(\v2\x17.homeport.shard.LogEndsR\vkeysThrough\x12?\n" +
 	"\x0ekeys_unguarded\x18\xac\x02 \x01(\v2\x17.homeport.shard.LogEndsR\rkeysUnguarded\x12 \n" +
 	"\vage_seconds\x18\xb4\x01 \x01(\x04R\n" +
@@ -5862,7 +5936,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\bdeferred\x18\x9d\x03 \x03(\v2\x14.homeport.shard.ItemR\bdeferredB\f\n" +
 	"\n" +
 	"_max_bytesB\x10\n" +
-	"\x0e_was_max_bytes\"\xad\x01\n" +
+	"\x0e_was_max_bytes\"K\n" +
+	"\fKeyedRequest\x12\x19\n" +
+	"\bkey_hash\x18\x01 \x01(\fR\akeyHash\x12 \n" +
+	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\"\xad\x01\n" +
 	"\aSetting\x12\x16\n" +
 	"\x06tenant\x18\x01 \x01(\tR\x06tenant\x12(\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x14.homeport.shard.KindR\x04kind\x124\n" +
@@ -6163,7 +6240,7 @@ func file_internal_core_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_shard_shardpb_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_internal_core_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(Kind)(0),                          // 0: homeport.shard.Kind
 	(*Command)(nil),                    // 1: homeport.shard.Command
@@ -6190,46 +6267,47 @@ var file_internal_core_shard_shardpb_shard_proto_goTypes = []any{
 	(*Lacking)(nil),                    // 22: homeport.shard.Lacking
 	(*LostValue)(nil),                  // 23: homeport.shard.LostValue
 	(*Entry)(nil),                      // 24: homeport.shard.Entry
-	(*Setting)(nil),                    // 25: homeport.shard.Setting
-	(*Decision)(nil),                   // 26: homeport.shard.Decision
-	(*KeyList)(nil),                    // 27: homeport.shard.KeyList
-	(*FirstStranded)(nil),              // 28: homeport.shard.FirstStranded
-	(*Undo)(nil),                       // 29: homeport.shard.Undo
-	(*Handover)(nil),                   // 30: homeport.shard.Handover
-	(*Resolution)(nil),                 // 31: homeport.shard.Resolution
-	(*Beneath)(nil),                    // 32: homeport.shard.Beneath
-	(*Item)(nil),                       // 33: homeport.shard.Item
-	(*Watch)(nil),                      // 34: homeport.shard.Watch
-	(*WatchPeriod)(nil),                // 35: homeport.shard.WatchPeriod
-	(*Fork)(nil),                       // 36: homeport.shard.Fork
-	(*Namesakes)(nil),                  // 37: homeport.shard.Namesakes
-	(*State)(nil),                      // 38: homeport.shard.State
-	(*Replay)(nil),                     // 39: homeport.shard.Replay
-	(*LogEnds)(nil),                    // 40: homeport.shard.LogEnds
-	(*KeyAges)(nil),                    // 41: homeport.shard.KeyAges
-	(*KeyDoubts)(nil),                  // 42: homeport.shard.KeyDoubts
-	(*KeyBracket)(nil),                 // 43: homeport.shard.KeyBracket
-	(*GenerationEnd)(nil),              // 44: homeport.shard.GenerationEnd
-	(*HeldGenerations)(nil),            // 45: homeport.shard.HeldGenerations
-	(*TakeoverRecord)(nil),             // 46: homeport.shard.TakeoverRecord
-	(*OrderRecord)(nil),                // 47: homeport.shard.OrderRecord
-	(*Milestone)(nil),                  // 48: homeport.shard.Milestone
-	(*LossRecord)(nil),                 // 49: homeport.shard.LossRecord
-	(*Losses)(nil),                     // 50: homeport.shard.Losses
-	(*ClearLosses)(nil),                // 51: homeport.shard.ClearLosses
-	(*homeportv1.CommitRequest)(nil),   // 52: homeport.v1.CommitRequest
-	(*homeportv1.TenantScope)(nil),     // 53: homeport.v1.TenantScope
-	(homeportv1.Region)(0),             // 54: homeport.v1.Region
-	(*homeportv1.SetQuotaRequest)(nil), // 55: homeport.v1.SetQuotaRequest
-	(*homeportv1.ResolveRequest)(nil),  // 56: homeport.v1.ResolveRequest
-	(*ownership.ShardState)(nil),       // 57: homeport.ownership.ShardState
-	(*homeportv1.Op)(nil),              // 58: homeport.v1.Op
-	(*homeportv1.LossWindow)(nil),      // 59: homeport.v1.LossWindow
-	(homeportv1.StrandedState)(0),      // 60: homeport.v1.StrandedState
-	(*homeportv1.Loss)(nil),            // 61: homeport.v1.Loss
+	(*KeyedRequest)(nil),               // 25: homeport.shard.KeyedRequest
+	(*Setting)(nil),                    // 26: homeport.shard.Setting
+	(*Decision)(nil),                   // 27: homeport.shard.Decision
+	(*KeyList)(nil),                    // 28: homeport.shard.KeyList
+	(*FirstStranded)(nil),              // 29: homeport.shard.FirstStranded
+	(*Undo)(nil),                       // 30: homeport.shard.Undo
+	(*Handover)(nil),                   // 31: homeport.shard.Handover
+	(*Resolution)(nil),                 // 32: homeport.shard.Resolution
+	(*Beneath)(nil),                    // 33: homeport.shard.Beneath
+	(*Item)(nil),                       // 34: homeport.shard.Item
+	(*Watch)(nil),                      // 35: homeport.shard.Watch
+	(*WatchPeriod)(nil),                // 36: homeport.shard.WatchPeriod
+	(*Fork)(nil),                       // 37: homeport.shard.Fork
+	(*Namesakes)(nil),                  // 38: homeport.shard.Namesakes
+	(*State)(nil),                      // 39: homeport.shard.State
+	(*Replay)(nil),                     // 40: homeport.shard.Replay
+	(*LogEnds)(nil),                    // 41: homeport.shard.LogEnds
+	(*KeyAges)(nil),                    // 42: homeport.shard.KeyAges
+	(*KeyDoubts)(nil),                  // 43: homeport.shard.KeyDoubts
+	(*KeyBracket)(nil),                 // 44: homeport.shard.KeyBracket
+	(*GenerationEnd)(nil),              // 45: homeport.shard.GenerationEnd
+	(*HeldGenerations)(nil),            // 46: homeport.shard.HeldGenerations
+	(*TakeoverRecord)(nil),             // 47: homeport.shard.TakeoverRecord
+	(*OrderRecord)(nil),                // 48: homeport.shard.OrderRecord
+	(*Milestone)(nil),                  // 49: homeport.shard.Milestone
+	(*LossRecord)(nil),                 // 50: homeport.shard.LossRecord
+	(*Losses)(nil),                     // 51: homeport.shard.Losses
+	(*ClearLosses)(nil),                // 52: homeport.shard.ClearLosses
+	(*homeportv1.CommitRequest)(nil),   // 53: homeport.v1.CommitRequest
+	(*homeportv1.TenantScope)(nil),     // 54: homeport.v1.TenantScope
+	(homeportv1.Region)(0),             // 55: homeport.v1.Region
+	(*homeportv1.SetQuotaRequest)(nil), // 56: homeport.v1.SetQuotaRequest
+	(*homeportv1.ResolveRequest)(nil),  // 57: homeport.v1.ResolveRequest
+	(*ownership.ShardState)(nil),       // 58: homeport.ownership.ShardState
+	(*homeportv1.Op)(nil),              // 59: homeport.v1.Op
+	(*homeportv1.LossWindow)(nil),      // 60: homeport.v1.LossWindow
+	(homeportv1.StrandedState)(0),      // 61: homeport.v1.StrandedState
+	(*homeportv1.Loss)(nil),            // 62: homeport.v1.Loss
 }
 var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
-	52,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
+	53,  // 0: homeport.shard.Command.commit:type_name -> homeport.v1.CommitRequest
 	9,   // 1: homeport.shard.Command.batch:type_name -> homeport.shard.Batch
 	5,   // 2: homeport.shard.Command.create:type_name -> homeport.shard.Create
 	7,   // 3: homeport.shard.Command.move:type_name -> homeport.shard.Move
@@ -6241,8 +6319,8 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	15,  // 9: homeport.shard.Command.undo_step:type_name -> homeport.shard.Step
 	16,  // 10: homeport.shard.Command.salvage:type_name -> homeport.shard.Salvage
 	19,  // 11: homeport.shard.Command.seed:type_name -> homeport.shard.Seed
-	50,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
-	51,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
+	51,  // 12: homeport.shard.Command.losses:type_name -> homeport.shard.Losses
+	52,  // 13: homeport.shard.Command.clear_losses:type_name -> homeport.shard.ClearLosses
 	6,   // 14: homeport.shard.Command.set_quota:type_name -> homeport.shard.SetQuota
 	15,  // 15: homeport.shard.Command.match_step:type_name -> homeport.shard.Step
 	15,  // 16: homeport.shard.Command.empty_step:type_name -> homeport.shard.Step
@@ -6256,93 +6334,94 @@ var file_internal_core_shard_shardpb_shard_proto_depIdxs = []int32{
 	15,  // 24: homeport.shard.Command.note_successor:type_name -> homeport.shard.Step
 	4,   // 25: homeport.shard.Command.delivery:type_name -> homeport.shard.Delivery
 	3,   // 26: homeport.shard.Command.lost:type_name -> homeport.shard.LostRecord
-	53,  // 27: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
-	53,  // 28: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
+	54,  // 27: homeport.shard.Command.scope:type_name -> homeport.v1.TenantScope
+	54,  // 28: homeport.shard.Command.proposed_for:type_name -> homeport.v1.TenantScope
 	2,   // 29: homeport.shard.Command.time_passed:type_name -> homeport.shard.TimePassed
-	54,  // 30: homeport.shard.Create.home:type_name -> homeport.v1.Region
-	55,  // 31: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
-	54,  // 32: homeport.shard.Move.to:type_name -> homeport.v1.Region
-	56,  // 33: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
-	54,  // 34: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
-	57,  // 35: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
+	55,  // 30: homeport.shard.Create.home:type_name -> homeport.v1.Region
+	56,  // 31: homeport.shard.SetQuota.request:type_name -> homeport.v1.SetQuotaRequest
+	55,  // 32: homeport.shard.Move.to:type_name -> homeport.v1.Region
+	57,  // 33: homeport.shard.Resolve.request:type_name -> homeport.v1.ResolveRequest
+	55,  // 34: homeport.shard.Batch.origin:type_name -> homeport.v1.Region
+	58,  // 35: homeport.shard.Reconcile.peer_shard:type_name -> homeport.ownership.ShardState
 	24,  // 36: homeport.shard.Salvage.entries:type_name -> homeport.shard.Entry
-	54,  // 37: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
-	33,  // 38: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
-	33,  // 39: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
-	33,  // 40: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
-	38,  // 41: homeport.shard.Seed.state:type_name -> homeport.shard.State
+	55,  // 37: homeport.shard.Salvage.origin:type_name -> homeport.v1.Region
+	34,  // 38: homeport.shard.Rescue.items:type_name -> homeport.shard.Item
+	34,  // 39: homeport.shard.Rescue.decisions:type_name -> homeport.shard.Item
+	34,  // 40: homeport.shard.Rescue.deferred:type_name -> homeport.shard.Item
+	39,  // 41: homeport.shard.Seed.state:type_name -> homeport.shard.State
 	23,  // 42: homeport.shard.Seed.lost:type_name -> homeport.shard.LostValue
 	23,  // 43: homeport.shard.SetAside.items:type_name -> homeport.shard.LostValue
-	31,  // 44: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
+	32,  // 44: homeport.shard.Lacking.decided:type_name -> homeport.shard.Resolution
 	0,   // 45: homeport.shard.Entry.kind:type_name -> homeport.shard.Kind
-	58,  // 46: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
-	29,  // 47: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
-	30,  // 48: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
-	31,  // 49: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
-	59,  // 50: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
-	33,  // 51: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
-	40,  // 52: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
-	40,  // 53: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
-	25,  // 54: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
-	33,  // 55: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
-	47,  // 56: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
-	33,  // 57: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
-	0,   // 58: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
-	26,  // 59: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
-	26,  // 60: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
-	54,  // 61: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
-	26,  // 62: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
-	54,  // 63: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
-	54,  // 64: homeport.shard.Decision.home:type_name -> homeport.v1.Region
-	26,  // 65: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
-	28,  // 66: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
-	40,  // 67: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
-	40,  // 68: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
-	54,  // 69: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
-	54,  // 70: homeport.shard.Handover.home:type_name -> homeport.v1.Region
-	54,  // 71: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
-	54,  // 72: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
-	54,  // 73: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
-	60,  // 74: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
-	32,  // 75: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
-	24,  // 76: homeport.shard.Item.write:type_name -> homeport.shard.Entry
-	54,  // 77: homeport.shard.Item.origin:type_name -> homeport.v1.Region
-	60,  // 78: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
-	32,  // 79: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
-	57,  // 80: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
-	27,  // 81: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
-	54,  // 82: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
-	35,  // 83: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
-	36,  // 84: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
-	57,  // 85: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
-	46,  // 86: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
-	47,  // 87: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
-	47,  // 88: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
-	49,  // 89: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
-	48,  // 90: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
-	45,  // 91: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
-	44,  // 92: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
-	40,  // 93: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
-	40,  // 94: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
-	40,  // 95: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
-	41,  // 96: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
-	41,  // 97: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
-	40,  // 98: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
-	42,  // 99: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
-	59,  // 100: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
-	39,  // 101: homeport.shard.State.replay:type_name -> homeport.shard.Replay
-	17,  // 102: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
-	43,  // 103: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
-	40,  // 104: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
-	40,  // 105: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
-	59,  // 106: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
-	61,  // 107: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
-	49,  // 108: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	59,  // 46: homeport.shard.Entry.ops:type_name -> homeport.v1.Op
+	30,  // 47: homeport.shard.Entry.undo:type_name -> homeport.shard.Undo
+	31,  // 48: homeport.shard.Entry.handovers:type_name -> homeport.shard.Handover
+	32,  // 49: homeport.shard.Entry.resolutions:type_name -> homeport.shard.Resolution
+	60,  // 50: homeport.shard.Entry.loss:type_name -> homeport.v1.LossWindow
+	34,  // 51: homeport.shard.Entry.rescued:type_name -> homeport.shard.Item
+	25,  // 52: homeport.shard.Entry.piece_of:type_name -> homeport.shard.KeyedRequest
+	41,  // 53: homeport.shard.Entry.keys_through:type_name -> homeport.shard.LogEnds
+	41,  // 54: homeport.shard.Entry.keys_unguarded:type_name -> homeport.shard.LogEnds
+	26,  // 55: homeport.shard.Entry.settings:type_name -> homeport.shard.Setting
+	34,  // 56: homeport.shard.Entry.decisions:type_name -> homeport.shard.Item
+	48,  // 57: homeport.shard.Entry.order:type_name -> homeport.shard.OrderRecord
+	34,  // 58: homeport.shard.Entry.deferred:type_name -> homeport.shard.Item
+	0,   // 59: homeport.shard.Setting.kind:type_name -> homeport.shard.Kind
+	27,  // 60: homeport.shard.Setting.decision:type_name -> homeport.shard.Decision
+	27,  // 61: homeport.shard.Setting.was:type_name -> homeport.shard.Decision
+	55,  // 62: homeport.shard.Decision.origin:type_name -> homeport.v1.Region
+	27,  // 63: homeport.shard.Decision.again:type_name -> homeport.shard.Decision
+	55,  // 64: homeport.shard.Decision.first_home:type_name -> homeport.v1.Region
+	55,  // 65: homeport.shard.Decision.home:type_name -> homeport.v1.Region
+	27,  // 66: homeport.shard.Decision.earlier:type_name -> homeport.shard.Decision
+	29,  // 67: homeport.shard.KeyList.stranded:type_name -> homeport.shard.FirstStranded
+	41,  // 68: homeport.shard.KeyList.through:type_name -> homeport.shard.LogEnds
+	41,  // 69: homeport.shard.KeyList.shared:type_name -> homeport.shard.LogEnds
+	55,  // 70: homeport.shard.Undo.last_origin:type_name -> homeport.v1.Region
+	55,  // 71: homeport.shard.Handover.home:type_name -> homeport.v1.Region
+	55,  // 72: homeport.shard.Handover.owner:type_name -> homeport.v1.Region
+	55,  // 73: homeport.shard.Handover.was_home:type_name -> homeport.v1.Region
+	55,  // 74: homeport.shard.Handover.was_owner:type_name -> homeport.v1.Region
+	61,  // 75: homeport.shard.Resolution.state:type_name -> homeport.v1.StrandedState
+	33,  // 76: homeport.shard.Resolution.beneath:type_name -> homeport.shard.Beneath
+	24,  // 77: homeport.shard.Item.write:type_name -> homeport.shard.Entry
+	55,  // 78: homeport.shard.Item.origin:type_name -> homeport.v1.Region
+	61,  // 79: homeport.shard.Item.state:type_name -> homeport.v1.StrandedState
+	33,  // 80: homeport.shard.Item.beneath:type_name -> homeport.shard.Beneath
+	58,  // 81: homeport.shard.Item.known:type_name -> homeport.ownership.ShardState
+	28,  // 82: homeport.shard.Item.keys:type_name -> homeport.shard.KeyList
+	55,  // 83: homeport.shard.Item.first_home:type_name -> homeport.v1.Region
+	36,  // 84: homeport.shard.Watch.periods:type_name -> homeport.shard.WatchPeriod
+	37,  // 85: homeport.shard.Watch.forks:type_name -> homeport.shard.Fork
+	58,  // 86: homeport.shard.State.shard_state:type_name -> homeport.ownership.ShardState
+	47,  // 87: homeport.shard.State.takeovers:type_name -> homeport.shard.TakeoverRecord
+	48,  // 88: homeport.shard.State.orders:type_name -> homeport.shard.OrderRecord
+	48,  // 89: homeport.shard.State.peer_orders:type_name -> homeport.shard.OrderRecord
+	50,  // 90: homeport.shard.State.losses:type_name -> homeport.shard.LossRecord
+	49,  // 91: homeport.shard.State.milestones:type_name -> homeport.shard.Milestone
+	46,  // 92: homeport.shard.State.held_generations:type_name -> homeport.shard.HeldGenerations
+	45,  // 93: homeport.shard.State.generation_ends:type_name -> homeport.shard.GenerationEnd
+	41,  // 94: homeport.shard.State.keys_due:type_name -> homeport.shard.LogEnds
+	41,  // 95: homeport.shard.State.keys_expiring:type_name -> homeport.shard.LogEnds
+	41,  // 96: homeport.shard.State.keys_expired:type_name -> homeport.shard.LogEnds
+	42,  // 97: homeport.shard.State.outbox_keys:type_name -> homeport.shard.KeyAges
+	42,  // 98: homeport.shard.State.inbox_keys:type_name -> homeport.shard.KeyAges
+	41,  // 99: homeport.shard.State.keys_unguarded:type_name -> homeport.shard.LogEnds
+	43,  // 100: homeport.shard.State.key_doubts:type_name -> homeport.shard.KeyDoubts
+	60,  // 101: homeport.shard.State.loss:type_name -> homeport.v1.LossWindow
+	40,  // 102: homeport.shard.State.replay:type_name -> homeport.shard.Replay
+	17,  // 103: homeport.shard.State.lost_entries:type_name -> homeport.shard.LostEntries
+	44,  // 104: homeport.shard.KeyAges.brackets:type_name -> homeport.shard.KeyBracket
+	41,  // 105: homeport.shard.KeyDoubts.through:type_name -> homeport.shard.LogEnds
+	41,  // 106: homeport.shard.GenerationEnd.logs:type_name -> homeport.shard.LogEnds
+	60,  // 107: homeport.shard.TakeoverRecord.loss:type_name -> homeport.v1.LossWindow
+	62,  // 108: homeport.shard.LossRecord.loss:type_name -> homeport.v1.Loss
+	50,  // 109: homeport.shard.Losses.records:type_name -> homeport.shard.LossRecord
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_shard_shardpb_shard_proto_init() }
@@ -6384,17 +6463,17 @@ func file_internal_core_shard_shardpb_shard_proto_init() {
 	}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[21].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[25].OneofWrappers = []any{}
 	file_internal_core_shard_shardpb_shard_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[32].OneofWrappers = []any{}
-	file_internal_core_shard_shardpb_shard_proto_msgTypes[37].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[27].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[33].OneofWrappers = []any{}
+	file_internal_core_shard_shardpb_shard_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_shard_shardpb_shard_proto_rawDesc), len(file_internal_core_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
