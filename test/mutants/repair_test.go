@@ -339,12 +339,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: hand a write over without the restart ID of its proposal",
-		[]edit{{"raft/replica/rescue.go", "RestartId: restartID}", "RestartId: restartID & 0}"}},
+		[]edit{{"raft/replica/rescue.go", "HistoryTag: tag}", "HistoryTag: tag & 0}"}},
 		catcher{"internal/core", "TestDamageToTheStartOfARaftLogFilesNoRefusedWrite"},
 	},
 	{
 		"repair: judge an entry by its term alone",
-		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.RestartId)", "len(shared) >= 0"}},
+		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.HistoryTag)", "len(shared) >= 0"}},
 		catcher{"internal/core", "TestTheRaftLogOfARivalReachesTheLedgerThoughItHasLostAllItsHeads"},
 	},
 	{
@@ -394,12 +394,12 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: take an entry of an earlier founding of the group for one of the same term",
-		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.RestartId)", "len(shared) >= 0"}},
+		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.HistoryTag)", "len(shared) >= 0"}},
 		catcher{"internal/core", "TestAShardThatIsGivenUpGivesTheLedgerTheWritesOfItsRaftLog"},
 	},
 	{
 		"repair: take a rival's entry for one of the same term, if the two share their first Restart",
-		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.RestartId)", "len(shared) >= 0 && len(a.Lineage) > 1"}},
+		[]edit{{"raft/replica/rescue.go", "slices.Contains(shared, end.HistoryTag)", "len(shared) >= 0 && len(a.Lineage) > 1"}},
 		catcher{"internal/core", "TestTheRaftLogOfARivalReachesTheLedgerThoughItsTermsWereUsedAgain"},
 	},
 	{

@@ -178,7 +178,7 @@ func (s *Shard) propose(c *shardpb.Command, rest []byte, done func(Result)) {
 	s.lastProposal++
 	now, wall := s.m.Now(), s.m.Wall()
 	c.Id, c.UnixMs = s.proposer<<proposalBits|s.lastProposal%(1<<proposalBits), wall.UnixMilli()
-	c.CalendarAgreed, c.RestartId = s.group.CalendarAgreed(wall, now), s.group.RestartID()
+	c.CalendarAgreed, c.RestartId = s.group.CalendarAgreed(wall, now), s.group.HistoryTag()
 	c.Delivery, s.delivery = s.delivery, nil
 	c.MetUnixMs, s.metUnixMs = s.metUnixMs, 0
 	c.DefaultMaxBytes = s.DefaultMaxBytes // Replicas must agree on it, even while their settings differ.
@@ -260,4 +260,4 @@ func (s *Shard) Report() *pb.ShardStatus {
 }
 
 // History returns that of the shard's Raft group, or zero if none has begun.
-func (s *Shard) History() uint64 { return uint64(s.group.RestartID()) }
+func (s *Shard) History() uint64 { return s.group.History() }

@@ -494,15 +494,15 @@ func TestOnlyALaterRestartIDListsTheForkOfAReplicaThatHasMovedAway(t *testing.T)
 	g.log.head.Forked = true
 	for _, step := range []struct {
 		leader string
-		ids    []uint32
+		ids    []uint64
 		listed bool
 		asleep bool
 	}{
-		{"one that slept through the last Restart", []uint32{1}, false, true},
-		{"the first that is known to lead", []uint32{1, 2}, false, false},
-		{"one from before the last Restart", []uint32{1}, false, false},
-		{"one of another history", []uint32{7}, false, false},
-		{"the same, after a further Restart", []uint32{7, 8}, true, false},
+		{"one that slept through the last Restart", []uint64{1}, false, true},
+		{"the first that is known to lead", []uint64{1, 2}, false, false},
+		{"one from before the last Restart", []uint64{1}, false, false},
+		{"one of another history", []uint64{7}, false, false},
+		{"the same, after a further Restart", []uint64{7, 8}, true, false},
 	} {
 		if listed := g.historian.forkIsListed(&replicapb.Report{Lineage: step.ids, MayBeReplaced: step.asleep}); listed != step.listed {
 			t.Fatalf("after the report of %s, that the fork is listed is %v", step.leader, listed)

@@ -349,7 +349,7 @@ func (l *list) propose() error {
 
 func (l *list) proposeValue(value string) error {
 	err := l.group.Propose([]byte(value))
-	l.proposed[value], l.cluster.restartIDs[value] = err == nil, l.group.RestartID()
+	l.proposed[value], l.cluster.restartIDs[value] = err == nil, l.group.HistoryTag()
 	return err
 }
 

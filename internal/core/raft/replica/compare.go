@@ -26,7 +26,7 @@ type comparison struct {
 	suspectedLoss suspectedLoss // its own
 	sound         bool
 	// suspectedRestartID is the group's last restart ID when the replica began to suspect a loss. See rival.go.
-	suspectedRestartID uint32
+	suspectedRestartID uint64
 
 	leftOutOf *replicapb.RecoveryGeneration // a later recovery generation that began without it
 
@@ -59,7 +59,7 @@ type verifier struct {
 	// disputed says that the witness knows of a later disk, and no Lossy Restart has followed yet. See witnessed.go.
 	disputed bool
 	// forkedSince is what the replica's reports say of its fork, if it has moved away. See rival.go.
-	forkedSince *uint32
+	forkedSince *uint64
 	// onRecord is set while the replica is Forked only by HadSuccessors, and has not compared logs since. See withdrawFork.
 	onRecord func(node, address string) bool
 }

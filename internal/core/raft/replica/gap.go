@@ -249,11 +249,11 @@ func (lm *logMender) fillGap() {
 //  1. The group goes back to older disks, makes a Restart, and uses term 6 again.
 //  2. A newer disk returns with a gap, and beyond it acknowledged writes of the former term 6.
 //  3. The group fills the gap, Restart and all. Those writes now pass for its own: they are never filed, and may even be applied.
-func (lm *logMender) restartIDs() []uint32 {
+func (lm *logMender) restartIDs() []uint64 {
 	l, inFragments := lm.log, lineageIn(nil, lm.log.fragments)
 	committed, pending := lm.historian.lineage()
-	var ids []uint32
-	for _, id := range slices.Concat([]uint32{0}, l.state.GetLineage(), committed, pending, inFragments, []uint32{l.head.RestartId}) {
+	var ids []uint64
+	for _, id := range slices.Concat([]uint64{0}, l.state.GetLineage(), committed, pending, inFragments, []uint64{l.head.RestartId}) {
 		if !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
@@ -266,7 +266,7 @@ func (lm *logMender) restartIDs() []uint32 {
 }
 
 // lineageIn extends a lineage by the Restarts in some fragments that it lacks.
-func lineageIn(lineage []uint32, fragments []*fragment) []uint32 {
+func lineageIn(lineage []uint64, fragments []*fragment) []uint64 {
 	for _, e := range entriesOf(fragments) {
 		if r := restartIn(e); r != nil && !slices.Contains(lineage, r.restartID()) {
 			lineage = extendLineage(lineage, r)
@@ -365,7 +365,7 @@ func (h *Host) answerGap(_ machine.Sender, request *replicapb.GapRequest, answer
 		g.logMender.answerRescue(request.GivenUp, answer)
 		return
 	}
-	ofAskersHistory := func(lineage []uint32) bool { return slices.Contains(request.RestartIds, lastRestartID(lineage)) }
+	ofAskersHistory := func(lineage []uint64) bool { return slices.Contains(request.RestartIds, lastRestartID(lineage)) }
 	reply, reader := &replicapb.GapReply{Leading: g.status.Leading}, h.logs.reader()
 	var found []*fragment
 	var scraps []scrap

@@ -93,7 +93,7 @@ func (l *raftLog) stretchesOf(why replicapb.Kept_Reason, fragments []*fragment) 
 
 // lineageOf returns the history of a log's entries. If damage has taken every head that had the state, its last restart ID is
 // still known. Without that the entries would seem to be from before a loss, and writes that were never committed would be filed.
-func lineageOf(head *replicapb.Head, state *replicapb.Applied) []uint32 {
+func lineageOf(head *replicapb.Head, state *replicapb.Applied) []uint64 {
 	if id := head.GetRestartId(); id != 0 && !slices.Contains(state.GetLineage(), id) {
 		return append(slices.Clip(state.GetLineage()), id)
 	}

@@ -30,8 +30,8 @@ type leadership struct {
 	barriers  []barrier
 	rounds    uint64
 
-	// restartID is the commit index of the tick before last. A follower that has it is caught up.
-	restartID, nextRestartID uint64
+	// recentCommit is the commit index of the tick before last. A follower that has it is caught up.
+	recentCommit, nextRecentCommit uint64
 
 	// waitingSince is since when the commit index has stood at waitingAt, short of the log's end, or zero.
 	waitingSince machine.Instant
@@ -71,7 +71,7 @@ type replicator struct {
 func (rep *replicator) beginLeadership() {
 	rep.logger().Debug("leading", "term", rep.term())
 	last := rep.log.last().index
-	rep.lead = &leadership{began: rep.host.m.Now(), followers: map[string]*follower{}, restartID: last, nextRestartID: last, reached: map[string]uint64{}}
+	rep.lead = &leadership{began: rep.host.m.Now(), followers: map[string]*follower{}, recentCommit: last, nextRecentCommit: last, reached: map[string]uint64{}}
 	rep.lead.forks = map[string]heardFork{}
 	for _, node := range rep.others() {
 		rep.lead.reached[node] = rep.log.head.Commit // a guess, which is right for a leader that has just stopped
@@ -217,7 +217,7 @@ func (rep *replicator) tendLeadership() bool {
 		return true
 	}
 	l := rep.lead
-	l.restartID, l.nextRestartID = l.nextRestartID, rep.log.head.Commit
+	l.recentCommit, l.nextRecentCommit = l.nextRecentCommit, rep.log.head.Commit
 	lacking := len(l.barriers) > 0
 	for _, node := range rep.others() {
 		if rep.host.Up(node) {
@@ -244,7 +244,7 @@ func (rep *replicator) tendLeadership() bool {
 }
 
 func (rep *replicator) caughtUp(node string) bool {
-	return node == rep.host.name || rep.host.Up(node) && rep.follower(node).sound && rep.progress(node).Match >= rep.lead.restartID
+	return node == rep.host.name || rep.host.Up(node) && rep.follower(node).sound && rep.progress(node).Match >= rep.lead.recentCommit
 }
 
 func (rep *replicator) settled() bool {

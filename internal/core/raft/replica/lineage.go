@@ -19,12 +19,12 @@ import (
 // Only a Lossy Restart leaves a restart ID. After any other there can be no rival, so a voter that missed it keeps its replica.
 //
 // No restart ID is ever dropped. A voter that had been away for longer than the lineage reached would look like a rival of
-// those that continue its own history, and they might be the ones to give way. A restart ID costs four bytes for each power loss.
+// those that continue its own history, and they might be the ones to give way. A restart ID costs eight bytes for each power loss.
 
 // loggedRestart is a Restart in the log.
 type loggedRestart struct {
 	index     uint64
-	restartID uint32
+	restartID uint64
 }
 
 // historian tells a group's history from a rival one, and begins a new one on an operator's word. It has no state of its own,
@@ -33,9 +33,27 @@ type historian struct {
 	*Group
 }
 
-func (r *Restart) restartID() uint32 { return uint32(r.Nonce) }
+// restartID is the nonce. Of a Restart from disk format 16 it is the low half, since some replicas have kept no more of that.
+func (r *Restart) restartID() uint64 {
+	if r.narrow {
+		return uint64(uint32(r.Nonce))
+	}
+	return r.Nonce
+}
 
-func extendLineage(lineage []uint32, r *Restart) []uint32 {
+// History names the group's present history, as this replica has applied it: the last restart ID of its lineage. It is zero until
+// the group's first Restart, which is Lossy. A restart on proved disks begins no history.
+func (g *Group) History() uint64 { return lastRestartID(g.applied.Lineage) }
+
+// Lineage returns the histories from which the present one descends, oldest first, and then that one. It must not be changed.
+func (g *Group) Lineage() []uint64 { return g.applied.Lineage }
+
+// historyTag is the half of a restart ID that every proposal carries, to tell apart the entries of histories that used the same terms.
+func historyTag(restartID uint64) uint32 { return uint32(restartID) }
+
+func lastHistoryTag(lineage []uint64) uint32 { return historyTag(lastRestartID(lineage)) }
+
+func extendLineage(lineage []uint64, r *Restart) []uint64 {
 	if !r.Lossy {
 		return lineage
 	}
@@ -43,7 +61,7 @@ func extendLineage(lineage []uint32, r *Restart) []uint32 {
 }
 
 // lineage returns the restart IDs that the replica knows to be committed, and those after them in its log.
-func (hs *historian) lineage() (committed, pending []uint32) {
+func (hs *historian) lineage() (committed, pending []uint64) {
 	committed = slices.Clip(hs.applied.Lineage)
 	for _, r := range hs.log.restarts {
 		if r.index <= hs.log.head.Commit {
@@ -63,25 +81,25 @@ func (hs *historian) lostAllButLineage() bool {
 }
 
 // newestRestartID returns the last restart ID in the log, whether or not it is committed.
-func (hs *historian) newestRestartID() uint32 {
+func (hs *historian) newestRestartID() uint64 {
 	if n := len(hs.log.restarts); n > 0 {
 		return hs.log.restarts[n-1].restartID
 	}
 	return lastRestartID(hs.applied.Lineage)
 }
 
-func lastRestartID(lineage []uint32) uint32 {
+func lastRestartID(lineage []uint64) uint64 {
 	if len(lineage) == 0 {
 		return 0
 	}
 	return lineage[len(lineage)-1]
 }
 
-func holdsRestartID(r *replicapb.Report, restartID uint32) bool {
+func holdsRestartID(r *replicapb.Report, restartID uint64) bool {
 	return restartID == 0 || slices.Contains(r.Lineage, restartID) || slices.Contains(r.PendingLineage, restartID)
 }
 
-func (hs *historian) holdsRestartID(restartID uint32) bool {
+func (hs *historian) holdsRestartID(restartID uint64) bool {
 	committed, pending := hs.lineage()
 	return restartID == 0 || slices.Contains(committed, restartID) || slices.Contains(pending, restartID)
 }

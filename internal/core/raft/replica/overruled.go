@@ -22,7 +22,7 @@ import (
 
 // noteUnsettledEnd runs before the first entry of another term is applied. Like settleEnds, it changes no list in place.
 func noteUnsettledEnd(a *replicapb.Applied) {
-	a.UnsettledEnds = latestEnds(a.UnsettledEnds, &replicapb.Source{RestartId: lastRestartID(a.Lineage), Term: a.Term, Index: a.Index})
+	a.UnsettledEnds = latestEnds(a.UnsettledEnds, &replicapb.Source{HistoryTag: lastHistoryTag(a.Lineage), Term: a.Term, Index: a.Index})
 }
 
 func settleEnds(a *replicapb.Applied) {
@@ -38,8 +38,8 @@ func latestEnds(ends []*replicapb.Source, more ...*replicapb.Source) []*replicap
 
 // overruled reports whether an entry is known never to have been committed. It may be given nil.
 func overruled(a *replicapb.Applied, entry *replicapb.Source) bool {
-	return entry.GetRestartId() != 0 && slices.ContainsFunc(a.SettledEnds, func(end *replicapb.Source) bool {
-		return end.RestartId == entry.RestartId && end.Term == entry.Term && end.Index < entry.Index
+	return entry.GetHistoryTag() != 0 && slices.ContainsFunc(a.SettledEnds, func(end *replicapb.Source) bool {
+		return end.HistoryTag == entry.HistoryTag && end.Term == entry.Term && end.Index < entry.Index
 	})
 }
 
@@ -53,7 +53,7 @@ func sourcesOf(checkpoint *replicapb.Applied, entries []*raftpb.Entry) map[uint6
 		}
 	}
 	for _, e := range entries {
-		sources[e.GetIndex()] = &replicapb.Source{RestartId: lastRestartID(lineage), Term: e.GetTerm(), Index: e.GetIndex()}
+		sources[e.GetIndex()] = &replicapb.Source{HistoryTag: lastHistoryTag(lineage), Term: e.GetTerm(), Index: e.GetIndex()}
 	}
 	return sources
 }

@@ -10,7 +10,7 @@ import (
 // picture is what a replica can tell of its group, from its own disk and the answers that it has so far.
 type picture struct {
 	// restartID is of the last Restart that is known to be committed. Replicas without it are disregarded.
-	restartID uint32
+	restartID uint64
 	main      *replicapb.Report // the replica that says so
 	running   bool              // that replica has compared logs
 	// voters are all who may be: those of the newest membership that is known to be committed, and of the

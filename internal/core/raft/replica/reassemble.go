@@ -115,7 +115,7 @@ func (rr *repairer) keepSkipped() {
 	}
 	skipped := l.stretchesOf(overtaken, []*fragment{{slots: l.slots[rr.applied.Index-l.head.BaseIndex : min(marker.Index, l.last().index)-l.head.BaseIndex]}})
 	for _, k := range skipped {
-		k.Lineage = []uint32{2} // No Restart has an even restart ID, so the entries count as being from before a loss.
+		k.Lineage = []uint64{2} // No Restart has an even restart ID, so the entries count as being from before a loss.
 	}
 	l.setKept(slices.Concat(l.head.Kept, skipped))
 }

@@ -78,7 +78,7 @@ func (hs *historian) followRecoveryGeneration(recoveryGeneration *replicapb.Reco
 // hold all that any of them had. If they cannot get that far, they have written nothing that its log could contradict,
 // and it joins the generation as it is.
 func (hs *historian) judgeLeftOut() {
-	lacks := func(lineage []uint32) bool { return !hs.holdsRestartID(lastRestartID(lineage)) }
+	lacks := func(lineage []uint64) bool { return !hs.holdsRestartID(lastRestartID(lineage)) }
 	for _, node := range slices.Sorted(maps.Keys(hs.verifier.reports)) {
 		if r := hs.verifier.reports[node]; r.RecoveryGeneration.GetNumber() > hs.recoveryGeneration() && lacks(r.Lineage) {
 			hs.noteFork(r)

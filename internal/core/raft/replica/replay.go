@@ -420,6 +420,7 @@ func (r *replay) apply(body []byte, at location) (ok bool) {
 	case recordHead:
 		p.head = &replicapb.Head{}
 		d.require(p.head.UnmarshalVT(d.rest) == nil)
+		widenHead(p.head)
 		p.caughtUp = p.head.CaughtUp && (p.caughtUp || r.watch.first == nil)
 		if p.state, p.head.State = cmp.Or(p.head.State, p.state), nil; r.gaps == 0 {
 			p.commit = p.head.Commit

@@ -179,7 +179,7 @@ func TestALogsLineageOutlivesAnyOneSector(t *testing.T) {
 	for sector := range 4 {
 		fs := memfs.New()
 		s, l := appendAtAStart(t, fs, 1, 1, 1)
-		l.saveHeadWith(&replicapb.Applied{Lineage: []uint32{7}})
+		l.saveHeadWith(&replicapb.Applied{Lineage: []uint64{7}})
 		syncTestLog(t, s)
 		data, _ := fs.UnsafeGetFileDataBuffer(s.path(1))
 		clear(data[sector*sectorBytes:][:sectorBytes])

@@ -21,8 +21,8 @@ import (
 type Rescuer interface {
 	// Extract yields the clients' writes in some proposals, in order, each in a form that needs no other entry.
 	// It blocks, and may run beside any other method. It must not need the state, which an erased replica may never have again.
-	// The restart ID is what Group.RestartID returned as the proposal was made, or zero if that is not known.
-	Extract(proposals []Proposal, yield func(proposal int, restartID uint32, write []byte)) error
+	// The tag is what Group.HistoryTag returned as the proposal was made, or zero if that is not known.
+	Extract(proposals []Proposal, yield func(proposal int, tag uint32, write []byte)) error
 	// Rescue runs on the leader's loop, and is given some of those, oldest first. It calls done once: with ok if the state
 	// now has each of them for good, and with hadFirst if the first had reached it by some other way than this log.
 	Rescue(writes [][]byte, done func(ok, hadFirst bool))
@@ -55,23 +55,27 @@ type rescue struct {
 	whole  bool
 }
 
-// RestartID names the history that a proposal made now would be part of. A Rescuer keeps it in each of its proposals,
+// HistoryTag names the history that a proposal made now would be part of. A Rescuer keeps it in each of its proposals,
 // because damage may take all else that could say so: the log's heads, its Restarts, and the record around the proposal.
-func (g *Group) RestartID() uint32 { return g.historian.newestRestartID() }
+func (g *Group) HistoryTag() uint32 { return historyTag(g.historian.newestRestartID()) }
 
 // endTerm runs before the first entry of another term is applied.
 func endTerm(a *replicapb.Applied) {
 	ends := slices.Clone(a.TermEnds[max(0, len(a.TermEnds)+1-rememberedTerms):])
-	a.TermEnds = append(ends, &replicapb.Source{RestartId: lastRestartID(a.Lineage), Term: a.Term, Index: a.Index})
+	a.TermEnds = append(ends, &replicapb.Source{HistoryTag: lastHistoryTag(a.Lineage), Term: a.Term, Index: a.Index})
 }
 
 // inHistory reports whether a write's entry is known to be one of those that a leader has applied, or will. A group that has gone back to
 // older disks, or has formed afresh, uses the same terms again. So a term counts only if it came under a Restart of the entry's own history.
 func inHistory(a *replicapb.Applied, w *replicapb.GivenUp) bool {
-	p, shared := w.Entry, a.Lineage[:slices.Index(a.Lineage, w.RestartId)+1]
-	current := &replicapb.Source{RestartId: lastRestartID(a.Lineage), Term: a.Term, Index: math.MaxUint64}
+	var tags []uint32
+	for _, restartID := range a.Lineage {
+		tags = append(tags, historyTag(restartID))
+	}
+	p, shared := w.Entry, tags[:slices.Index(tags, w.HistoryTag)+1]
+	current := &replicapb.Source{HistoryTag: lastHistoryTag(a.Lineage), Term: a.Term, Index: math.MaxUint64}
 	return p != nil && slices.ContainsFunc(append(slices.Clip(a.TermEnds), current), func(end *replicapb.Source) bool {
-		return end.Term == p.Term && end.Index >= p.Index && slices.Contains(shared, end.RestartId)
+		return end.Term == p.Term && end.Index >= p.Index && slices.Contains(shared, end.HistoryTag)
 	})
 }
 
@@ -161,9 +165,9 @@ func extractWrites(state Rescuer, fragments []*fragment) (unsent [][]*replicapb.
 		}
 	}
 	unsent = make([][]*replicapb.GivenUp, len(fragments))
-	err = state.Extract(proposals, func(proposal int, restartID uint32, write []byte) {
+	err = state.Extract(proposals, func(proposal int, tag uint32, write []byte) {
 		from := sources[proposal]
-		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write, RestartId: restartID})
+		unsent[from.fragment] = append(unsent[from.fragment], &replicapb.GivenUp{Entry: from.entry, Write: write, HistoryTag: tag})
 	})
 	return slices.DeleteFunc(unsent, func(writes []*replicapb.GivenUp) bool { return len(writes) == 0 }), err
 }

@@ -14,7 +14,7 @@ import (
 // hearOfAnotherHistory gives a replica a node's report of a history that lacks the last Restart, in a later term.
 func hearOfAnotherHistory(g *Group, from *node, lastTerm uint64) *replicapb.Report {
 	r := &replicapb.Report{
-		Echo: g.verifier.nonce, Term: g.term() + 1, LastTerm: lastTerm, LastIndex: 1, Lineage: []uint32{lastRestartID(g.applied.Lineage) + 1},
+		Echo: g.verifier.nonce, Term: g.term() + 1, LastTerm: lastTerm, LastIndex: 1, Lineage: []uint64{lastRestartID(g.applied.Lineage) + 1},
 		Membership: g.membership(), RecoveryGeneration: g.log.head.RecoveryGeneration,
 	}
 	g.verifier.reports[from.name] = r

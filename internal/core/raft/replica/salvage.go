@@ -174,7 +174,7 @@ func (s *logStore) everyFile(yield func([]byte) bool) {
 // They begin where the replay of their segment has come to.
 func (r *replay) noteUnreadable(seg *segment, data []byte) {
 	for offset, p := range searchProposals(data, seg.salt) {
-		var lineage []uint32
+		var lineage []uint64
 		if g := r.groups[p.group]; g != nil {
 			lineage = lineageOf(g.head, g.state)
 		}
@@ -188,7 +188,7 @@ func (r *replay) noteUnreadable(seg *segment, data []byte) {
 // have lost entries, the rescue reads the place until the disk has returned all of it.
 type unread struct {
 	at       location
-	lineages map[GroupID][]uint32
+	lineages map[GroupID][]uint64
 }
 
 // noteUnread is given the size of a gap that begins where the replay has come to, and whether the disk returned the whole segment.
@@ -196,7 +196,7 @@ func (r *replay) noteUnread(seg *segment, size int, whole bool) {
 	if whole || size == 0 {
 		return
 	}
-	u := unread{location{seg.number, seg.size, uint32(size)}, map[GroupID][]uint32{}}
+	u := unread{location{seg.number, seg.size, uint32(size)}, map[GroupID][]uint64{}}
 	for id, g := range r.groups {
 		u.lineages[id] = g.state.GetLineage()
 	}
@@ -220,7 +220,7 @@ func (s *logStore) logOfUnseen(id GroupID) *raftLog {
 }
 
 // withUnreadable adds a place to some stretches. A segment needs only one, so a head stays short however much is damaged.
-func withUnreadable(stretches []*replicapb.Kept, at location, lineage []uint32) []*replicapb.Kept {
+func withUnreadable(stretches []*replicapb.Kept, at location, lineage []uint64) []*replicapb.Kept {
 	i := slices.IndexFunc(stretches, func(k *replicapb.Kept) bool {
 		return locationAt(k.From).segment == at.segment && lastRestartID(k.Lineage) == lastRestartID(lineage)
 	})

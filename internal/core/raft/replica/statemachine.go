@@ -85,6 +85,8 @@ type Restart struct {
 	Lossy bool
 	// Presumed says that it is Lossy, but that nothing was lost if the standing word is true (Config.VouchAfter).
 	Presumed bool
+
+	narrow bool // see restartID
 }
 
 // Status is one replica's standing in its group.

@@ -58,5 +58,6 @@ func readApplied(id GroupID, from segments.Reader) (*replicapb.Applied, error) {
 	if value == nil || applied.UnmarshalVT(value) != nil {
 		return nil, fmt.Errorf("a bug: group %d has state but no applied index", id)
 	}
+	widenApplied(applied)
 	return applied, nil
 }

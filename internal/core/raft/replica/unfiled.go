@@ -181,6 +181,7 @@ func (er *eraser) entriesAfterCheckpoint(fragments []*fragment, last position) (
 	if value, err := er.keys.Get(er.id.appliedKey()); err != nil || applied.UnmarshalVT(value) != nil || applied.Marker != nil {
 		return nil, nil
 	}
+	widenApplied(applied)
 	var entries []*raftpb.Entry
 	for last.index > applied.Index {
 		i := slices.IndexFunc(fragments, func(f *fragment) bool { return f.termAt(last.index) == last.term })

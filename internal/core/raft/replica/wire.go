@@ -22,7 +22,7 @@ type envelope struct {
 	suspectedLoss      suspectedLoss
 	sound              bool
 	wantsSnapshot      bool   // it is held
-	restartID          uint32 // of the last Restart that it has applied
+	restartID          uint64 // of the last Restart that it has applied
 }
 
 const (
@@ -33,6 +33,7 @@ const (
 	flagLossy
 	flagWantsSnapshot
 	flagPresumed
+	flagWide // of a Restart: its whole nonce is its restart ID
 )
 
 // travels reports whether messages of a type pass between nodes.
@@ -53,7 +54,7 @@ func appendEnvelope(b []byte, e envelope) []byte {
 	m := e.message
 	flags := flagIf(m.GetReject(), flagReject) | flagIf(e.sound, flagSound) | flagIf(e.suspectedLoss.whole, flagWhole) | flagIf(e.suspectedLoss.lossy, flagLossy)
 	flags |= flagIf(e.wantsSnapshot, flagWantsSnapshot) | flagIf(e.suspectedLoss.presumed, flagPresumed)
-	b = appendNumbers(b, uint64(e.group), flags, e.recoveryGeneration, uint64(e.restartID), e.suspectedLoss.term, uint64(m.GetType()),
+	b = appendNumbers(b, uint64(e.group), flags, e.recoveryGeneration, e.restartID, e.suspectedLoss.term, uint64(m.GetType()),
 		m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetRejectHint(), uint64(len(m.Entries)))
 	b = appendBytesField(b, m.Context)
 	for _, entry := range m.Entries {
@@ -70,7 +71,7 @@ func (d *decoder) envelope() envelope {
 		d.require(e.report.UnmarshalVT(d.bytes()) == nil)
 		return e
 	}
-	e.recoveryGeneration, e.restartID, e.sound = d.number(), uint32(d.number()), flags&flagSound != 0
+	e.recoveryGeneration, e.restartID, e.sound = d.number(), d.number(), flags&flagSound != 0
 	e.wantsSnapshot = flags&flagWantsSnapshot != 0
 	e.suspectedLoss = suspectedLoss{term: d.number(), whole: flags&flagWhole != 0, lossy: flags&flagLossy != 0}
 	e.suspectedLoss.presumed = flags&flagPresumed != 0

@@ -207,7 +207,9 @@ type Applied struct {
 	// The term of the last Restart entry.
 	RestartTerm uint64 `protobuf:"varint,4,opt,name=restart_term,json=restartTerm,proto3" json:"restart_term,omitempty"`
 	// Restart IDs of all lossy Restart entries, oldest first.
-	Lineage []uint32 `protobuf:"fixed32,5,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage []uint64 `protobuf:"fixed64,520,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// The same, as disk format 16 has it. See widen.go.
+	NarrowLineage []uint32 `protobuf:"fixed32,5,rep,packed,name=narrow_lineage,json=narrowLineage,proto3" json:"narrow_lineage,omitempty"`
 	// The voids that are still to come in the log, and whose proposals it has skipped. See void.go.
 	Heeded []uint64 `protobuf:"varint,10,rep,packed,name=heeded,proto3" json:"heeded,omitempty"`
 	// Set while the state is one that was reassembled: the entry that will make it the group's. See reassemble.go.
@@ -286,9 +288,16 @@ func (x *Applied) GetRestartTerm() uint64 {
 	return 0
 }
 
-func (x *Applied) GetLineage() []uint32 {
+func (x *Applied) GetLineage() []uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Applied) GetNarrowLineage() []uint32 {
+	if x != nil {
+		return x.NarrowLineage
 	}
 	return nil
 }
@@ -352,8 +361,8 @@ func (x *Applied) GetUnsettledEnds() []*Source {
 // Source names an entry among all the histories of a group.
 type Source struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last of its history.
-	RestartId     uint32 `protobuf:"fixed32,1,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	// See historyTag.
+	HistoryTag    uint32 `protobuf:"fixed32,1,opt,name=history_tag,json=historyTag,proto3" json:"history_tag,omitempty"`
 	Term          uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -390,9 +399,9 @@ func (*Source) Descriptor() ([]byte, []int) {
 	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Source) GetRestartId() uint32 {
+func (x *Source) GetHistoryTag() uint32 {
 	if x != nil {
-		return x.RestartId
+		return x.HistoryTag
 	}
 	return 0
 }
@@ -484,9 +493,11 @@ type Head struct {
 	Forked bool    `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	Kept   []*Kept `protobuf:"bytes,60,rep,name=kept,proto3" json:"kept,omitempty"`
 	// That of the last Restart in the log, or else the last of that lineage. Every head has it.
-	RestartId     uint32 `protobuf:"fixed32,70,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestartId uint64 `protobuf:"fixed64,7,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	// The same, as disk format 16 has it. See widen.go.
+	NarrowRestartId uint32 `protobuf:"fixed32,70,opt,name=narrow_restart_id,json=narrowRestartId,proto3" json:"narrow_restart_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Head) Reset() {
@@ -596,9 +607,16 @@ func (x *Head) GetKept() []*Kept {
 	return nil
 }
 
-func (x *Head) GetRestartId() uint32 {
+func (x *Head) GetRestartId() uint64 {
 	if x != nil {
 		return x.RestartId
+	}
+	return 0
+}
+
+func (x *Head) GetNarrowRestartId() uint32 {
+	if x != nil {
+		return x.NarrowRestartId
 	}
 	return 0
 }
@@ -611,7 +629,9 @@ type Kept struct {
 	From uint64 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	To   uint64 `protobuf:"varint,3,opt,name=to,proto3" json:"to,omitempty"`
 	// Of the history that the entries were part of.
-	Lineage []uint32 `protobuf:"fixed32,4,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	Lineage []uint64 `protobuf:"fixed64,520,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	// The same, as disk format 16 has it. See widen.go.
+	NarrowLineage []uint32 `protobuf:"fixed32,4,rep,packed,name=narrow_lineage,json=narrowLineage,proto3" json:"narrow_lineage,omitempty"`
 	// Set if the entries are the log of the abandoned keys: its last entry. See unfiled.go.
 	Last          *Position `protobuf:"bytes,70,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -669,9 +689,16 @@ func (x *Kept) GetTo() uint64 {
 	return 0
 }
 
-func (x *Kept) GetLineage() []uint32 {
+func (x *Kept) GetLineage() []uint64 {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *Kept) GetNarrowLineage() []uint32 {
+	if x != nil {
+		return x.NarrowLineage
 	}
 	return nil
 }
@@ -763,8 +790,8 @@ type Report struct {
 	Pending    []*Membership `protobuf:"bytes,9,rep,name=pending,proto3" json:"pending,omitempty"`
 	Placement  []string      `protobuf:"bytes,10,rep,name=placement,proto3" json:"placement,omitempty"`
 	// Restart IDs of the Restart entries that it knows to be committed, and of those after them in its log.
-	Lineage        []uint32 `protobuf:"fixed32,14,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
-	PendingLineage []uint32 `protobuf:"fixed32,15,rep,packed,name=pending_lineage,json=pendingLineage,proto3" json:"pending_lineage,omitempty"`
+	Lineage        []uint64 `protobuf:"fixed64,14,rep,packed,name=lineage,proto3" json:"lineage,omitempty"`
+	PendingLineage []uint64 `protobuf:"fixed64,15,rep,packed,name=pending_lineage,json=pendingLineage,proto3" json:"pending_lineage,omitempty"`
 	Suspect        bool     `protobuf:"varint,11,opt,name=suspect,proto3" json:"suspect,omitempty"`
 	Sound          bool     `protobuf:"varint,12,opt,name=sound,proto3" json:"sound,omitempty"`
 	Leading        bool     `protobuf:"varint,13,opt,name=leading,proto3" json:"leading,omitempty"`
@@ -779,7 +806,7 @@ type Report struct {
 	// From a leader to a node that is no member: what its state has. See Auditor.
 	Holdings []byte `protobuf:"bytes,70,opt,name=holdings,proto3" json:"holdings,omitempty"`
 	// From a replica that has moved away and is Forked: its leader's last restart ID, after which it asks for another. See rival.go.
-	ForkedSince *uint32 `protobuf:"fixed32,71,opt,name=forked_since,json=forkedSince,proto3,oneof" json:"forked_since,omitempty"`
+	ForkedSince *uint64 `protobuf:"fixed64,71,opt,name=forked_since,json=forkedSince,proto3,oneof" json:"forked_since,omitempty"`
 	// It has moved away, and is Forked.
 	Forked bool `protobuf:"varint,270,opt,name=forked,proto3" json:"forked,omitempty"`
 	// From a leader to a node that is no member: no roll call has shown that it still led when it heard of that node's fork.
@@ -892,14 +919,14 @@ func (x *Report) GetPlacement() []string {
 	return nil
 }
 
-func (x *Report) GetLineage() []uint32 {
+func (x *Report) GetLineage() []uint64 {
 	if x != nil {
 		return x.Lineage
 	}
 	return nil
 }
 
-func (x *Report) GetPendingLineage() []uint32 {
+func (x *Report) GetPendingLineage() []uint64 {
 	if x != nil {
 		return x.PendingLineage
 	}
@@ -962,7 +989,7 @@ func (x *Report) GetHoldings() []byte {
 	return nil
 }
 
-func (x *Report) GetForkedSince() uint32 {
+func (x *Report) GetForkedSince() uint64 {
 	if x != nil && x.ForkedSince != nil {
 		return *x.ForkedSince
 	}
@@ -1416,7 +1443,7 @@ type Standing struct {
 	// The other voters that the replica does not know to be current.
 	Missing []string `protobuf:"bytes,6,rep,name=missing,proto3" json:"missing,omitempty"`
 	// Of the last Restart in its log that may have lost entries.
-	RestartId     uint32 `protobuf:"fixed32,7,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	RestartId     uint64 `protobuf:"fixed64,7,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1493,7 +1520,7 @@ func (x *Standing) GetMissing() []string {
 	return nil
 }
 
-func (x *Standing) GetRestartId() uint32 {
+func (x *Standing) GetRestartId() uint64 {
 	if x != nil {
 		return x.RestartId
 	}
@@ -2547,7 +2574,7 @@ type GapRequest struct {
 	// The sender has all up to here.
 	Commit uint64 `protobuf:"varint,4,opt,name=commit,proto3" json:"commit,omitempty"`
 	// That of the sender's last Restart before its fragments, or zero, and then those in its fragments. See restartIDs in gap.go.
-	RestartIds []uint32 `protobuf:"fixed32,11,rep,packed,name=restart_ids,json=restartIds,proto3" json:"restart_ids,omitempty"`
+	RestartIds []uint64 `protobuf:"fixed64,11,rep,packed,name=restart_ids,json=restartIds,proto3" json:"restart_ids,omitempty"`
 	// The last entries that the sender has beyond the gap, oldest first, and the index of the first of those.
 	Tail      [][]byte `protobuf:"bytes,6,rep,name=tail,proto3" json:"tail,omitempty"`
 	TailIndex uint64   `protobuf:"varint,7,opt,name=tail_index,json=tailIndex,proto3" json:"tail_index,omitempty"`
@@ -2618,7 +2645,7 @@ func (x *GapRequest) GetCommit() uint64 {
 	return 0
 }
 
-func (x *GapRequest) GetRestartIds() []uint32 {
+func (x *GapRequest) GetRestartIds() []uint64 {
 	if x != nil {
 		return x.RestartIds
 	}
@@ -2668,8 +2695,8 @@ type GivenUp struct {
 	Write []byte    `protobuf:"bytes,2,opt,name=write,proto3" json:"write,omitempty"`
 	// Of a write that was set aside: the entry that accepted it, if that is known.
 	Source *Source `protobuf:"bytes,210,opt,name=source,proto3" json:"source,omitempty"`
-	// The last restart ID of the entry's history, as its proposal has it, or zero.
-	RestartId     uint32 `protobuf:"fixed32,211,opt,name=restart_id,json=restartId,proto3" json:"restart_id,omitempty"`
+	// The tag of the entry's history, as its proposal has it, or zero.
+	HistoryTag    uint32 `protobuf:"fixed32,211,opt,name=history_tag,json=historyTag,proto3" json:"history_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2725,9 +2752,9 @@ func (x *GivenUp) GetSource() *Source {
 	return nil
 }
 
-func (x *GivenUp) GetRestartId() uint32 {
+func (x *GivenUp) GetHistoryTag() uint32 {
 	if x != nil {
-		return x.RestartId
+		return x.HistoryTag
 	}
 	return 0
 }
@@ -2902,15 +2929,16 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12\x1a\n" +
-	"\blearners\x18\x03 \x03(\tR\blearners\"\xa9\x04\n" +
+	"\blearners\x18\x03 \x03(\tR\blearners\"\xd1\x04\n" +
 	"\aApplied\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12<\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1c.homeport.replica.MembershipR\n" +
 	"membership\x12!\n" +
-	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\x12\x18\n" +
-	"\alineage\x18\x05 \x03(\aR\alineage\x12\x16\n" +
+	"\frestart_term\x18\x04 \x01(\x04R\vrestartTerm\x12\x19\n" +
+	"\alineage\x18\x88\x04 \x03(\x06R\alineage\x12%\n" +
+	"\x0enarrow_lineage\x18\x05 \x03(\aR\rnarrowLineage\x12\x16\n" +
 	"\x06heeded\x18\n" +
 	" \x03(\x04R\x06heeded\x122\n" +
 	"\x06marker\x18< \x01(\v2\x1a.homeport.replica.PositionR\x06marker\x125\n" +
@@ -2919,15 +2947,15 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\vreassembled\x18\xcc\x03 \x01(\bR\vreassembled\x123\n" +
 	"\aextents\x18\xcd\x03 \x03(\v2\x18.homeport.replica.ExtentR\aextents\x12<\n" +
 	"\fsettled_ends\x18\xd2\x01 \x03(\v2\x18.homeport.replica.SourceR\vsettledEnds\x12@\n" +
-	"\x0eunsettled_ends\x18\xd3\x01 \x03(\v2\x18.homeport.replica.SourceR\runsettledEndsJ\x04\b\v\x10\f\"Q\n" +
-	"\x06Source\x12\x1d\n" +
-	"\n" +
-	"restart_id\x18\x01 \x01(\aR\trestartId\x12\x12\n" +
+	"\x0eunsettled_ends\x18\xd3\x01 \x03(\v2\x18.homeport.replica.SourceR\runsettledEndsJ\x04\b\v\x10\f\"S\n" +
+	"\x06Source\x12\x1f\n" +
+	"\vhistory_tag\x18\x01 \x01(\aR\n" +
+	"historyTag\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xa8\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xd4\x03\n" +
 	"\x04Head\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\x04R\x04vote\x12\x16\n" +
@@ -2942,12 +2970,14 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x06forked\x182 \x01(\bR\x06forked\x12*\n" +
 	"\x04kept\x18< \x03(\v2\x16.homeport.replica.KeptR\x04kept\x12\x1d\n" +
 	"\n" +
-	"restart_id\x18F \x01(\aR\trestartId\"\x80\x02\n" +
+	"restart_id\x18\a \x01(\x06R\trestartId\x12*\n" +
+	"\x11narrow_restart_id\x18F \x01(\aR\x0fnarrowRestartId\"\xa8\x02\n" +
 	"\x04Kept\x125\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1d.homeport.replica.Kept.ReasonR\x06reason\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x18\n" +
-	"\alineage\x18\x04 \x03(\aR\alineage\x12.\n" +
+	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x19\n" +
+	"\alineage\x18\x88\x04 \x03(\x06R\alineage\x12%\n" +
+	"\x0enarrow_lineage\x18\x04 \x03(\aR\rnarrowLineage\x12.\n" +
 	"\x04last\x18F \x01(\v2\x1a.homeport.replica.PositionR\x04last\"S\n" +
 	"\x06Reason\x12\f\n" +
 	"\bREPLACED\x10\x00\x12\x0e\n" +
@@ -2977,8 +3007,8 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\apending\x18\t \x03(\v2\x1c.homeport.replica.MembershipR\apending\x12\x1c\n" +
 	"\tplacement\x18\n" +
 	" \x03(\tR\tplacement\x12\x18\n" +
-	"\alineage\x18\x0e \x03(\aR\alineage\x12'\n" +
-	"\x0fpending_lineage\x18\x0f \x03(\aR\x0ependingLineage\x12\x18\n" +
+	"\alineage\x18\x0e \x03(\x06R\alineage\x12'\n" +
+	"\x0fpending_lineage\x18\x0f \x03(\x06R\x0ependingLineage\x12\x18\n" +
 	"\asuspect\x18\v \x01(\bR\asuspect\x12\x14\n" +
 	"\x05sound\x18\f \x01(\bR\x05sound\x12\x18\n" +
 	"\aleading\x18\r \x01(\bR\aleading\x12\x16\n" +
@@ -2987,7 +3017,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\arenamed\x18# \x01(\bR\arenamed\x12\x18\n" +
 	"\adamaged\x18( \x01(\bR\adamaged\x12\x1a\n" +
 	"\bholdings\x18F \x01(\fR\bholdings\x12&\n" +
-	"\fforked_since\x18G \x01(\aH\x00R\vforkedSince\x88\x01\x01\x12\x17\n" +
+	"\fforked_since\x18G \x01(\x06H\x00R\vforkedSince\x88\x01\x01\x12\x17\n" +
 	"\x06forked\x18\x8e\x02 \x01(\bR\x06forked\x12'\n" +
 	"\x0fmay_be_replaced\x18\x8f\x02 \x01(\bR\rmayBeReplaced\x12\x18\n" +
 	"\aelected\x18\x10 \x01(\bR\aelected\x121\n" +
@@ -3035,7 +3065,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x18\n" +
 	"\amissing\x18\x06 \x03(\tR\amissing\x12\x1d\n" +
 	"\n" +
-	"restart_id\x18\a \x01(\aR\trestartId\"\xb9\x01\n" +
+	"restart_id\x18\a \x01(\x06R\trestartId\"\xb9\x01\n" +
 	"\bHandicap\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vlink_faults\x18\x02 \x01(\rR\n" +
@@ -3136,7 +3166,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06commit\x18\x04 \x01(\x04R\x06commit\x12\x1f\n" +
-	"\vrestart_ids\x18\v \x03(\aR\n" +
+	"\vrestart_ids\x18\v \x03(\x06R\n" +
 	"restartIds\x12\x12\n" +
 	"\x04tail\x18\x06 \x03(\fR\x04tail\x12\x1d\n" +
 	"\n" +
@@ -3145,13 +3175,13 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"termBefore\x12(\n" +
 	"\x10tail_term_before\x18\t \x01(\x04R\x0etailTermBefore\x124\n" +
 	"\bgiven_up\x18\n" +
-	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUpJ\x04\b\x05\x10\x06\"\xa4\x01\n" +
+	" \x03(\v2\x19.homeport.replica.GivenUpR\agivenUpJ\x04\b\x05\x10\x06\"\xa6\x01\n" +
 	"\aGivenUp\x120\n" +
 	"\x05entry\x18\x01 \x01(\v2\x1a.homeport.replica.PositionR\x05entry\x12\x14\n" +
 	"\x05write\x18\x02 \x01(\fR\x05write\x121\n" +
-	"\x06source\x18\xd2\x01 \x01(\v2\x18.homeport.replica.SourceR\x06source\x12\x1e\n" +
-	"\n" +
-	"restart_id\x18\xd3\x01 \x01(\aR\trestartId\"\xd3\x01\n" +
+	"\x06source\x18\xd2\x01 \x01(\v2\x18.homeport.replica.SourceR\x06source\x12 \n" +
+	"\vhistory_tag\x18\xd3\x01 \x01(\aR\n" +
+	"historyTag\"\xd3\x01\n" +
 	"\bGapReply\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x1f\n" +

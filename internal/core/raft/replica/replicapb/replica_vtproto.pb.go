@@ -60,9 +60,14 @@ func (m *Applied) CloneVT() *Applied {
 	r.Marker = m.Marker.CloneVT()
 	r.Reassembled = m.Reassembled
 	if rhs := m.Lineage; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Lineage = tmpContainer
+	}
+	if rhs := m.NarrowLineage; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.NarrowLineage = tmpContainer
 	}
 	if rhs := m.Heeded; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -118,7 +123,7 @@ func (m *Source) CloneVT() *Source {
 		return (*Source)(nil)
 	}
 	r := new(Source)
-	r.RestartId = m.RestartId
+	r.HistoryTag = m.HistoryTag
 	r.Term = m.Term
 	r.Index = m.Index
 	if len(m.unknownFields) > 0 {
@@ -166,6 +171,7 @@ func (m *Head) CloneVT() *Head {
 	r.CaughtUp = m.CaughtUp
 	r.Forked = m.Forked
 	r.RestartId = m.RestartId
+	r.NarrowRestartId = m.NarrowRestartId
 	if rhs := m.Kept; rhs != nil {
 		tmpContainer := make([]*Kept, len(rhs))
 		for k, v := range rhs {
@@ -194,9 +200,14 @@ func (m *Kept) CloneVT() *Kept {
 	r.To = m.To
 	r.Last = m.Last.CloneVT()
 	if rhs := m.Lineage; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Lineage = tmpContainer
+	}
+	if rhs := m.NarrowLineage; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.NarrowLineage = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -273,12 +284,12 @@ func (m *Report) CloneVT() *Report {
 		r.Placement = tmpContainer
 	}
 	if rhs := m.Lineage; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Lineage = tmpContainer
 	}
 	if rhs := m.PendingLineage; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.PendingLineage = tmpContainer
 	}
@@ -843,7 +854,7 @@ func (m *GapRequest) CloneVT() *GapRequest {
 	r.TermBefore = m.TermBefore
 	r.TailTermBefore = m.TailTermBefore
 	if rhs := m.RestartIds; rhs != nil {
-		tmpContainer := make([]uint32, len(rhs))
+		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.RestartIds = tmpContainer
 	}
@@ -881,7 +892,7 @@ func (m *GivenUp) CloneVT() *GivenUp {
 	r := new(GivenUp)
 	r.Entry = m.Entry.CloneVT()
 	r.Source = m.Source.CloneVT()
-	r.RestartId = m.RestartId
+	r.HistoryTag = m.HistoryTag
 	if rhs := m.Write; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1059,6 +1070,17 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Lineage) > 0 {
+		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lineage[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Lineage)*8))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc2
+	}
 	if len(m.Extents) > 0 {
 		for iNdEx := len(m.Extents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Extents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1166,12 +1188,12 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x52
 	}
-	if len(m.Lineage) > 0 {
-		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.NarrowLineage) > 0 {
+		for iNdEx := len(m.NarrowLineage) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Lineage[iNdEx]))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.NarrowLineage[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Lineage)*4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NarrowLineage)*4))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -1243,9 +1265,9 @@ func (m *Source) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.RestartId != 0 {
+	if m.HistoryTag != 0 {
 		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HistoryTag))
 		i--
 		dAtA[i] = 0xd
 	}
@@ -1325,9 +1347,9 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RestartId != 0 {
+	if m.NarrowRestartId != 0 {
 		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.NarrowRestartId))
 		i--
 		dAtA[i] = 0x4
 		i--
@@ -1394,6 +1416,12 @@ func (m *Head) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.RestartId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestartId))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.RecoveryGeneration != nil {
 		size, err := m.RecoveryGeneration.MarshalToSizedBufferVT(dAtA[:i])
@@ -1463,6 +1491,17 @@ func (m *Kept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Lineage) > 0 {
+		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lineage[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Lineage)*8))
+		i--
+		dAtA[i] = 0x20
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.Last != nil {
 		size, err := m.Last.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1475,12 +1514,12 @@ func (m *Kept) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if len(m.Lineage) > 0 {
-		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
+	if len(m.NarrowLineage) > 0 {
+		for iNdEx := len(m.NarrowLineage) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Lineage[iNdEx]))
+			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.NarrowLineage[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Lineage)*4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NarrowLineage)*4))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -1613,12 +1652,12 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xf0
 	}
 	if m.ForkedSince != nil {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(*m.ForkedSince))
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.ForkedSince))
 		i--
 		dAtA[i] = 0x4
 		i--
-		dAtA[i] = 0xbd
+		dAtA[i] = 0xb9
 	}
 	if len(m.Holdings) > 0 {
 		i -= len(m.Holdings)
@@ -1703,19 +1742,19 @@ func (m *Report) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.PendingLineage) > 0 {
 		for iNdEx := len(m.PendingLineage) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.PendingLineage[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.PendingLineage[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PendingLineage)*4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PendingLineage)*8))
 		i--
 		dAtA[i] = 0x7a
 	}
 	if len(m.Lineage) > 0 {
 		for iNdEx := len(m.Lineage) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Lineage[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Lineage[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Lineage)*4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Lineage)*8))
 		i--
 		dAtA[i] = 0x72
 	}
@@ -2253,10 +2292,10 @@ func (m *Standing) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.RestartId != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestartId))
 		i--
-		dAtA[i] = 0x3d
+		dAtA[i] = 0x39
 	}
 	if len(m.Missing) > 0 {
 		for iNdEx := len(m.Missing) - 1; iNdEx >= 0; iNdEx-- {
@@ -3331,10 +3370,10 @@ func (m *GapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if len(m.RestartIds) > 0 {
 		for iNdEx := len(m.RestartIds) - 1; iNdEx >= 0; iNdEx-- {
-			i -= 4
-			binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartIds[iNdEx]))
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RestartIds[iNdEx]))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestartIds)*4))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RestartIds)*8))
 		i--
 		dAtA[i] = 0x5a
 	}
@@ -3427,9 +3466,9 @@ func (m *GivenUp) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RestartId != 0 {
+	if m.HistoryTag != 0 {
 		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.RestartId))
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.HistoryTag))
 		i--
 		dAtA[i] = 0xd
 		i--
@@ -3664,8 +3703,8 @@ func (m *Applied) SizeVT() (n int) {
 	if m.RestartTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestartTerm))
 	}
-	if len(m.Lineage) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Lineage)*4)) + len(m.Lineage)*4
+	if len(m.NarrowLineage) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.NarrowLineage)*4)) + len(m.NarrowLineage)*4
 	}
 	if len(m.Heeded) > 0 {
 		l = 0
@@ -3709,6 +3748,9 @@ func (m *Applied) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.Lineage) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Lineage)*8)) + len(m.Lineage)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3719,7 +3761,7 @@ func (m *Source) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.RestartId != 0 {
+	if m.HistoryTag != 0 {
 		n += 5
 	}
 	if m.Term != 0 {
@@ -3773,6 +3815,9 @@ func (m *Head) SizeVT() (n int) {
 		l = m.RecoveryGeneration.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RestartId != 0 {
+		n += 9
+	}
 	if m.CaughtUp {
 		n += 3
 	}
@@ -3792,7 +3837,7 @@ func (m *Head) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.RestartId != 0 {
+	if m.NarrowRestartId != 0 {
 		n += 6
 	}
 	n += len(m.unknownFields)
@@ -3814,12 +3859,15 @@ func (m *Kept) SizeVT() (n int) {
 	if m.To != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.To))
 	}
-	if len(m.Lineage) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Lineage)*4)) + len(m.Lineage)*4
+	if len(m.NarrowLineage) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.NarrowLineage)*4)) + len(m.NarrowLineage)*4
 	}
 	if m.Last != nil {
 		l = m.Last.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Lineage) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Lineage)*8)) + len(m.Lineage)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3901,10 +3949,10 @@ func (m *Report) SizeVT() (n int) {
 		n += 2
 	}
 	if len(m.Lineage) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Lineage)*4)) + len(m.Lineage)*4
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Lineage)*8)) + len(m.Lineage)*8
 	}
 	if len(m.PendingLineage) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PendingLineage)*4)) + len(m.PendingLineage)*4
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.PendingLineage)*8)) + len(m.PendingLineage)*8
 	}
 	if m.Elected {
 		n += 3
@@ -3929,7 +3977,7 @@ func (m *Report) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ForkedSince != nil {
-		n += 6
+		n += 10
 	}
 	if m.Forked {
 		n += 3
@@ -4114,7 +4162,7 @@ func (m *Standing) SizeVT() (n int) {
 		}
 	}
 	if m.RestartId != 0 {
-		n += 5
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4548,7 +4596,7 @@ func (m *GapRequest) SizeVT() (n int) {
 		}
 	}
 	if len(m.RestartIds) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RestartIds)*4)) + len(m.RestartIds)*4
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.RestartIds)*8)) + len(m.RestartIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4572,7 +4620,7 @@ func (m *GivenUp) SizeVT() (n int) {
 		l = m.Source.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RestartId != 0 {
+	if m.HistoryTag != 0 {
 		n += 6
 	}
 	n += len(m.unknownFields)
@@ -4921,7 +4969,7 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 				iNdEx += 4
-				m.Lineage = append(m.Lineage, v)
+				m.NarrowLineage = append(m.NarrowLineage, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -4950,8 +4998,8 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.Lineage) == 0 {
-					m.Lineage = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.NarrowLineage) == 0 {
+					m.NarrowLineage = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -4960,10 +5008,10 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 					iNdEx += 4
-					m.Lineage = append(m.Lineage, v)
+					m.NarrowLineage = append(m.NarrowLineage, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowLineage", wireType)
 			}
 		case 10:
 			if wireType == 0 {
@@ -5267,6 +5315,58 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 520:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Lineage = append(m.Lineage, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Lineage) == 0 {
+					m.Lineage = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Lineage = append(m.Lineage, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5320,13 +5420,13 @@ func (m *Source) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryTag", wireType)
 			}
-			m.RestartId = 0
+			m.HistoryTag = 0
 			if (iNdEx + 4) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			m.HistoryTag = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 		case 2:
 			if wireType != 0 {
@@ -5637,6 +5737,16 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
+			}
+			m.RestartId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RestartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CaughtUp", wireType)
@@ -5769,13 +5879,13 @@ func (m *Head) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 70:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowRestartId", wireType)
 			}
-			m.RestartId = 0
+			m.NarrowRestartId = 0
 			if (iNdEx + 4) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			m.NarrowRestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 		default:
 			iNdEx = preIndex
@@ -5893,7 +6003,7 @@ func (m *Kept) UnmarshalVT(dAtA []byte) error {
 				}
 				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 				iNdEx += 4
-				m.Lineage = append(m.Lineage, v)
+				m.NarrowLineage = append(m.NarrowLineage, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -5922,8 +6032,8 @@ func (m *Kept) UnmarshalVT(dAtA []byte) error {
 				}
 				var elementCount int
 				elementCount = packedLen / 4
-				if elementCount != 0 && len(m.Lineage) == 0 {
-					m.Lineage = make([]uint32, 0, elementCount)
+				if elementCount != 0 && len(m.NarrowLineage) == 0 {
+					m.NarrowLineage = make([]uint32, 0, elementCount)
 				}
 				for iNdEx < postIndex {
 					var v uint32
@@ -5932,10 +6042,10 @@ func (m *Kept) UnmarshalVT(dAtA []byte) error {
 					}
 					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 					iNdEx += 4
-					m.Lineage = append(m.Lineage, v)
+					m.NarrowLineage = append(m.NarrowLineage, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NarrowLineage", wireType)
 			}
 		case 70:
 			if wireType != 2 {
@@ -5973,6 +6083,58 @@ func (m *Kept) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 520:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.Lineage = append(m.Lineage, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.Lineage) == 0 {
+					m.Lineage = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.Lineage = append(m.Lineage, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6474,13 +6636,13 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Leading = bool(v != 0)
 		case 14:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
 				m.Lineage = append(m.Lineage, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -6509,30 +6671,30 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.Lineage) == 0 {
-					m.Lineage = make([]uint32, 0, elementCount)
+					m.Lineage = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
+					var v uint64
+					if (iNdEx + 8) > l {
 						return io.ErrUnexpectedEOF
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
 					m.Lineage = append(m.Lineage, v)
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
 			}
 		case 15:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
 				m.PendingLineage = append(m.PendingLineage, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -6561,17 +6723,17 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.PendingLineage) == 0 {
-					m.PendingLineage = make([]uint32, 0, elementCount)
+					m.PendingLineage = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
+					var v uint64
+					if (iNdEx + 8) > l {
 						return io.ErrUnexpectedEOF
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
 					m.PendingLineage = append(m.PendingLineage, v)
 				}
 			} else {
@@ -6732,15 +6894,15 @@ func (m *Report) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 71:
-			if wireType != 5 {
+			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForkedSince", wireType)
 			}
-			var v uint32
-			if (iNdEx + 4) > l {
+			var v uint64
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 			m.ForkedSince = &v
 		case 270:
 			if wireType != 0 {
@@ -7847,15 +8009,15 @@ func (m *Standing) UnmarshalVT(dAtA []byte) error {
 			m.Missing = append(m.Missing, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 7:
-			if wireType != 5 {
+			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
 			}
 			m.RestartId = 0
-			if (iNdEx + 4) > l {
+			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
+			m.RestartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10450,13 +10612,13 @@ func (m *GapRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 11:
-			if wireType == 5 {
-				var v uint32
-				if (iNdEx + 4) > l {
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-				iNdEx += 4
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
 				m.RestartIds = append(m.RestartIds, v)
 			} else if wireType == 2 {
 				var packedLen int
@@ -10485,17 +10647,17 @@ func (m *GapRequest) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen / 4
+				elementCount = packedLen / 8
 				if elementCount != 0 && len(m.RestartIds) == 0 {
-					m.RestartIds = make([]uint32, 0, elementCount)
+					m.RestartIds = make([]uint64, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v uint32
-					if (iNdEx + 4) > l {
+					var v uint64
+					if (iNdEx + 8) > l {
 						return io.ErrUnexpectedEOF
 					}
-					v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-					iNdEx += 4
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
 					m.RestartIds = append(m.RestartIds, v)
 				}
 			} else {
@@ -10660,13 +10822,13 @@ func (m *GivenUp) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 211:
 			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RestartId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryTag", wireType)
 			}
-			m.RestartId = 0
+			m.HistoryTag = 0
 			if (iNdEx + 4) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.RestartId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			m.HistoryTag = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 		default:
 			iNdEx = preIndex
