@@ -45,8 +45,22 @@ func (r *Restart) restartID() uint64 {
 // the group's first Restart, which is Lossy. A restart on proved disks begins no history.
 func (g *Group) History() uint64 { return lastRestartID(g.applied.Lineage) }
 
-// Lineage returns the histories from which the present one descends, oldest first, and then that one. It must not be changed.
-func (g *Group) Lineage() []uint64 { return g.applied.Lineage }
+// BeginHistory has a leader commit a Lossy Restart. It is not Leading from now until that is applied, so a second call does nothing.
+func (g *Group) BeginHistory() {
+	if g.status.Leading {
+		g.verifier.owe(suspectedLoss{term: g.term() + 1, lossy: true})
+		g.publish()
+		g.pipeline.touch()
+	}
+}
+
+// RestartSeen returns the Raft term of the last Restart, or zero if that came before this replica compared logs.
+func (g *Group) RestartSeen() uint64 {
+	if g.applied.RestartTerm <= g.verifier.bestLog.term {
+		return 0
+	}
+	return g.applied.RestartTerm
+}
 
 // historyTag is the half of a restart ID that every proposal carries, to tell apart the entries of histories that used the same terms.
 func historyTag(restartID uint64) uint32 { return uint32(restartID) }

@@ -162,9 +162,7 @@ func (hs *historian) hearOfFork(node string, r *replicapb.Report) {
 		}
 		hs.host.CallRoll()
 	}
-	if r.ForkedSince != nil && hs.status.Leading && r.Echo == hs.verifier.nonce && *r.ForkedSince == lastRestartID(hs.applied.Lineage) {
-		hs.verifier.owe(suspectedLoss{term: hs.term() + 1, lossy: true})
-		hs.publish()
-		hs.pipeline.touch()
+	if r.ForkedSince != nil && r.Echo == hs.verifier.nonce && *r.ForkedSince == lastRestartID(hs.applied.Lineage) {
+		hs.BeginHistory()
 	}
 }

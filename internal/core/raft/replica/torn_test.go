@@ -19,10 +19,18 @@ func spoilAWriteOfB(t *testing.T, more bool) (c *cluster, a, b, third *node) {
 	c.Run(time.Second)
 	c.isolate(third)
 	store, log := b.host.logs, b.lists[0].group.log
-	last := log.last().index
-	c.burst(0, 1)
-	c.await("b to log the value", time.Second, func() bool { return log.last().index > last && store.readable(log.slot(last+1).at) })
-	at := log.slot(last + 1).at
+	logAValue := func() location {
+		next := log.last().index + 1
+		c.burst(0, 1)
+		c.await("b to log the value", time.Second, func() bool {
+			return log.last().index >= next && store.readable(log.slot(next).at)
+		})
+		return log.slot(next).at
+	}
+	at := logAValue()
+	if store.written.segment != at.segment { // That write filled its segment.
+		at = logAValue()
+	}
 	if more {
 		store.segmentBytes = 1 << 20
 		c.write(2)
