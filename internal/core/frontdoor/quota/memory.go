@@ -135,8 +135,9 @@ func DecodedWeight(response *pb.Response) int {
 // Weight returns the bytes to reserve for a request that had so many on the wire. They count three times, since
 // a write is also encoded, and then put in a packet or a log.
 func Weight(request *pb.Request, encoded int) int {
-	weight := requestBytes + 3*encoded +
-		ListWeight(len(request.GetCommit().GetOps()), len(request.GetMove().GetTenants())+len(request.GetClearLosses().GetIds()))
+	texts := len(request.GetMove().GetTenants()) + len(request.GetClearLosses().GetIds()) +
+		len(request.GetVouch().GetHistories())
+	weight := requestBytes + 3*encoded + ListWeight(len(request.GetCommit().GetOps()), texts)
 	if request.Token() != "" || request.GetReadLog() != nil {
 		weight += waitingBytes
 	}
