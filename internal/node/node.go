@@ -10,11 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core"
@@ -62,7 +59,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if n.token, err = certs.ReadToken(c.AdminTokenFile); err != nil {
 		return fmt.Errorf("admin-token-file: %w", err)
 	}
-	folder, err := claimFolder(c.Data)
+	folder, err := claimFolder(osfs.FS{}, c.Data)
 	if err != nil {
 		return fmt.Errorf("data: %w", err)
 	}
@@ -87,25 +84,6 @@ func Run(ctx context.Context, c Config) (err error) {
 	err = n.serve(ctx, running, p.YieldToLoop)
 	p.Close(func() { err = errors.Join(err, running.Close()) })
 	return err
-}
-
-// claimFolder locks the data folder for as long as the file is open.
-func claimFolder(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	err = unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB)
-	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = fmt.Errorf("another node is running on %s: each needs a folder of its own", dir)
-	}
-	if err != nil {
-		return nil, errors.Join(err, folder.Close())
-	}
-	return folder, nil
 }
 
 func (n *node) startCore(p *process.Process) (*core.Core, error) {
