@@ -256,7 +256,10 @@ func gated(server *http.Server) *http.Server {
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, conn.(*httpConnection))
 	}
-	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { httpConnectionOf(r.Context()).handle(handler, w, r) })
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header()["Cache-Control"] = noStore
+		httpConnectionOf(r.Context()).handle(handler, w, r)
+	})
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateIdle {
 			conn.(*httpConnection).Answered()
@@ -265,3 +268,7 @@ func gated(server *http.Server) *http.Server {
 	server.DisableGeneralOptionsHandler = true
 	return server
 }
+
+// noStore is on every answer but the console's files. A proxy that is told to cache would otherwise give out an old
+// record, an old not_found or an old /readyz, and to callers with no token.
+var noStore = []string{"no-store"}

@@ -174,18 +174,6 @@ func extend(b []byte, name, value string) []byte {
 	return append(appendString(b, value), '}')
 }
 
-// quoteETag gives an ETag the quotes that it has everywhere over HTTP.
-func quoteETag(etag string) string { return `"` + etag + `"` }
-
-// unquoteETag leaves an ETag without quotes as it is. One that is only quotes stays so and matches
-// nothing, since an empty one would be no condition at all.
-func unquoteETag(etag string) string {
-	if len(etag) > 2 && etag[0] == '"' && etag[len(etag)-1] == '"' && etag != `"*"` {
-		return etag[1 : len(etag)-1]
-	}
-	return etag
-}
-
 // each yields the items of one of protoreflect's lists.
 func each[T any](list interface {
 	Len() int

@@ -125,7 +125,6 @@ func putCredential(in *input) *pb.Request {
 }
 
 func answerSecret(w http.ResponseWriter, in *input, response *pb.Response) {
-	w.Header().Set("Cache-Control", "no-store")
 	body := []byte("{}")
 	if response.GetDone().GetProvisional() {
 		body = []byte(`{"provisional":true}`)

@@ -223,6 +223,8 @@ func answerCommit(w http.ResponseWriter, in *input, response *pb.Response) {
 }
 
 func getRecord(in *input) *pb.Request {
+	in.etags(ifSameParameter)
+	in.etags(ifChangedParameter)
 	return &pb.Request{Body: &pb.Request_Get{Get: &pb.GetRequest{
 		Tenant: in.text(tenantParameter), Key: in.text(keyParameter), After: in.condition(afterParameter), WaitMs: in.waitMs()}}}
 }
@@ -231,10 +233,11 @@ func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
 	record := response.GetGet()
 	w.Header()["ETag"] = []string{quoteETag(record.Etag)}
 	showPrefix(w.Header(), record.Token, record.Epoch, record.Seq)
-	switch wanted := in.http.Header[ifSameParameter.Name]; {
-	case wanted != nil && !listed(record.Etag, wanted, ""):
-		refuse(w, in.http, pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "the record has another ETag; read it without If-Match"))
-	case listed(record.Etag, in.http.Header[ifChangedParameter.Name], "W/"):
+	unmet := etagList(in.http.Header[ifSameParameter.Name]).require(record.Etag)
+	switch {
+	case unmet != nil:
+		refuse(w, in.http, unmet)
+	case etagList(in.http.Header[ifChangedParameter.Name]).matchesWeakly(record.Etag):
 		w.WriteHeader(http.StatusNotModified)
 	default:
 		respond(w, http.StatusOK, jsonType, record.Value)
@@ -245,19 +248,6 @@ func answerRecord(w http.ResponseWriter, in *input, response *pb.Response) {
 func showPrefix(header http.Header, token string, epoch, seq uint64) {
 	values := []string{token, strconv.FormatUint(epoch, 10), strconv.FormatUint(seq, 10)}
 	header[tokenHeader], header[epochHeader], header[seqHeader] = values[0:1:1], values[1:2:2], values[2:]
-}
-
-// listed reports whether a conditional header names an ETag, with or without the prefix.
-func listed(etag string, header []string, prefix string) bool {
-	for _, line := range header {
-		for item := range strings.SplitSeq(line, ",") {
-			item = unquoteETag(strings.TrimPrefix(strings.TrimSpace(item), prefix))
-			if item == etag || item == "*" {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func listRecords(in *input) *pb.Request {

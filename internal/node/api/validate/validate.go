@@ -123,9 +123,19 @@ func validCommit(r *pb.CommitRequest) *pb.Error {
 		if bytes > limits.CommitBytes {
 			return TooLarge("a commit's documents may take %d bytes in all; split it", limits.CommitBytes)
 		}
-		refusal = cmp.Or(validName("key", op.Key), validText("an ETag", op.IfMatch, limits.OpaqueBytes), validDocument(op))
+		refusal = cmp.Or(validName("key", op.Key), validText("an ETag", op.IfMatch, limits.OpaqueBytes),
+			validDocument(op), StrongETag(op.IfMatch))
 	}
 	return refusal
+}
+
+// StrongETag refuses a weak ETag, which by RFC 9110 never matches. To read again and retry would not help.
+func StrongETag(etag string) *pb.Error {
+	if !strings.HasPrefix(etag, `W/"`) {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "a weak ETag matches nothing. Homeport gives only strong ones, "+
+		"so a proxy that compresses has added the W/: send the ETag without it")
 }
 
 func validDocument(op *pb.Op) *pb.Error {
