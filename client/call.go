@@ -277,7 +277,7 @@ func (k *call) answered(response *pb.Response) {
 	case refusal == nil:
 		k.cluster.budget.earn(creditPerAnswer)
 		k.cluster.borrow(k.token)
-		k.end(Result{Response: response, Region: k.region.name, Attempts: k.attempts, Unconfirmed: response.Unconfirmed, AnsweredBy: response.AnsweredBy})
+		k.end(Result{Response: response, Region: k.sentTo(), Attempts: k.attempts, Unconfirmed: response.Unconfirmed, AnsweredBy: response.AnsweredBy})
 	case refusal.Code.Passing() || k.mayAppeal(refusal):
 		k.refused(refusal)
 	default:
@@ -293,7 +293,7 @@ func (k *call) failure(refusal *pb.Error) Result {
 	result := Result{Err: refusal.CloneVT(), Attempts: k.attempts}
 	result.Err.OutcomeUnknown = k.traits.writes && (k.unknown || refusal.OutcomeUnknown)
 	if k.region != nil {
-		result.Region = k.region.name
+		result.Region = k.sentTo()
 	}
 	return result
 }

@@ -33,6 +33,8 @@ type node struct {
 	broke    atomic.Pointer[pb.Error] // why there is no connection, until there is one again
 	greeted  atomic.Bool              // there has been a connection
 
+	saidRegion atomic.Int32 // a pb.Region, or zero until it has said
+
 	mu       sync.Mutex
 	queue    []*call
 	due      time.Duration // when the queue leaves
@@ -58,6 +60,8 @@ func (n *node) enqueue(k *call) {
 	refusal := n.broke.Load()
 	switch {
 	case refusal != nil:
+	case n.wrongFor(k):
+		refusal = n.errMislabelled()
 	case n.retired:
 		refusal = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s has left the region", n.address)
 	case n.owed.Load() >= mostCalls || n.bytes >= mostBytes:

@@ -94,6 +94,7 @@ func (n *node) connect(ctx context.Context) error {
 		return err
 	}
 	n.heard(answer)
+	n.noteRegion(answer.Region)
 	n.broke.Store(nil)
 	n.greeted.Store(true)
 	group.Go(func() error { return n.receive(c) })

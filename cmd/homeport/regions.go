@@ -38,6 +38,12 @@ func askEachWithin[T any](s *session, timeout time.Duration, ask func(*client.Cl
 		})
 	}
 	asking.Wait()
+	// A region that was not asked must not pass for one that is down: the next step might be a failover.
+	if err := s.client.Mislabelled(); err != nil {
+		for i, region := range s.regions {
+			answers[i] = answer[T]{region: region, err: err}
+		}
+	}
 	return answers
 }
 

@@ -23,6 +23,9 @@ func (c *Config) Connect(clusterFile string, externalFaults bool) (disconnect fu
 	if err != nil {
 		return nil, err
 	}
+	if err := layout.CheckRegions(context.Background()); err != nil {
+		return nil, err
+	}
 	c.ExternalFaults = externalFaults
 	if !externalFaults {
 		if c.Inflict, err = openFaults(c.Workload, layout, filepath.Dir(clusterFile)); err != nil {

@@ -6,13 +6,14 @@ package clusterfile
 
 import (
 	"crypto/tls"
-	"encoding/json"
 	"fmt"
 	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/go-json-experiment/json"
 
 	"tidewell.dev/homeport/internal/certs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -48,11 +49,12 @@ func Read(path string) (*Layout, error) {
 		return nil, err
 	}
 	l := new(Layout)
-	if err := json.Unmarshal(content, l); err != nil {
+	// Unlike encoding/json, this refuses a name that comes twice. Fields of other programs are let be.
+	if err := json.Unmarshal(content, l, json.MatchCaseInsensitiveNames(true)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if len(l.Nodes()) == 0 {
-		return nil, fmt.Errorf(`%s lists no node under "regions", in "east" or "west"`, path)
+	if err := l.check(); err != nil {
+		return nil, fmt.Errorf("%s %w", path, err)
 	}
 	if l.CA != "" && !filepath.IsAbs(l.CA) {
 		l.CA = filepath.Join(filepath.Dir(path), l.CA)

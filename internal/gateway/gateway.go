@@ -28,6 +28,7 @@ import (
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
+	"tidewell.dev/homeport/internal/system/clock"
 	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/quiet"
 	"tidewell.dev/homeport/internal/system/threads"
@@ -104,6 +105,7 @@ func Run(ctx context.Context, c Config) error {
 		Backend: cluster, Upstream: cluster, Region: region, MemoryBytes: int(2 * memory.Callers(c.Memory)), TLS: security, Registry: registry, Log: log,
 	})
 	go cluster.review(ctx)
+	go reportMislabelled(ctx, nodes, log)
 	go memory.Govern(ctx, c.Memory)
 	go threads.GovernAbove(ctx, leastThreads)
 
@@ -120,6 +122,15 @@ func Run(ctx context.Context, c Config) error {
 	defer cancel()
 	server.Shutdown(drain)
 	return err
+}
+
+// reportMislabelled says, until ctx ends, if the cluster's file lists a node under the wrong region.
+func reportMislabelled(ctx context.Context, nodes *client.Client, log *slog.Logger) {
+	for pause := time.Second; clock.Sleep(ctx, pause); pause = min(2*pause, time.Minute) {
+		if err := nodes.Mislabelled(); err != nil {
+			log.Error("the cluster's file is wrong", "error", err)
+		}
+	}
 }
 
 func (c Config) listen(setting, address string) (net.Listener, error) {

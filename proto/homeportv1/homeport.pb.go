@@ -77,7 +77,9 @@ type ResponseBatch struct {
 	// to the leader, so a client does better to ask another replica. The answer to a ping has this too.
 	Behind []uint32 `protobuf:"varint,3,rep,packed,name=behind,proto3" json:"behind,omitempty"`
 	// A reading of the sender's monotonic clock, in nanoseconds. It means nothing beyond this stream. See Request.expiry.
-	Clock         int64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock int64 `protobuf:"fixed64,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The region of the node or gateway that answers. Only a batch with no responses, which answers a ping, has it.
+	Region        Region `protobuf:"varint,5,opt,name=region,proto3,enum=homeport.v1.Region" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *ResponseBatch) GetClock() int64 {
 		return x.Clock
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetRegion() Region {
+	if x != nil {
+		return x.Region
+	}
+	return Region_REGION_UNSPECIFIED
 }
 
 type Request struct {
@@ -1238,12 +1247,13 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\n" +
 	"\x1fproto/homeportv1/homeport.proto\x12\vhomeport.v1\x1a\x1cproto/homeportv1/admin.proto\x1a\x1bproto/homeportv1/data.proto\"@\n" +
 	"\fRequestBatch\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\x92\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.homeport.v1.RequestR\brequests\"\xbf\x01\n" +
 	"\rResponseBatch\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.homeport.v1.ResponseR\tresponses\x12\x1e\n" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
-	"\x05clock\x18\x04 \x01(\x10R\x05clock\"\xb1\x10\n" +
+	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
+	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\xb1\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1353,37 +1363,37 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*Request)(nil),                 // 2: homeport.v1.Request
 	(*Response)(nil),                // 3: homeport.v1.Response
 	(*TenantScope)(nil),             // 4: homeport.v1.TenantScope
-	(*CommitRequest)(nil),           // 5: homeport.v1.CommitRequest
-	(*GetRequest)(nil),              // 6: homeport.v1.GetRequest
-	(*ListRequest)(nil),             // 7: homeport.v1.ListRequest
-	(*CreateTenantRequest)(nil),     // 8: homeport.v1.CreateTenantRequest
-	(*GetTenantRequest)(nil),        // 9: homeport.v1.GetTenantRequest
-	(*ResolveRequest)(nil),          // 10: homeport.v1.ResolveRequest
-	(*SetQuotaRequest)(nil),         // 11: homeport.v1.SetQuotaRequest
-	(*RoutesRequest)(nil),           // 12: homeport.v1.RoutesRequest
-	(*ReadLogRequest)(nil),          // 13: homeport.v1.ReadLogRequest
-	(*ListTenantsRequest)(nil),      // 14: homeport.v1.ListTenantsRequest
-	(*ListStrandedRequest)(nil),     // 15: homeport.v1.ListStrandedRequest
-	(*ListTakeoversRequest)(nil),    // 16: homeport.v1.ListTakeoversRequest
-	(*StatusRequest)(nil),           // 17: homeport.v1.StatusRequest
-	(*DigestRequest)(nil),           // 18: homeport.v1.DigestRequest
-	(*ListLossesRequest)(nil),       // 19: homeport.v1.ListLossesRequest
-	(*ClearLossesRequest)(nil),      // 20: homeport.v1.ClearLossesRequest
-	(*MoveRequest)(nil),             // 21: homeport.v1.MoveRequest
-	(*FailoverRequest)(nil),         // 22: homeport.v1.FailoverRequest
-	(*FailbackRequest)(nil),         // 23: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 24: homeport.v1.VouchRequest
-	(*GetOperationRequest)(nil),     // 25: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 26: homeport.v1.ListOperationsRequest
-	(*ListNodesRequest)(nil),        // 27: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),       // 28: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),    // 29: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 30: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 31: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),        // 32: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),           // 33: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),    // 34: homeport.v1.FinishUpgradeRequest
-	(Region)(0),                     // 35: homeport.v1.Region
+	(Region)(0),                     // 5: homeport.v1.Region
+	(*CommitRequest)(nil),           // 6: homeport.v1.CommitRequest
+	(*GetRequest)(nil),              // 7: homeport.v1.GetRequest
+	(*ListRequest)(nil),             // 8: homeport.v1.ListRequest
+	(*CreateTenantRequest)(nil),     // 9: homeport.v1.CreateTenantRequest
+	(*GetTenantRequest)(nil),        // 10: homeport.v1.GetTenantRequest
+	(*ResolveRequest)(nil),          // 11: homeport.v1.ResolveRequest
+	(*SetQuotaRequest)(nil),         // 12: homeport.v1.SetQuotaRequest
+	(*RoutesRequest)(nil),           // 13: homeport.v1.RoutesRequest
+	(*ReadLogRequest)(nil),          // 14: homeport.v1.ReadLogRequest
+	(*ListTenantsRequest)(nil),      // 15: homeport.v1.ListTenantsRequest
+	(*ListStrandedRequest)(nil),     // 16: homeport.v1.ListStrandedRequest
+	(*ListTakeoversRequest)(nil),    // 17: homeport.v1.ListTakeoversRequest
+	(*StatusRequest)(nil),           // 18: homeport.v1.StatusRequest
+	(*DigestRequest)(nil),           // 19: homeport.v1.DigestRequest
+	(*ListLossesRequest)(nil),       // 20: homeport.v1.ListLossesRequest
+	(*ClearLossesRequest)(nil),      // 21: homeport.v1.ClearLossesRequest
+	(*MoveRequest)(nil),             // 22: homeport.v1.MoveRequest
+	(*FailoverRequest)(nil),         // 23: homeport.v1.FailoverRequest
+	(*FailbackRequest)(nil),         // 24: homeport.v1.FailbackRequest
+	(*VouchRequest)(nil),            // 25: homeport.v1.VouchRequest
+	(*GetOperationRequest)(nil),     // 26: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 27: homeport.v1.ListOperationsRequest
+	(*ListNodesRequest)(nil),        // 28: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),       // 29: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),    // 30: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 31: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 32: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),        // 33: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),           // 34: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),    // 35: homeport.v1.FinishUpgradeRequest
 	(*Error)(nil),                   // 36: homeport.v1.Error
 	(*CommitResponse)(nil),          // 37: homeport.v1.CommitResponse
 	(*GetResponse)(nil),             // 38: homeport.v1.GetResponse
@@ -1411,83 +1421,84 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
 	3,  // 1: homeport.v1.ResponseBatch.responses:type_name -> homeport.v1.Response
-	4,  // 2: homeport.v1.Request.scope:type_name -> homeport.v1.TenantScope
-	5,  // 3: homeport.v1.Request.commit:type_name -> homeport.v1.CommitRequest
-	6,  // 4: homeport.v1.Request.get:type_name -> homeport.v1.GetRequest
-	7,  // 5: homeport.v1.Request.list:type_name -> homeport.v1.ListRequest
-	8,  // 6: homeport.v1.Request.create_tenant:type_name -> homeport.v1.CreateTenantRequest
-	9,  // 7: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
-	10, // 8: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
-	11, // 9: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
-	12, // 10: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
-	13, // 11: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
-	14, // 12: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
-	15, // 13: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
-	16, // 14: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
-	17, // 15: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
-	18, // 16: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
-	19, // 17: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
-	20, // 18: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
-	21, // 19: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
-	22, // 20: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
-	23, // 21: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
-	24, // 22: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
-	25, // 23: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
-	26, // 24: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	27, // 25: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	28, // 26: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	29, // 27: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	30, // 28: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	31, // 29: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	32, // 30: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	33, // 31: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	34, // 32: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	35, // 33: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	36, // 34: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	37, // 35: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	38, // 36: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	39, // 37: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	40, // 38: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	41, // 39: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	42, // 40: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	43, // 41: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	44, // 42: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	45, // 43: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	46, // 44: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	47, // 45: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	48, // 46: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	49, // 47: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	50, // 48: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	51, // 49: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	52, // 50: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	53, // 51: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	54, // 52: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	55, // 53: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	56, // 54: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	57, // 55: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	58, // 56: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	35, // 57: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	8,  // 58: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	9,  // 59: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	5,  // 60: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	6,  // 61: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	7,  // 62: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	13, // 63: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	12, // 64: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 65: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	40, // 66: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	41, // 67: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	37, // 68: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	38, // 69: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	39, // 70: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	44, // 71: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	43, // 72: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 73: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	66, // [66:74] is the sub-list for method output_type
-	58, // [58:66] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	5,  // 2: homeport.v1.ResponseBatch.region:type_name -> homeport.v1.Region
+	4,  // 3: homeport.v1.Request.scope:type_name -> homeport.v1.TenantScope
+	6,  // 4: homeport.v1.Request.commit:type_name -> homeport.v1.CommitRequest
+	7,  // 5: homeport.v1.Request.get:type_name -> homeport.v1.GetRequest
+	8,  // 6: homeport.v1.Request.list:type_name -> homeport.v1.ListRequest
+	9,  // 7: homeport.v1.Request.create_tenant:type_name -> homeport.v1.CreateTenantRequest
+	10, // 8: homeport.v1.Request.get_tenant:type_name -> homeport.v1.GetTenantRequest
+	11, // 9: homeport.v1.Request.resolve:type_name -> homeport.v1.ResolveRequest
+	12, // 10: homeport.v1.Request.set_quota:type_name -> homeport.v1.SetQuotaRequest
+	13, // 11: homeport.v1.Request.routes:type_name -> homeport.v1.RoutesRequest
+	14, // 12: homeport.v1.Request.read_log:type_name -> homeport.v1.ReadLogRequest
+	15, // 13: homeport.v1.Request.list_tenants:type_name -> homeport.v1.ListTenantsRequest
+	16, // 14: homeport.v1.Request.list_stranded:type_name -> homeport.v1.ListStrandedRequest
+	17, // 15: homeport.v1.Request.list_takeovers:type_name -> homeport.v1.ListTakeoversRequest
+	18, // 16: homeport.v1.Request.status:type_name -> homeport.v1.StatusRequest
+	19, // 17: homeport.v1.Request.digest:type_name -> homeport.v1.DigestRequest
+	20, // 18: homeport.v1.Request.list_losses:type_name -> homeport.v1.ListLossesRequest
+	21, // 19: homeport.v1.Request.clear_losses:type_name -> homeport.v1.ClearLossesRequest
+	22, // 20: homeport.v1.Request.move:type_name -> homeport.v1.MoveRequest
+	23, // 21: homeport.v1.Request.failover:type_name -> homeport.v1.FailoverRequest
+	24, // 22: homeport.v1.Request.failback:type_name -> homeport.v1.FailbackRequest
+	25, // 23: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
+	26, // 24: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
+	27, // 25: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
+	28, // 26: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	29, // 27: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	30, // 28: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	31, // 29: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	32, // 30: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	33, // 31: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	34, // 32: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	35, // 33: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 34: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	36, // 35: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	37, // 36: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	38, // 37: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	39, // 38: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	40, // 39: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	41, // 40: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	42, // 41: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	43, // 42: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	44, // 43: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	45, // 44: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	46, // 45: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	47, // 46: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	48, // 47: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	49, // 48: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	50, // 49: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	51, // 50: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	52, // 51: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	53, // 52: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	54, // 53: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	55, // 54: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	56, // 55: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	57, // 56: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	58, // 57: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 58: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 59: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 60: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	6,  // 61: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 62: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	8,  // 63: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	14, // 64: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	13, // 65: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 66: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	40, // 67: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	41, // 68: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	37, // 69: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	38, // 70: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	39, // 71: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	44, // 72: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	43, // 73: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 74: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	67, // [67:75] is the sub-list for method output_type
+	59, // [59:67] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }

@@ -224,7 +224,7 @@ func (e *exchange) take() *parcel {
 	switch {
 	case len(*queue) > 0:
 	case ponged:
-		return e.newParcel()
+		return e.newParcel().from(e.server.config.Region)
 	default:
 		return nil
 	}

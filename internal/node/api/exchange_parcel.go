@@ -11,6 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/frames"
 	"tidewell.dev/homeport/internal/system/clock"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // parcel is a message on its way out. A ResponseBatch is encoded as its answers come, while their bytes
@@ -43,6 +44,7 @@ const (
 	readGapField   = 2
 	behindField    = 3
 	clockField     = 4
+	regionField    = 5
 )
 
 func (p *parcel) advise(readGap time.Duration, behind []uint32) *parcel {
@@ -51,6 +53,12 @@ func (p *parcel) advise(readGap time.Duration, behind []uint32) *parcel {
 	for _, shard := range behind {
 		p.encoded = protowire.AppendVarint(protowire.AppendTag(p.encoded, behindField, protowire.VarintType), uint64(shard))
 	}
+	return p
+}
+
+func (p *parcel) from(region pb.Region) *parcel {
+	p.encoded = protowire.AppendTag(p.encoded, regionField, protowire.VarintType)
+	p.encoded = protowire.AppendVarint(p.encoded, uint64(region))
 	return p
 }
 

@@ -26,6 +26,9 @@ func (s *Server) newHTTP() *http.Server {
 			if s.revocationOf(httpConnectionOf(r.Context()).raw) != nil {
 				w.Header().Set("Connection", "close")
 			}
+			if r.URL.Path == "/healthz" {
+				w.Header().Set("Homeport-Region", s.config.Region.Name())
+			}
 			routes.ServeHTTP(w, r)
 		}),
 		MaxHeaderBytes:    limits.HeaderBytes,
