@@ -43,6 +43,7 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 	completion, _, _ := root.Find([]string{"completion"})
 	completion.Example = "  source <(homeport completion bash)"
 	root.SetFlagErrorFunc(misuse)
+	makeFlagsStrict(root)
 	return root
 }
 

@@ -31,6 +31,7 @@ type session struct {
 
 // remote gives a command the flags that find a cluster, and runs it in a session.
 func remote(command *cobra.Command, run func(s *session, args []string) error) *cobra.Command {
+	command.Annotations = map[string]string{actsOnCluster: "true"}
 	command.Flags().SortFlags = false
 	regionFlag(command, "region", "ask only this region")
 	// Off, since people read tables more easily. Give it in scripts, to parse the output. Gain not measured; no journal entry.

@@ -1,11 +1,15 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -55,8 +59,8 @@ func readSettings(path string, flags *pflag.FlagSet) error {
 	if err != nil {
 		return fmt.Errorf("config: %w", err)
 	}
-	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(content, &settings); err != nil {
+	settings, err := parseSettings(content)
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	var problems []error
@@ -69,25 +73,62 @@ func readSettings(path string, flags *pflag.FlagSet) error {
 	return errors.Join(problems...)
 }
 
+// parseSettings reads a file that has one YAML document, apart from any that are empty.
+func parseSettings(content []byte) (settings map[string]yaml.Node, _ error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	for {
+		var document map[string]yaml.Node
+		err := decoder.Decode(&document)
+		switch {
+		case errors.Is(err, io.EOF):
+			return settings, nil
+		case err != nil:
+			return nil, err
+		case len(settings) == 0:
+			settings = document
+		case len(document) > 0:
+			names := strings.Join(slices.Sorted(maps.Keys(document)), ", ")
+			return nil, fmt.Errorf("a second document has %s; remove the --- before it", names)
+		}
+	}
+}
+
 func setFlag(flag *pflag.Flag, value *yaml.Node) error {
 	if flag == nil || flag.Name == "config" || flag.Name == "help" {
 		return errors.New("there is no such setting; --help lists them")
 	}
-	list, isList := flag.Value.(pflag.SliceValue)
-	switch {
-	case flag.Changed:
+	if flag.Changed {
 		return nil
-	case value.Kind == yaml.ScalarNode:
-		if err := flag.Value.Set(value.Value); err != nil {
-			return fmt.Errorf("%q is not a valid %s", value.Value, flag.Value.Type())
+	}
+	value = cmp.Or(value.Alias, value)
+	items := []*yaml.Node{value}
+	if _, isList := flag.Value.(pflag.SliceValue); isList && value.ShortTag() == "!!seq" {
+		items = value.Content
+	}
+	for _, item := range items {
+		if err := setScalar(flag.Value, cmp.Or(item.Alias, item)); err != nil {
+			return err
 		}
-		return nil
-	case !isList:
+	}
+	return nil
+}
+
+// setScalar refuses whatever YAML would not read as the very text that is written.
+func setScalar(value pflag.Value, scalar *yaml.Node) error {
+	tag := scalar.ShortTag()
+	switch {
+	case scalar.Kind != yaml.ScalarNode:
 		return errors.New("takes one value")
+	case tag == "!!null":
+		return errors.New("has no value; give it one, or leave it out")
+	case !slices.Contains([]string{"!!str", "!!int", "!!float", "!!bool", "!!timestamp"}, tag):
+		return fmt.Errorf("the tag %s is not supported", tag)
 	}
-	var items []string
-	if err := value.Decode(&items); err != nil {
-		return errors.New("takes a list of strings")
+	if err := checkText(value, scalar.Value); err != nil {
+		return fmt.Errorf("%q: %w", scalar.Value, err)
 	}
-	return list.Replace(items)
+	if err := value.Set(scalar.Value); err != nil {
+		return fmt.Errorf("%q is not a valid %s", scalar.Value, value.Type())
+	}
+	return nil
 }

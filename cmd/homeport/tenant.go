@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/system/memory"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -120,11 +121,12 @@ it holds more already, and deletes are never refused. "none" leaves it the nodes
 	return remote(command, func(s *session, args []string) error {
 		var maxBytes *uint64
 		if args[1] != "none" {
-			size, err := humanize.ParseBytes(args[1])
+			var size memory.Bytes
+			err := size.Set(args[1])
 			if err != nil {
 				return fmt.Errorf(`%q is neither a size, such as 500MiB, nor "none"`, args[1])
 			}
-			maxBytes = &size
+			maxBytes = new(uint64(size))
 		}
 		t, err := s.client.SetQuota(s.ctx, args[0], maxBytes)
 		if err == nil {

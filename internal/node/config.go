@@ -119,6 +119,7 @@ func (c Config) check() error {
 	p.unless(c.ReplaceAfter >= time.Second, "replace-after", "%v is less than a second", c.ReplaceAfter)
 	p.unless(c.VouchAfter == 0 || c.VouchAfter >= time.Second, "vouch-after", "%v is less than a second", c.VouchAfter)
 	p.unless(c.LogRetention > 0, "log-retention", "%v is not positive", c.LogRetention)
+	p.unless(c.LogBudget > 0, "log-budget", "%v is not positive", c.LogBudget)
 	return errors.Join(p...)
 }
 

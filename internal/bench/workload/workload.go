@@ -12,6 +12,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
 )
 
 // Workload is a data set and the phases of traffic to run against it.
@@ -92,6 +94,10 @@ func Read(path string) (*Workload, error) {
 func Parse(data []byte) (*Workload, error) {
 	w := &Workload{Seed: 1, RecordsPerTenant: -1, EastHomeShare: 0.5, ValueBytes: Sizes{Median: 400, P99: 2000, Max: 65536}}
 	if err := decode(data, w); err != nil {
+		return nil, err
+	}
+	// encoding/json would keep only the last of two fields of one name, and not look beyond the closing brace.
+	if err := jsonv2.Unmarshal(data, new(any)); err != nil {
 		return nil, err
 	}
 	return w, w.check()

@@ -3,7 +3,10 @@ package memory
 
 import (
 	"context"
+	"fmt"
+	"math"
 	"os"
+	"regexp"
 	"runtime/debug"
 	"runtime/metrics"
 	"strconv"
@@ -31,11 +34,17 @@ func (b Bytes) String() string { return strings.ReplaceAll(humanize.IBytes(uint6
 // Type names the value in a flag's help.
 func (*Bytes) Type() string { return "size" }
 
+// sizePattern leaves out what humanize would misread: it drops the comma of "1,5GiB", and makes "0.5" no bytes at all.
+var sizePattern = regexp.MustCompile(`(?i)^([0-9]+ ?b?|[0-9]*\.?[0-9]+ ?[kmgtpe]i?b?)$`)
+
 // Set parses a size.
 func (b *Bytes) Set(text string) error {
 	n, err := humanize.ParseBytes(text)
+	if err != nil || !sizePattern.MatchString(text) || n > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size, such as 500MiB or 1.5GiB", text)
+	}
 	*b = Bytes(n)
-	return err
+	return nil
 }
 
 // Share is the default budget of each of so many nodes on this machine, or in this container. Half
