@@ -11,6 +11,7 @@ import (
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/operate/archive"
+	"tidewell.dev/homeport/internal/system/userfile"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -43,14 +44,14 @@ func (s *session) backUp(cluster archive.Cluster, path string, tenants []string)
 		totals, err = cluster.Backup(s.ctx, to, tenants)
 		return err
 	}
-	if path == "-" {
+	if path == "-" || userfile.IsStdout(path) {
 		if err := cmp.Or(write(s.out), s.flush()); err != nil {
 			return fmt.Errorf("the backup is incomplete, and cannot be restored: %w", err)
 		}
 		s.note("Saved %s.", describeTotals(totals))
 		return nil
 	}
-	if err := archive.WriteFile(path, write); err != nil {
+	if err := userfile.Write(path, 0o600, write); err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
 	s.result(totals, "Saved %s in %s.", describeTotals(totals), path)

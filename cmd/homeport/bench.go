@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -18,6 +19,7 @@ import (
 	"tidewell.dev/homeport/internal/bench/results"
 	"tidewell.dev/homeport/internal/bench/workload"
 	"tidewell.dev/homeport/internal/system/memory"
+	"tidewell.dev/homeport/internal/system/userfile"
 )
 
 type benchFlags struct {
@@ -123,7 +125,8 @@ func (f *benchFlags) config() (bench.Config, error) {
 	if c.Workload, err = w.Scaled(f.scale); err != nil {
 		return c, err
 	}
-	if _, err := fmt.Sscanf(f.part, "%d/%d", &c.Part, &c.Parts); err != nil || c.Part < 0 || c.Part >= c.Parts {
+	_, _ = fmt.Sscanf(f.part, "%d/%d", &c.Part, &c.Parts) // The next line sees an error, and anything left over.
+	if f.part != fmt.Sprintf("%d/%d", c.Part, c.Parts) || c.Part < 0 || c.Part >= c.Parts {
 		return c, fmt.Errorf("--part is %q, but must be i/n with i from 0 to n-1", f.part)
 	}
 	if seconds, err := strconv.ParseInt(f.startAt, 10, 64); err == nil {
@@ -139,12 +142,23 @@ func (f *benchFlags) config() (bench.Config, error) {
 	if c.Parts > 1 && !f.loadOnly && (f.startAt == "" || f.output.raw == "") {
 		return c, errors.New("a part of a run needs --start-at, the same for all parts, and --raw for its results")
 	}
-	for _, path := range []string{f.output.report, f.output.raw} {
+	return c, f.output.check()
+}
+
+// check refuses, before a long run, paths that could not take its results.
+func (o *benchOutput) check() error {
+	if userfile.Same(o.report, o.raw) {
+		return errors.New("--json and --raw name the same file")
+	}
+	for _, path := range []string{o.report, o.raw} {
 		if _, err := os.Stat(filepath.Dir(path)); err != nil {
-			return c, fmt.Errorf("the results could not be saved: %w", err)
+			return fmt.Errorf("the results could not be saved: %w", err)
+		}
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			return fmt.Errorf("the results could not be saved: %s is a folder", path)
 		}
 	}
-	return c, nil
+	return nil
 }
 
 func (o *benchOutput) addFlags(command *cobra.Command) {
@@ -159,10 +173,13 @@ func (o *benchOutput) deliver(command *cobra.Command, raw *results.Raw) error {
 	}
 	report := raw.Report()
 	if o.report != "" {
-		content, err := json.MarshalIndent(report, "", "  ")
-		errs = append(errs, err, os.WriteFile(o.report, append(content, '\n'), 0o644))
+		errs = append(errs, userfile.Write(o.report, 0o644, func(file io.Writer) error {
+			encoder := json.NewEncoder(file)
+			encoder.SetIndent("", "  ")
+			return encoder.Encode(report)
+		}))
 	}
-	report.Summarize(command.OutOrStdout())
+	report.Summarize(outBeside(command, o.report, o.raw))
 	return errors.Join(append(errs, raw.Verdict.Err())...)
 }
 
@@ -174,6 +191,9 @@ func benchMergeCommand() *cobra.Command {
 		Example: "  homeport bench merge part*.json --json report.json --raw run.json.gz",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
+			if err := output.check(); err != nil {
+				return err
+			}
 			raw, err := mergeRaw(paths)
 			if err != nil {
 				return err

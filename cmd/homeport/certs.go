@@ -50,8 +50,8 @@ add or renew the processes that are named. Keep ca.key off the cluster's machine
 }
 
 func (f *certsFlags) run(command *cobra.Command) error {
-	if len(slices.Concat(f.holders[:]...))+len(f.gateways) == 0 {
-		return errors.New("name a process with --east, --west, --witness or --gateway")
+	if err := checkHolders(slices.Concat(slices.Concat(f.holders[:]...), f.gateways)); err != nil {
+		return err
 	}
 	if issued := clusterOf(f.dir); issued != "" && issued != f.cluster && !command.Flags().Changed("cluster") {
 		return fmt.Errorf("the certificates in %s are not of the default cluster; add --cluster %s", f.dir, issued)
@@ -81,6 +81,21 @@ func (f *certsFlags) run(command *cobra.Command) error {
 	}
 	fmt.Fprintf(command.OutOrStdout(), "Clients trust %s. The admin token is in %s.\n",
 		filepath.Join(f.dir, certs.AuthorityFile), filepath.Join(f.dir, certs.TokenFile))
+	return nil
+}
+
+func checkHolders(holders []string) error {
+	if len(holders) == 0 {
+		return errors.New("name a process with --east, --west, --witness or --gateway")
+	}
+	named := map[string]bool{}
+	for _, holder := range holders {
+		name, _ := parseHolder(holder)
+		if named[name] {
+			return fmt.Errorf("%s is named twice, and its folder can hold only one certificate", name)
+		}
+		named[name] = true
+	}
 	return nil
 }
 

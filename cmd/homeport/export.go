@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -22,6 +23,7 @@ of its writes, even while it is being written.`,
 			return err
 		}
 		totals, err := cluster.Export(s.ctx, s.out, tenants)
+		err = cmp.Or(err, s.flush())
 		if err != nil {
 			return fmt.Errorf("the export is incomplete: %w", err)
 		}

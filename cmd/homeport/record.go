@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tidewell.dev/homeport/internal/clusterfile"
+	"tidewell.dev/homeport/internal/system/userfile"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
 	"tidewell.dev/homeport/test/history/recorder"
@@ -39,7 +39,7 @@ Only this machine's clock is used. Nothing else may write to the cluster while i
   homeport record history.jsonl --cluster cluster.json --lost-disks east`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			return r.run(command.Context(), command.OutOrStdout(), args[0])
+			return r.run(command.Context(), outBeside(command, args[0]), args[0])
 		},
 	}
 	flags := command.Flags()
@@ -58,40 +58,50 @@ Only this machine's clock is used. Nothing else may write to the cluster while i
 }
 
 func (r *recording) run(ctx context.Context, out io.Writer, path string) error {
-	rec, err := r.newRecorder()
+	rec, err := r.newRecorder(ctx)
 	if err != nil {
 		return err
 	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	loading, cancel := context.WithTimeout(ctx, r.duration)
-	defer cancel()
-	stop, err := rec.Run(loading, r.load)
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	fmt.Fprintf(out, "recording tenants %s-* for %v\n", r.load.Prefix, r.duration)
-	<-loading.Done()
-	stop()
-
-	fmt.Fprintf(out, "waiting up to %v for the cluster to recover\n", r.recovery)
-	recovering, cancel := context.WithTimeout(ctx, r.recovery)
-	defer cancel()
-	h, unfinished := rec.Finish(recovering)
-	if err := errors.Join(unfinished, h.Write(file), file.Close()); err != nil {
-		return err
+	var h *history.History
+	var unfinished error // The history of a cluster that did not recover is saved too.
+	err = userfile.Write(path, 0o644, func(file io.Writer) error {
+		if err := r.sendLoad(ctx, out, rec); err != nil {
+			return err
+		}
+		fmt.Fprintf(out, "waiting up to %v for the cluster to recover\n", r.recovery)
+		recovering, cancel := context.WithTimeout(ctx, r.recovery)
+		defer cancel()
+		h, unfinished = rec.Finish(recovering)
+		return h.Write(file)
+	})
+	if err != nil || unfinished != nil {
+		return errors.Join(unfinished, err)
 	}
 	return errors.Join(printVerdict(out, history.Check(h)), rec.Surprises())
 }
 
-func (r *recording) newRecorder() (*recorder.Recorder, error) {
+func (r *recording) sendLoad(ctx context.Context, out io.Writer, rec *recorder.Recorder) error {
+	loading, cancel := context.WithTimeout(ctx, r.duration)
+	defer cancel()
+	stop, err := rec.Run(loading, r.load)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(out, "recording tenants %s-* for %v\n", r.load.Prefix, r.duration)
+	<-loading.Done()
+	stop()
+	return nil
+}
+
+func (r *recording) newRecorder(ctx context.Context) (*recorder.Recorder, error) {
 	if r.load.Rate < 1 || r.load.Tenants < 1 {
 		return nil, errors.New("--rate and --tenants must be at least 1")
 	}
 	layout, err := clusterfile.Read(r.cluster)
 	if err != nil {
+		return nil, err
+	}
+	if err := layout.CheckRegions(ctx); err != nil {
 		return nil, err
 	}
 	rec, err := recorder.New(layout)

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"slices"
 	"strings"
 
@@ -14,6 +12,7 @@ import (
 
 	"tidewell.dev/homeport/internal/node/api/validate"
 	"tidewell.dev/homeport/internal/operate/archive"
+	"tidewell.dev/homeport/internal/system/userfile"
 )
 
 type restoreFlags struct {
@@ -52,7 +51,7 @@ For "-", the backup is read from standard input into a temporary file; that need
 }
 
 func (f *restoreFlags) run(s *session, path string) error {
-	file, err := openBackup(path, s.in)
+	file, err := userfile.OpenSeekable(path, s.in)
 	if err != nil {
 		return err
 	}
@@ -89,24 +88,6 @@ func (f *restoreFlags) run(s *session, path string) error {
 		s.say("To be sure that you read what was restored, give --after %s", totals.Token)
 	}
 	return leftOut
-}
-
-// openBackup copies standard input to a file without a name, since a backup is read twice.
-func openBackup(path string, stdin io.Reader) (*os.File, error) {
-	if path != "-" {
-		return os.Open(path)
-	}
-	file, err := os.CreateTemp("", "homeport-restore-*")
-	if err != nil {
-		return nil, err
-	}
-	if err = os.Remove(file.Name()); err == nil {
-		_, err = io.Copy(file, stdin)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
 }
 
 // unusable names the tenants that were asked for and cannot be restored.

@@ -4,11 +4,14 @@ import (
 	"bufio"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/system/userfile"
 )
 
 // terminal is a command's input and output. Results go to standard output, as words or as JSON.
@@ -67,4 +70,12 @@ func (t *terminal) progress() func(format string, args ...any) {
 			at, last = time.Now(), line
 		}
 	}
+}
+
+// outBeside returns where a command prints if it also writes these files, one of which may be its standard output.
+func outBeside(command *cobra.Command, paths ...string) io.Writer {
+	if slices.ContainsFunc(paths, userfile.IsStdout) {
+		return command.ErrOrStderr()
+	}
+	return command.OutOrStdout()
 }

@@ -57,8 +57,15 @@ func createAuthority(dir string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(dir, TokenFile), []byte(rand.Text()+"\n"), 0o600); err != nil {
-		return err
+	if _, err := os.Stat(filepath.Join(dir, authorityKeyFile)); err == nil {
+		return fmt.Errorf("%s has %s but no %s: put that back, or remove the key to make a new authority",
+			dir, authorityKeyFile, AuthorityFile)
+	}
+	tokenPath := filepath.Join(dir, TokenFile)
+	if _, err := os.Stat(tokenPath); err != nil { // One that is there may be in use.
+		if err := os.WriteFile(tokenPath, []byte(rand.Text()+"\n"), 0o600); err != nil {
+			return err
+		}
 	}
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Homeport authority"},

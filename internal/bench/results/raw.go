@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/bench/workload"
+	"tidewell.dev/homeport/internal/system/userfile"
 )
 
 // Raw is the record of one run, by one generator or several.
@@ -168,15 +169,13 @@ func (v Verdict) Err() error {
 
 // Save writes the record as JSON, compressed if the path ends in ".gz".
 func (r *Raw) Save(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	if !strings.HasSuffix(path, ".gz") {
-		return errors.Join(json.NewEncoder(file).Encode(r), file.Close())
-	}
-	compressor := gzip.NewWriter(file)
-	return errors.Join(json.NewEncoder(compressor).Encode(r), compressor.Close(), file.Close())
+	return userfile.Write(path, 0o644, func(file io.Writer) error {
+		if !strings.HasSuffix(path, ".gz") {
+			return json.NewEncoder(file).Encode(r)
+		}
+		compressor := gzip.NewWriter(file)
+		return errors.Join(json.NewEncoder(compressor).Encode(r), compressor.Close())
+	})
 }
 
 // Load reads what Save wrote.

@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"time"
 
 	"github.com/klauspost/compress/zstd"
@@ -26,31 +24,6 @@ type heading struct {
 }
 
 func seal(sum []byte) []byte { return fmt.Appendf(nil, `{"sha256":"%x"}`+"\n", sum) }
-
-// WriteFile makes a file that appears under its name only once it is whole and on disk.
-func WriteFile(path string, write func(io.Writer) error) error {
-	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".partial-*")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	defer file.Close()
-	if err := write(file); err != nil {
-		return err
-	}
-	if err := file.Sync(); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	return folder.Sync()
-}
 
 // Backup saves the named tenants, or all, as Export reads them. After an error, what it has written
 // lacks the checksum, and will not pass for a backup.
