@@ -18,6 +18,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [Lag as a proof](decisions/lag-as-a-proof.md): one bound in place of five corrections, and what to say when nothing is known
 - [Leases and fencing tokens](decisions/leases-and-fencing.md): why an epoch alone cannot stop a stale region
 - [Which exceptions to one writer could be closed](decisions/what-no-design-can-do.md): presence, doubts, and why the rest must stand
+- [One model for recovery](decisions/one-model-for-recovery.md): the five rules in one state space, and the four places in which they were wrong
 - [A directory behind its shards](decisions/a-directory-behind-its-shards.md): a takeover that no shard carried out, an epoch that fell, and why the shards cannot mend it alone (*partly superseded*)
 - [A shard checks the count](decisions/a-shard-checks-the-count.md): an epoch that fell on a true word, and why a takeover has an ID
 - [Epochs that still fell](decisions/epochs-that-still-fell.md): why a doubt is agreed before it is used, and why a raise adds a million
