@@ -569,7 +569,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: label no record",
-		[]edit{{"shard/unindexed.go", "tableWestLog, tableRecords, ", "tableWestLog, "}},
+		[]edit{{"shard/schema/tables.go", `"records", Shared, ByTenant, L`, `"records", Shared, ByTenant, Unl`}},
 		catcher{"internal/core", "TestADiskWithNoIndexAndNoEntriesFilesItsLostRecordsAndNoOthers"},
 	},
 	{

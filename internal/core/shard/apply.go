@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -282,7 +283,7 @@ func (ap *applier) finish(c *change) {
 
 func (c *change) storeRows() {
 	for _, t := range c.drafts {
-		if key := c.named(tableTenants, t.name); t.draft.exists() {
+		if key := c.named(schema.Tenants, t.name); t.draft.exists() {
 			c.set(key, t.draft.appendTo(c.scratch()))
 		} else {
 			c.delete(key)

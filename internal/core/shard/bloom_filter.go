@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	"tidewell.dev/homeport/internal/core/shard/schema"
 )
 
 const (
@@ -101,12 +103,12 @@ func (s *bloomFilter) drop(first, end uint32) {
 }
 
 func (s *Shard) rebuildBloomFilters() {
-	s.idempotencyRecords = s.sift(tableIdempotencyRecords, (*bloomFilter).addKey)
-	s.work.bloomFilter, s.applier.ledger.filed = s.idempotencyRecords, s.sift(tableNamesakes, siftNamesakes)
+	s.idempotencyRecords = s.sift(schema.IdempotencyRecords, (*bloomFilter).addKey)
+	s.work.bloomFilter, s.applier.ledger.filed = s.idempotencyRecords, s.sift(schema.Namesakes, siftNamesakes)
 }
 
 // sift makes a Bloom filter of a table, off the loop. Until that is done, it lets every key through.
-func (s *Shard) sift(t table, add func(to *bloomFilter, key []byte)) *bloomFilter {
+func (s *Shard) sift(t schema.Table, add func(to *bloomFilter, key []byte)) *bloomFilter {
 	live, stored := &bloomFilter{partial: true}, &bloomFilter{}
 	src := s.source(s.group.Store())
 	s.m.Go(func() {

@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 )
@@ -80,7 +81,7 @@ func (l *ledger) countSettings(c *change, e *shardpb.Entry, sign int64) {
 		if w := c.watchOf(tenant); len(w.Periods) > 0 {
 			period := w.Periods[len(w.Periods)-1]
 			period.Quotas, period.Moves = period.Quotas+quotas, period.Moves+moves
-			c.set(c.named(tableWatches, tenant), codec.Encode(w))
+			c.set(c.named(schema.Watches, tenant), codec.Encode(w))
 		}
 	}
 	switch {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -85,14 +86,14 @@ func (r *reading) eachTenantDigest(visit func(name string, t *tenantDigest)) {
 
 // digestPage adds up the next tenants from a name on. It returns the name that follows them, if there is one.
 func (r *reading) digestPage(tenants map[string]*tenantDigest, from string) (next string) {
-	scan := func(in table, add func(t *tenantDigest, key, value []byte)) {
+	scan := func(in schema.Table, add func(t *tenantDigest, key, value []byte)) {
 		_, end := r.table(in)
 		if next != "" {
 			end = r.named(in, next)
 		}
 		r.scan(r.named(in, from), end, func(key, value []byte) bool {
 			name, _, _ := bytes.Cut(r.rest(key), []byte{0})
-			if in == tableTenants && len(tenants) == digestPageTenants {
+			if in == schema.Tenants && len(tenants) == digestPageTenants {
 				next = string(name)
 				return false
 			}
@@ -103,15 +104,15 @@ func (r *reading) digestPage(tenants map[string]*tenantDigest, from string) (nex
 			return r.shard.ahead.Load().interruptions == r.view.interruptions
 		})
 	}
-	scan(tableTenants, func(t *tenantDigest, _, value []byte) {
+	scan(schema.Tenants, func(t *tenantDigest, _, value []byte) {
 		t.row = parseRow(value)
 		t.row.largest = 0 // regions with the same records may differ in it
 	})
-	scan(tableRecords, func(t *tenantDigest, key, value []byte) {
+	scan(schema.Records, func(t *tenantDigest, key, value []byte) {
 		t.count++
 		t.records.add(key, value)
 	})
-	for _, in := range []table{tableLedger, tableItemParts} {
+	for _, in := range []schema.Table{schema.Ledger, schema.ItemParts} {
 		scan(in, func(t *tenantDigest, key, value []byte) { t.ledger.add(key, value) })
 	}
 	return next

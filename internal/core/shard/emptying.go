@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
@@ -42,7 +43,7 @@ func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
 	}
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION}
 	start, room := c.item(state.EmptyFrom), roomOf(step)
-	_, end := c.table(tableLedger)
+	_, end := c.table(schema.Ledger)
 	state.EmptyFrom, c.restated = nil, true
 	c.scan(start, end, func(key, value []byte) bool {
 		if !room.take(len(value)) {
@@ -55,7 +56,7 @@ func (rs *resolver) emptyStep(c *change, step *shardpb.Step) {
 		}
 		switch tenant := item.Write.Tenant; {
 		case c.watchOf(tenant).Open > 0: // To close those will begin the wait again.
-		case c.authority(tenant).owner != c.here || c.get(c.named(tableWatches, tenant)) != nil:
+		case c.authority(tenant).owner != c.here || c.get(c.named(schema.Watches, tenant)) != nil:
 			state.EmptyAgain = true
 		default:
 			e.Emptied, e.EmptiedItems = append(e.Emptied, bytes.Clone(c.rest(key))), append(e.EmptiedItems, withoutDocuments(&item))

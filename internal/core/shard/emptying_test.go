@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -21,10 +22,10 @@ func (l *lone) waitAndEmpty(hours int, delivered uint64) {
 // ledgerHolds reports whether the ledger's keys have either stranded document.
 func (l *lone) ledgerHolds() (holds bool) {
 	src := l.source(l.group.Store())
-	for _, t := range []table{tableLedger, tableItemParts} {
+	for _, t := range []schema.Table{schema.Ledger, schema.ItemParts} {
 		start, end := src.table(t)
 		src.scan(start, end, func(_, value []byte) bool {
-			holds = holds || t == tableItemParts || strings.Contains(string(value), "secret")
+			holds = holds || t == schema.ItemParts || strings.Contains(string(value), "secret")
 			return true
 		})
 	}

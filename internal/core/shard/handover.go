@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -191,24 +192,24 @@ func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 // noteUndone is also for a creation that was lost, and has been rescued.
 func (c *change) noteUndone(tenant string, epoch, base uint64) {
 	hadEpoch, hadBase := c.undone(tenant)
-	c.set(c.named(tableUndoneEpochs, tenant), binary.AppendUvarint(binary.AppendUvarint(nil, max(epoch, hadEpoch)), max(base, hadBase)))
+	c.set(c.named(schema.UndoneEpochs, tenant), binary.AppendUvarint(binary.AppendUvarint(nil, max(epoch, hadEpoch)), max(base, hadBase)))
 }
 
 // undone returns the highest epoch that a tenant had here before it was undone, and the highest baseEpoch of its undone creations.
 // The survivor raises the tenant past it on filing the entry, but this region may take over before that.
 func (s *source) undone(tenant string) (epoch, base uint64) {
-	uvarints(s.get(s.named(tableUndoneEpochs, tenant)), &epoch, &base)
+	uvarints(s.get(s.named(schema.UndoneEpochs, tenant)), &epoch, &base)
 	return epoch, base
 }
 
 func (s *source) history(tenant string) []*pb.EpochChange {
 	var t pb.Tenant
-	s.load(s.named(tableHistory, tenant), &t)
+	s.load(s.named(schema.History, tenant), &t)
 	return t.History
 }
 
 func (ef *effects) setHistory(c *change, tenant string, history []*pb.EpochChange) {
-	c.set(c.named(tableHistory, tenant), codec.Encode(&pb.Tenant{History: history}))
+	c.set(c.named(schema.History, tenant), codec.Encode(&pb.Tenant{History: history}))
 }
 
 func countTenants(handovers []*shardpb.Handover) (n uint64) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
@@ -23,7 +24,7 @@ func (l *lone) bumpEpochs(count uint64) {
 }
 
 func (l *lone) epochOfNewco() uint64 {
-	return parseRow(l.source(l.group.Store()).get(l.keys.named(tableTenants, "newco"))).epoch
+	return parseRow(l.source(l.group.Store()).get(l.keys.named(schema.Tenants, "newco"))).epoch
 }
 
 // West may have raised the tenant past the import, and forgotten that. It then does so again, after the epoch bump.

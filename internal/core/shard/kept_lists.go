@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -24,7 +25,7 @@ func (a *audit) isRecent(r record, shared *shardpb.LogEnds) bool {
 }
 
 // keptLists has a name that no tenant has.
-func (k keys) keptLists() (start, end []byte) { return k.ofTenant(tableDeferred, uncreated) }
+func (k keys) keptLists() (start, end []byte) { return k.ofTenant(schema.Deferred, uncreated) }
 
 func (k keys) keptList(item *shardpb.Item) []byte {
 	start, _ := k.keptLists()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -52,7 +53,7 @@ func (a *audit) requestOfRecord(r record) *shardpb.KeyedRequest {
 		owed := func(origin pb.Region, offset uint64) bool {
 			return offset > a.own.Log(origin).End || a.owes(a.own.Position(origin, offset))
 		}
-		a.scanPastDamage(tableIdempotencyRecords, func(key, value []byte) { a.requests.add(key, value, owed) })
+		a.scanPastDamage(schema.IdempotencyRecords, func(key, value []byte) { a.requests.add(key, value, owed) })
 	}
 	return a.requests.of(r)
 }
@@ -64,7 +65,7 @@ func (r *reading) givePiecesTheirKeys(of pb.Region, writes map[uint64]*shardpb.E
 	}
 	requests := requestsByPlace{}
 	madeUp := func(origin pb.Region, offset uint64) bool { return origin == of && writes[offset] != nil }
-	start, end := r.table(tableIdempotencyRecords)
+	start, end := r.table(schema.IdempotencyRecords)
 	err := storage.ScanPastDamage(r.shard.group.Store(), start, end, func(key, value []byte, d *engine.Damage) bool {
 		if d == nil {
 			requests.add(key, value, madeUp)

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -24,42 +26,21 @@ type keys struct {
 // secondBank is the bit of a table's byte that puts it in the second bank.
 const secondBank = 0x80
 
-// table is a printable character.
-type table byte
-
-const (
-	tableWatches            table = 'a' // tenant: Watch
-	tableWatched            table = 'b' // tenant, 0, and a tombstone or a remake: nothing; or a kept retry: idempotency record
-	tableCreators           table = 'c' // credential: the HandoverBytes of the tenants that it has created in this region
-	tableDictionaries       table = 'd' // ID: dictionary
-	tableUndoneEpochs       table = 'e' // tenant: the highest of its epochs that was undone here, and the highest base
-	tableFiledDeletes       table = 'f' // hash of tenant and key, itemName: nothing; that item deletes that record
-	tableRescuedOps         table = 'g' // hash of tenant and key, region, offset in its log, itemName: nothing; that rescued item writes that record
-	tableHistory            table = 'h' // tenant: its latest epochs
-	tableStrandedQuotaKeys  table = 'i' // tenant, 0, identity, request: the term and serial of a stranded change of quota
-	tableUndoneQuotaKeys    table = 'j' // offset in the outbox: a Setting that names the quota's idempotency key which was undone there
-	tableIdempotencyRecords table = 'k' // generation, hash of tenant and idempotency key: idempotency record
-	tableEastLog            table = 'l' // offset: a run of Entry
-	tableWestLog            table = 'm' // likewise
-	tableReassembled        table = 'p' // one key, if this bank was reassembled: nothing
-	tableDeferred           table = 'q' // tenant, 0, Kind, identity: an Item with a setting that was undone here or awaits the tenant's creation; or 0 and a hash: an Item with a kept list
-	tableRecords            table = 'r' // tenant, 0, key: record
-	tableSettings           table = 's' // tenant, 0, Kind: the Decision that is in force
-	tableTenants            table = 't' // tenant: row
-	tableUndo               table = 'u' // offset in the outbox: a run of Undo
-	tableReassembledSpare   table = 'v' // the same as tableReassembled
-	tableNamesakes          table = 'w' // hash of tenant and idempotency key: Namesakes
-	tableLedger             table = 'x' // itemName: Item
-	tableItemParts          table = 'y' // itemName, itemPart: that part of a large item
-	tableLacking            table = 'z' // a portable key: Lacking
-)
-
-func (k keys) start(t table, room int) []byte {
+func (k keys) start(t schema.Table, room int) []byte {
 	return append(append(make([]byte, 0, len(k.prefix)+1+room), k.prefix...), k.bank|byte(t))
 }
 
 // span returns the range of all the bank's tables.
-func (k keys) span() (start, end []byte) { return k.start(' ', 0), k.start('~'+1, 0) }
+func (k keys) span() (start, end []byte) { return k.start(schema.First, 0), k.start(schema.Last+1, 0) }
+
+// holds reports whether a key is in this bank.
+func (k keys) holds(key []byte) bool {
+	start, end := k.span()
+	return engine.Range{Start: start, End: end}.Contains(key)
+}
+
+// tableOf takes a key of either bank.
+func (k keys) tableOf(key []byte) schema.Table { return schema.Table(key[len(k.prefix)] &^ secondBank) }
 
 func (k keys) otherBank() keys { return keys{k.prefix, k.bank ^ secondBank} }
 
@@ -72,14 +53,20 @@ func (k keys) portable(key []byte) []byte {
 }
 
 func (k keys) local(portable []byte) []byte {
-	return append(k.start(table(portable[0]), len(portable)-1), portable[1:]...)
+	return append(k.start(tableOf(portable), len(portable)-1), portable[1:]...)
 }
 
 // isPortable reports whether local would put a key inside the bank.
-func isPortable(key []byte) bool { return len(key) > 0 && ' ' <= key[0] && key[0] <= '~' }
+func isPortable(key []byte) bool {
+	return len(key) > 0 && schema.First <= tableOf(key) && tableOf(key) <= schema.Last
+}
 
-func (k keys) table(t table) (start, end []byte) { return k.start(t, 0), k.start(t+1, 0) }
-func (k keys) named(t table, name string) []byte { return append(k.start(t, len(name)), name...) }
+func tableOf(portable []byte) schema.Table { return schema.Table(portable[0]) }
+
+func (k keys) table(t schema.Table) (start, end []byte) { return k.start(t, 0), k.start(t+1, 0) }
+func (k keys) named(t schema.Table, name string) []byte {
+	return append(k.start(t, len(name)), name...)
+}
 
 // rest strips the prefix and the table.
 func (k keys) rest(key []byte) []byte { return key[len(k.prefix)+1:] }
@@ -89,51 +76,53 @@ func (k keys) record(tenant, key string) []byte {
 }
 
 func (k keys) appendRecord(b []byte, tenant, key string) []byte {
-	b = append(append(append(b, k.prefix...), k.bank|byte(tableRecords)), tenant...)
+	b = append(append(append(b, k.prefix...), k.bank|byte(schema.Records)), tenant...)
 	return append(append(b, 0), key...)
 }
 
-func (k keys) log(origin pb.Region) series { return k.start(tableEastLog+table(origin-pb.East), 0) }
-func (k keys) undos() series               { return k.start(tableUndo, 0) }
+func (k keys) log(origin pb.Region) series {
+	return k.start(schema.EastLog+schema.Table(origin-pb.East), 0)
+}
+func (k keys) undos() series { return k.start(schema.Undo, 0) }
 
 func (k keys) dictionaryKey(id compression.ID) []byte {
-	return binary.BigEndian.AppendUint32(k.start(tableDictionaries, 4), uint32(id))
+	return binary.BigEndian.AppendUint32(k.start(schema.Dictionaries, 4), uint32(id))
 }
 
 // offsetOf reads the offset that ends a run's key.
 func offsetOf(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
 
 func (k keys) idempotencyRecord(generation uint32, h keyHash) []byte {
-	return append(binary.BigEndian.AppendUint32(k.start(tableIdempotencyRecords, 4+len(h)), generation), h[:]...)
+	return append(binary.BigEndian.AppendUint32(k.start(schema.IdempotencyRecords, 4+len(h)), generation), h[:]...)
 }
 
-func (k keys) namesakes(h keyHash) []byte { return append(k.start(tableNamesakes, len(h)), h[:]...) }
-func (k keys) item(name []byte) []byte    { return append(k.start(tableLedger, len(name)), name...) }
+func (k keys) namesakes(h keyHash) []byte { return append(k.start(schema.Namesakes, len(h)), h[:]...) }
+func (k keys) item(name []byte) []byte    { return append(k.start(schema.Ledger, len(name)), name...) }
 
 func (k keys) itemPart(name []byte, part itemPart) []byte {
-	return append(append(k.start(tableItemParts, len(name)+1), name...), byte(part))
+	return append(append(k.start(schema.ItemParts, len(name)+1), name...), byte(part))
 }
 
 // ofTenant returns the span of a table whose keys begin with a tenant and a 0.
-func (k keys) ofTenant(t table, tenant string) (start, end []byte) {
+func (k keys) ofTenant(t schema.Table, tenant string) (start, end []byte) {
 	return k.named(t, tenant+"\x00"), k.named(t, tenant+"\x01")
 }
 
 // tombstone says that a write deleted a record. A record's newest comes first.
 func (k keys) tombstone(tenant, key string, seq uint64) []byte {
 	h := hashKey(tenant, key)
-	return binary.BigEndian.AppendUint64(append(k.named(tableWatched, tenant+"\x00d"), h[:]...), ^seq)
+	return binary.BigEndian.AppendUint64(append(k.named(schema.Watched, tenant+"\x00d"), h[:]...), ^seq)
 }
 
 // remake says that a write was the replay or the retry of an item of the ledger.
 func (k keys) remake(tenant string, seq uint64, item []byte) []byte {
-	return append(binary.BigEndian.AppendUint64(k.named(tableWatched, tenant+"\x00r"), seq), item...)
+	return append(binary.BigEndian.AppendUint64(k.named(schema.Watched, tenant+"\x00r"), seq), item...)
 }
 
 // keptRetry holds the idempotency record of a write that repeats an item of the ledger.
 func (k keys) keptRetry(tenant, key string, fingerprint uint64) []byte {
 	h := hashKey(tenant, spareKey(key, fingerprint))
-	return append(k.named(tableWatched, tenant+"\x00k"), h[:]...)
+	return append(k.named(schema.Watched, tenant+"\x00k"), h[:]...)
 }
 
 // keyHash stands for a tenant's idempotency key, or for a deleted record's key. It is cryptographic because tenants choose the keys.

@@ -5,6 +5,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -14,7 +15,7 @@ import (
 // table of its own, which is a stand-in in all other ways: the leader seeks its value, and the old bank is kept while it is there.
 
 // lackingKey returns the portable key of the note for a portable key.
-func lackingKey(portable []byte) []byte { return append([]byte{byte(tableLacking)}, portable...) }
+func lackingKey(portable []byte) []byte { return append([]byte{byte(schema.Lacking)}, portable...) }
 
 // noteOf is lackingKey for a key of this bank.
 func (k keys) noteOf(key []byte) []byte { return k.local(lackingKey(k.portable(key))) }
@@ -34,8 +35,8 @@ func notedAsLacking(portable, value []byte) *shardpb.LostValue {
 
 // logOfRun returns the log that a portable key is a run of, or nil.
 func logOfRun(portable []byte, log func(pb.Region) *ownership.Log) *ownership.Log {
-	if t := table(portable[0]); isRun(portable) && t != tableUndo {
-		return log(pb.East + pb.Region(t-tableEastLog))
+	if t := tableOf(portable); isRun(portable) && t != schema.Undo {
+		return log(pb.East + pb.Region(t-schema.EastLog))
 	}
 	return nil
 }
@@ -44,7 +45,7 @@ func logOfRun(portable []byte, log func(pb.Region) *ownership.Log) *ownership.Lo
 // log past the runs that were not.
 func (bs *banks) reviewLacking(c *change) {
 	var lacking [][]byte
-	start, end := c.table(tableLacking)
+	start, end := c.table(schema.Lacking)
 	c.scan(start, end, func(key, value []byte) bool {
 		if l := notedAsLacking(c.portable(key), value); l != nil {
 			lacking = append(lacking, l.Key)
@@ -75,7 +76,7 @@ func (bs *banks) restoreLacking(c *change, portable, value []byte) {
 	if d := note.Decided; d != nil {
 		bs.ledger.enactResolution(c, d, note.UnixMs)
 	}
-	if table(portable[0]) != tableLedger {
+	if tableOf(portable) != schema.Ledger {
 		return
 	}
 	if by := note.StrandedDiscardBy; by != nil {
@@ -132,9 +133,9 @@ func (l *ledger) editNote(c *change, name []byte, edit func(*shardpb.Lacking)) b
 
 // lacksItems reports whether a re-seed has gone without some item of a tenant, or of any tenant for "".
 func (s *source) lacksItems(tenant string) (lacks bool) {
-	start, end := s.table(tableLedger)
+	start, end := s.table(schema.Ledger)
 	if tenant != "" {
-		start, end = s.ofTenant(tableLedger, tenant)
+		start, end = s.ofTenant(schema.Ledger, tenant)
 	}
 	s.scanNotes(start, end, func([]byte) bool { lacks = true; return false })
 	return lacks
@@ -146,4 +147,4 @@ func (s *source) scanNotes(start, end []byte, visit func(name []byte) bool) {
 }
 
 // IsItem reports whether a lost value is an item of the ledger.
-func IsItem(l *shardpb.LostValue) bool { return table(l.Key[0]) == tableLedger }
+func IsItem(l *shardpb.LostValue) bool { return tableOf(l.Key) == schema.Ledger }

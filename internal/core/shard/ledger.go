@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -261,7 +262,7 @@ func (rs *resolver) matchStep(c *change, step *shardpb.Step) {
 	}
 	var f filing
 	start, room := c.item(c.state.MatchFrom), roomOf(step)
-	_, end := c.table(tableLedger)
+	_, end := c.table(schema.Ledger)
 	c.state.MatchFrom, c.restated = nil, true
 	c.scan(start, end, func(key, value []byte) bool {
 		if !room.take(len(value)) {

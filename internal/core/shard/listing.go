@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -23,8 +24,8 @@ const (
 func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 	r.preferLeader()
 	list, p := &pb.ListTenantsResponse{}, newPage(q.Limit)
-	_, end := r.table(tableTenants)
-	r.scan(r.named(tableTenants, q.Cursor), end, func(key, value []byte) bool {
+	_, end := r.table(schema.Tenants)
+	r.scan(r.named(schema.Tenants, q.Cursor), end, func(key, value []byte) bool {
 		name, t := string(r.rest(key)), parseRow(value)
 		switch {
 		case name == uncreated || q.Owner.Valid() && t.owner != q.Owner:
@@ -40,9 +41,9 @@ func (r *reading) listTenants(q *pb.ListTenantsRequest) *pb.Response {
 
 func (r *reading) listStranded(q *pb.ListStrandedRequest, scope *pb.TenantScope) *pb.Response {
 	r.preferLeader()
-	start, end := r.table(tableLedger)
+	start, end := r.table(schema.Ledger)
 	if q.Tenant != "" {
-		start, end = r.ofTenant(tableLedger, q.Tenant)
+		start, end = r.ofTenant(schema.Ledger, q.Tenant)
 	}
 	if q.Cursor != "" {
 		name, _, ok := parseItemID(q.Cursor)

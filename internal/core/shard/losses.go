@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -221,7 +222,7 @@ func (r *reading) listLosses() *pb.Response {
 		list.Items = append(list.Items, record.Loss.CloneVT())
 	}
 	if len(list.Items) > 0 {
-		start, end := r.table(tableTenants)
+		start, end := r.table(schema.Tenants)
 		r.scan(start, end, func(key, _ []byte) bool {
 			if name := string(r.rest(key)); name != uncreated {
 				list.Items[0].Tenants = append(list.Items[0].Tenants, name)

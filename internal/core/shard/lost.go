@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -66,7 +67,7 @@ func (k keys) recordOf(d *engine.Damage) (tenant, key string, isRecord bool) {
 	if d == nil {
 		return "", "", false
 	}
-	rest, isRecord := bytes.CutPrefix(d.Key, k.start(tableRecords, 0))
+	rest, isRecord := bytes.CutPrefix(d.Key, k.start(schema.Records, 0))
 	before, after, _ := bytes.Cut(rest, []byte{0})
 	return string(before), string(after), isRecord
 }

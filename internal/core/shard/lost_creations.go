@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -46,7 +47,7 @@ func (r *reading) hasCreation(item *shardpb.Item) (has bool) {
 	if judgeCreation(item, r.storedRow(item.Write.Tenant)).made {
 		return true
 	}
-	start, end := r.ofTenant(tableLedger, item.Write.Tenant)
+	start, end := r.ofTenant(schema.Ledger, item.Write.Tenant)
 	r.check(storage.ScanPastDamage(r.from, start, end, func(_, value []byte, _ *engine.Damage) bool {
 		var other shardpb.Item
 		has = other.UnmarshalVTUnsafe(value) == nil && other.Write != nil && sameCreation(&other, item)

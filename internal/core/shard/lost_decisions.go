@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -28,7 +29,7 @@ import (
 // If the tenant's creation was lost too, both regions keep its latest settings, and whoever creates that tenant again makes them.
 
 func (k keys) setting(s *shardpb.Setting) []byte {
-	return append(k.named(tableSettings, s.Tenant), 0, byte(s.Kind))
+	return append(k.named(schema.Settings, s.Tenant), 0, byte(s.Kind))
 }
 
 // decisionOn returns the decision that is in force for a setting, or nil.
@@ -148,7 +149,7 @@ func settingItem(item *shardpb.Item, s *shardpb.Setting) *shardpb.Item {
 // It reads through a source of its own, so that a damaged row costs no write.
 func (a *audit) completeFromRow(setting *shardpb.Setting) bool {
 	s, d := a.source, setting.Decision
-	t, now := parseRow(s.get(s.named(tableTenants, setting.Tenant))), s.decisionOn(setting)
+	t, now := parseRow(s.get(s.named(schema.Tenants, setting.Tenant))), s.decisionOn(setting)
 	d.FirstHome, d.Creation, d.MaxBytes, d.Home = t.firstHome, t.creation, t.quota.maxBytes(), t.home
 	return a.survives(s.err) && t.exists() && now.GetIncarnation() == d.Incarnation && now.GetOffset() == d.Offset
 }
@@ -234,7 +235,7 @@ func (r *reading) lostDecisions(items []*shardpb.Item) (due, keyed, deferred []*
 func decisionOf(setting *shardpb.Item) *shardpb.Decision { return setting.Write.Settings[0].Decision }
 
 func (k keys) deferred(tenant string, of identity, kind shardpb.Kind) []byte {
-	return binary.BigEndian.AppendUint64(append(k.named(tableDeferred, tenant), 0, byte(kind), byte(of.firstHome)), of.creation)
+	return binary.BigEndian.AppendUint64(append(k.named(schema.Deferred, tenant), 0, byte(kind), byte(of.firstHome)), of.creation)
 }
 
 // outranksDeferred orders any two decisions, so the regions keep the same one in whichever order they come.

@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -79,7 +80,7 @@ func (a *audit) auditKeys() {
 		a.listUndated()
 	}
 	var tenants []namedRow
-	a.scanPastDamage(tableTenants, func(key, value []byte) { tenants = append(tenants, namedRow{string(a.rest(key)), parseRow(value)}) })
+	a.scanPastDamage(schema.Tenants, func(key, value []byte) { tenants = append(tenants, namedRow{string(a.rest(key)), parseRow(value)}) })
 	for _, t := range tenants {
 		if all := a.wholeTenant(t); a.checked() && all != nil {
 			a.listKeys(all)
@@ -90,7 +91,7 @@ func (a *audit) auditKeys() {
 // listExtents lists the records between the holes of reassembled keys. Each extent may be of another age, so it speaks only of the
 // puts that its own checkpoint had. The replay cannot have taken such a record away, but by a later delete.
 func (a *audit) listExtents() {
-	start, end := a.table(tableRecords)
+	start, end := a.table(schema.Records)
 	for _, e := range a.old.Extents {
 		then, all := ownership.NewShardState(a.own.Region), &shardpb.KeyList{}
 		if then.UnmarshalVT(e.Summary) != nil || then.SecondBank != (a.bank != 0) ||
@@ -111,7 +112,7 @@ func (a *audit) listExtents() {
 // listUndated is for keys of one checkpoint, which may be older than their summary. They had all up to the last write that any record shows.
 func (a *audit) listUndated() {
 	last := map[pb.Region]uint64{}
-	a.scanPastDamage(tableRecords, func(_, value []byte) {
+	a.scanPastDamage(schema.Records, func(_, value []byte) {
 		r := parseRecord(value)
 		last[r.origin] = max(last[r.origin], r.offset)
 	})
@@ -127,7 +128,7 @@ func byLog(offset func(origin pb.Region) uint64) *shardpb.LogEnds {
 func (a *audit) strandByLedger() {
 	var found []*ownership.Stranding
 	var tenantAndEpoch []byte
-	start, end := a.table(tableLedger)
+	start, end := a.table(schema.Ledger)
 	a.scanPastPages(start, end, func(key, _ []byte, _ *engine.Damage) bool {
 		tenant, numbers, _ := bytes.Cut(a.rest(key), []byte{0})
 		of, seq, incarnation := a.rest(key)[:len(tenant)+9], binary.BigEndian.Uint64(numbers[8:]), binary.BigEndian.Uint64(numbers[16:])
@@ -157,7 +158,7 @@ func (a *audit) strandByLedger() {
 // tells that the keys were not put together from damaged ones, how far they had come, and which of their writes were undone.
 func (a *audit) wholeTenant(t namedRow) *shardpb.KeyList {
 	all, records := &shardpb.KeyList{Start: []byte(t.name + "\x00"), End: []byte(t.name + "\x01"), ThroughSeq: new(t.seq)}, int64(0)
-	start, end := a.ofTenant(tableRecords, t.name)
+	start, end := a.ofTenant(schema.Records, t.name)
 	last := map[pb.Region]uint64{t.lastOrigin: t.lastOffset}
 	a.check(storage.ScanPastDamage(a.from, start, end, func(_, value []byte, _ *engine.Damage) bool {
 		r := parseRecord(value)
@@ -165,7 +166,7 @@ func (a *audit) wholeTenant(t namedRow) *shardpb.KeyList {
 		return true
 	}))
 	all.Through = byLog(func(origin pb.Region) uint64 { return last[origin] })
-	start, end = a.ofTenant(tableLedger, t.name)
+	start, end = a.ofTenant(schema.Ledger, t.name)
 	a.check(storage.ScanPastDamage(a.from, start, end, func(key, _ []byte, _ *engine.Damage) bool {
 		first := &shardpb.FirstStranded{Epoch: binary.BigEndian.Uint64(key[len(start):]), Seq: binary.BigEndian.Uint64(key[len(start)+8:])}
 		if n := len(all.Stranded); first.Seq != 0 && (n == 0 || all.Stranded[n-1].Epoch != first.Epoch) {
@@ -221,10 +222,10 @@ func (a *audit) listKeys(all *shardpb.KeyList) {
 }
 
 func (k keys) rangeOf(list *shardpb.KeyList) (start, end []byte) {
-	if _, end = k.table(tableRecords); len(list.End) > 0 {
-		end = k.named(tableRecords, string(list.End))
+	if _, end = k.table(schema.Records); len(list.End) > 0 {
+		end = k.named(schema.Records, string(list.End))
 	}
-	return k.named(tableRecords, string(list.Start)), end
+	return k.named(schema.Records, string(list.Start)), end
 }
 
 // speaksOf reports whether the write that put a record would be in force on a list's replica, if its logs had it.
@@ -291,7 +292,7 @@ func (r *reading) addDeletesOfFiledPuts(deletes, lists []*shardpb.Item) []*shard
 	for _, d := range deletes {
 		added[d.Write.Tenant+"\x00"+d.Write.Ops[0].Key] = true
 	}
-	start, end := r.table(tableLedger)
+	start, end := r.table(schema.Ledger)
 	r.check(storage.ScanPastDamage(r.from, start, end, func(_, value []byte, damage *engine.Damage) bool {
 		if put := (&shardpb.Item{}); damage == nil && put.UnmarshalVT(value) == nil && put.Write != nil {
 			s := source{keys: r.keys, from: r.from}
@@ -352,7 +353,7 @@ func (s *source) tenantOf(item *shardpb.Item, now present) (firstHome pb.Region,
 
 func (k keys) filedDeletes(tenant, key string) []byte {
 	h := hashKey(tenant, key)
-	return append(k.start(tableFiledDeletes, len(h)), h[:]...)
+	return append(k.start(schema.FiledDeletes, len(h)), h[:]...)
 }
 
 // noteFiledDeletes is for a new item. The notes outlast its operations (emptying.go), and name no record.

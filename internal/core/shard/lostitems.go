@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -123,7 +124,7 @@ func errRestsOnHidden() *pb.Error {
 // hiddenEpoch returns the highest epoch among a tenant's items that have notes. Their names have it.
 func (s *source) hiddenEpoch(tenant string) (epoch uint64) {
 	if s.mayHide() {
-		start, end := s.ofTenant(tableLedger, tenant)
+		start, end := s.ofTenant(schema.Ledger, tenant)
 		s.scanNotes(start, end, func(name []byte) bool {
 			epoch = epochOf(name)
 			return true
@@ -134,7 +135,7 @@ func (s *source) hiddenEpoch(tenant string) (epoch uint64) {
 
 // lacksCreation reports whether one of a tenant's items that have notes may be a creation, which has no seq.
 func (s *source) lacksCreation(tenant string) (lacks bool) {
-	start, end := s.ofTenant(tableLedger, tenant)
+	start, end := s.ofTenant(schema.Ledger, tenant)
 	s.scanNotes(start, end, func(name []byte) bool {
 		lacks = bytes.HasPrefix(name, itemPrefix(tenant, epochOf(name), 0))
 		return !lacks

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -96,7 +97,7 @@ func TestATenantIsCreatedAboveTheEpochOfACreationThatIsSetAside(t *testing.T) {
 	east.rejoin(west)
 	west.setItemAside()
 	west.do(&shardpb.Command{Body: &shardpb.Command_Create{Create: &shardpb.Create{Tenant: "newco", Home: pb.East, AboveStranded: true}}})
-	if epoch := parseRow(west.source(west.group.Store()).get(west.keys.named(tableTenants, "newco"))).epoch; epoch <= imported {
+	if epoch := parseRow(west.source(west.group.Store()).get(west.keys.named(schema.Tenants, "newco"))).epoch; epoch <= imported {
 		t.Fatalf("the new tenant has epoch %d", epoch)
 	}
 }

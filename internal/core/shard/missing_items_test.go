@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -17,7 +18,7 @@ type missing struct {
 }
 
 // reseededWithout has East re-seeded without the first value of a table, and then take over. West must have been the survivor.
-func reseededWithout(lost table, east, west *lone) missing {
+func reseededWithout(lost schema.Table, east, west *lone) missing {
 	west.deliver(east, west.ShardState().Outbox.End)
 	west.takeOverIn(3)
 	east.beginSalvage(west)
@@ -46,7 +47,7 @@ func eitherWay(t *testing.T, story func(t *testing.T, east, west *lone, loseItem
 	})
 	t.Run("re-seeded without", func(t *testing.T) {
 		east, west := peerShards(t)
-		story(t, east, west, func() missing { return reseededWithout(tableLedger, east, west) })
+		story(t, east, west, func() missing { return reseededWithout(schema.Ledger, east, west) })
 	})
 }
 
@@ -89,7 +90,7 @@ func (m missing) wantTheSameLedgers() {
 func (l *lone) storedLedger() string {
 	var all bytes.Buffer
 	src := l.source(l.group.Store())
-	for _, t := range []table{tableLacking, tableLedger, tableItemParts} {
+	for _, t := range []schema.Table{schema.Lacking, schema.Ledger, schema.ItemParts} {
 		start, end := src.table(t)
 		src.scan(start, end, func(key, value []byte) bool {
 			fmt.Fprintf(&all, "%q: %q\n", src.portable(key), value)
@@ -102,7 +103,7 @@ func (l *lone) storedLedger() string {
 func TestAnothersTenantHasNoPartInAWriteWhoseCreationAReseedWentWithout(t *testing.T) {
 	east, west := peerShards(t)
 	write := strandNewco(east, west)
-	reseededWithout(tableLedger, east, west)
+	reseededWithout(schema.Ledger, east, west)
 	east.createNewco(&shardpb.Create{Creation: 3})
 	theirs := &pb.TenantScope{FirstHome: pb.East, Creation: 3}
 	shown, _ := east.Read(&pb.Request{Scope: theirs, Body: &pb.Request_ListStranded{ListStranded: &pb.ListStrandedRequest{Tenant: "newco"}}})
@@ -126,9 +127,9 @@ func TestATenantIsCreatedAboveTheEpochOfACreationThatAReseedWentWithout(t *testi
 	east.createNewco(&shardpb.Create{AfterEpoch: imported})
 	west.takeOver()
 	east.rejoin(west)
-	reseededWithout(tableLedger, east, west)
+	reseededWithout(schema.Ledger, east, west)
 	east.createNewco(&shardpb.Create{AboveStranded: true})
-	if epoch := parseRow(east.source(east.group.Store()).get(east.keys.named(tableTenants, "newco"))).epoch; epoch <= imported {
+	if epoch := parseRow(east.source(east.group.Store()).get(east.keys.named(schema.Tenants, "newco"))).epoch; epoch <= imported {
 		t.Fatalf("the new tenant has epoch %d", epoch)
 	}
 }
@@ -150,7 +151,7 @@ func TestARescuedItemThatAReseedWentWithoutIsNotFiledAgain(t *testing.T) {
 	west.do(rescueOf(1))
 	filed := west.ReadBatch(west.ShardState().Outbox.End, 1<<20).Entries[0]
 	pieces := west.pieces()
-	lose(pieces, tableLedger)
+	lose(pieces, schema.Ledger)
 	east.stage(pieces)
 	east.takeOverIn(4)
 	again := &shardpb.Entry{}
@@ -183,7 +184,7 @@ func TestARescuedWriteIsNotMadeTwiceWhileItsFirstItemIsMissing(t *testing.T) {
 
 func TestAWriteIsNotMadeTwiceThoughItsRetryCameWhileAReseedLackedItsItem(t *testing.T) {
 	east, west := withAStrandedWrite(t)
-	id, m := west.ledger()[0].Id, reseededWithout(tableLedger, east, west)
+	id, m := west.ledger()[0].Id, reseededWithout(schema.Ledger, east, west)
 	seq := east.write("k")
 	east.forgetKeys(west)
 	east.restore(m.found)
@@ -265,7 +266,7 @@ func TestAnItemThatWasMissingWhenItsTimeCameIsEmptiedInBothRegions(t *testing.T)
 func TestAPartThatAReseedWentWithoutIsNotBroughtBackToAnEmptiedItem(t *testing.T) {
 	east, west := peerShards(t)
 	discardedSecret(east, west, true)
-	m := reseededWithout(tableItemParts, east, west)
+	m := reseededWithout(schema.ItemParts, east, west)
 	east.emptyInTime(west)
 	east.restore(m.found)
 	m.wantTheSameLedgers()

@@ -13,6 +13,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -162,16 +163,16 @@ func (a *audit) auditAll() {
 	lacksEntries := trimmed || len(a.unreadable) > 0 || a.endUnknown
 	if lacksEntries {
 		a.auditHiddenEntries()
-		a.scanPastDamage(tableTenants, func(key, value []byte) { a.setAsideTenant(string(a.rest(key)), parseRow(value)) })
-		a.scanPastDamage(tableRecords, a.recordAuditor(func(_ []byte, item *shardpb.Item) { a.setAsideWrite(item, nil) }))
+		a.scanPastDamage(schema.Tenants, func(key, value []byte) { a.setAsideTenant(string(a.rest(key)), parseRow(value)) })
+		a.scanPastDamage(schema.Records, a.recordAuditor(func(_ []byte, item *shardpb.Item) { a.setAsideWrite(item, nil) }))
 	}
 	if trimmed {
 		a.auditCommands(old.Proposals)
 	}
-	a.scanPastDamage(tableLedger, func(_, value []byte) { a.auditItem(value, false) })
-	a.scanPastDamage(tableDeferred, a.auditDeferred)
+	a.scanPastDamage(schema.Ledger, func(_, value []byte) { a.auditItem(value, false) })
+	a.scanPastDamage(schema.Deferred, a.auditDeferred)
 	if lacksEntries {
-		a.scanPastDamage(tableSettings, a.auditSetting)
+		a.scanPastDamage(schema.Settings, a.auditSetting)
 	}
 	if lacksEntries && a.own.Damaged { // A record that reassembled keys lack may have been deleted, or have lain in a hole.
 		old.KeepFiles()
@@ -395,7 +396,7 @@ func (a *audit) setAsideItem(stored *shardpb.Item) {
 	a.setAsideWrite(item, stored)
 }
 
-func (a *audit) scanPastDamage(t table, visit func(key, value []byte)) {
+func (a *audit) scanPastDamage(t schema.Table, visit func(key, value []byte)) {
 	start, end := a.table(t)
 	a.scanPastPages(start, end, func(key, value []byte, damage *engine.Damage) bool {
 		if damage != nil {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -47,7 +48,7 @@ func (s *source) sharingPlace(item *shardpb.Item, visit func(other *shardpb.Item
 
 // ledgerEpochs returns those of a tenant's items. It goes by their names, so that a lost item holds up no other.
 func (s *source) ledgerEpochs(tenant string) (epochs []uint64) {
-	start, end := s.ofTenant(tableLedger, tenant)
+	start, end := s.ofTenant(schema.Ledger, tenant)
 	for start != nil {
 		from := start
 		start = nil
@@ -62,7 +63,7 @@ func (s *source) ledgerEpochs(tenant string) (epochs []uint64) {
 
 func (k keys) rescuedOps(item *shardpb.Item, key string, offset uint64) []byte {
 	h := hashKey(item.Write.Tenant, key)
-	return binary.BigEndian.AppendUint64(append(append(k.start(tableRescuedOps, len(h)+9), h[:]...), byte(item.Origin)), offset)
+	return binary.BigEndian.AppendUint64(append(append(k.start(schema.RescuedOps, len(h)+9), h[:]...), byte(item.Origin)), offset)
 }
 
 // noteRescuedOps is for a new item. The notes order the rescued writes of one record. A lost delete has no place of its own among them.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -119,7 +120,7 @@ func (c *change) bytesAfter(tenant string, ops []*pb.Op) (held int64, sure bool)
 	for key, document := range written {
 		held += sizeOf(len(key), document).bytes
 	}
-	start, end := c.ofTenant(tableRecords, tenant)
+	start, end := c.ofTenant(schema.Records, tenant)
 	isWritten := func(key []byte) bool { _, is := written[string(key[len(start):])]; return is }
 	others := storage.Omitting{Reader: c.from, Omits: func(d *engine.Damage) bool { return isWritten(d.Key) }}
 	sure = true

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
@@ -106,7 +107,7 @@ func onlyKeepsKey(e *shardpb.Entry) bool {
 }
 
 func (k keys) strandedQuotaKey(tenant string, of identity, request uint64) []byte {
-	key := binary.BigEndian.AppendUint64(append(k.named(tableStrandedQuotaKeys, tenant), 0, byte(of.firstHome)), of.creation)
+	key := binary.BigEndian.AppendUint64(append(k.named(schema.StrandedQuotaKeys, tenant), 0, byte(of.firstHome)), of.creation)
 	return binary.BigEndian.AppendUint64(key, request)
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -297,7 +298,7 @@ func (r *reading) atOneMoment(read func()) {
 }
 
 func (r *reading) storedRow(tenant string) *row {
-	return parseRow(r.get(r.named(tableTenants, tenant)))
+	return parseRow(r.get(r.named(schema.Tenants, tenant)))
 }
 
 func (r *reading) getTenant(q *pb.GetTenantRequest) *pb.Response {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -33,7 +34,7 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 	if stateLost {
 		c.state.SecondBank = secondBankInUse(c.prefix, a.Entrusted.SecondBank, c.hasKeys)
 		rc.banks.openBank(c)
-		start, end := c.table(tableRecords)
+		start, end := c.table(schema.Records)
 		c.scan(start, end, func(_, value []byte) bool { // The logs reach at least as far as the entries that wrote them.
 			if r := parseRecord(value); r.origin.Valid() {
 				a.Log(r.origin).End = max(a.Log(r.origin).End, r.offset)
@@ -51,7 +52,7 @@ func (rc *recovery) beginReplay(c *change, stateLost bool) {
 // damage may have taken them too, and then the summary decides. One from before summaries said so has only a bank that is empty to go by.
 func secondBankInUse(prefix []byte, bySummary bool, hasKeys func(start, end []byte) bool) bool {
 	first, second := keys{prefix: prefix}, keys{prefix: prefix, bank: secondBank}
-	if inFirst, inSecond := hasKeys(first.table(tableTenants)), hasKeys(second.table(tableTenants)); inFirst != inSecond {
+	if inFirst, inSecond := hasKeys(first.table(schema.Tenants)), hasKeys(second.table(schema.Tenants)); inFirst != inSecond {
 		return inSecond
 	}
 	return hasKeys(second.span()) && (bySummary || !hasKeys(first.span()))
@@ -71,7 +72,7 @@ func (rc *recovery) swaysOutcomes(c *change, hole engine.Range) bool {
 	inPast := func(origin pb.Region) bool {
 		return within(c.log(origin), c.log(origin).key(c.shardState.Log(origin).End+1))
 	}
-	return !within(c.table(tableRecords)) && !within(c.table(tableUndo)) && !inPast(pb.East) && !inPast(pb.West)
+	return !within(c.table(schema.Records)) && !within(c.table(schema.Undo)) && !inPast(pb.East) && !inPast(pb.West)
 }
 
 // stopReplay skips all further commands. Any entries of the outbox after an offset may not be what the state says that they are.
@@ -119,7 +120,7 @@ func (rc *recovery) endReplay(c *change, nonce uint64) {
 
 // reassembledKeys have no values to lose, and go only with their bank. They lie on either side of the records, so rarely in one page of the index.
 func (k keys) reassembledKeys() [][]byte {
-	return [][]byte{k.named(tableReassembled, "reassembled"), k.named(tableReassembledSpare, "reassembled")}
+	return [][]byte{k.named(schema.Reassembled, "reassembled"), k.named(schema.ReassembledSpare, "reassembled")}
 }
 
 // findsReassembled is for keys that have lost their state. A record that reassembled keys lack may have lain in a hole, and is no delete.
@@ -134,7 +135,7 @@ func (a *audit) findsReassembled() (found bool) {
 // stand-in stands for. So it is kept as such, and the re-seed deletes it only after a search (staging.go).
 func (bs *banks) keepSpare(c *change) {
 	spare := c.otherBank()
-	c.deleteRange(spare.table(tableTenants))
+	c.deleteRange(spare.table(schema.Tenants))
 	start, end := spare.span()
 	c.check(storage.ScanPastDamage(c.from, start, end, func(_, _ []byte, _ *engine.Damage) bool {
 		c.state.OldBankKept, c.state.MayHaveStandIns = true, true
@@ -168,7 +169,7 @@ func (rc *recovery) renameUnsure(c *change, survivor *ownership.ShardState) {
 // keepDictionaries copies them to the spare bank before a switch. The commands that the replay skipped, or that are preserved, may need one that never crossed the link.
 func (bs *banks) keepDictionaries(c *change) {
 	kept, spare := map[string][]byte{}, c.otherBank()
-	start, end := c.table(tableDictionaries)
+	start, end := c.table(schema.Dictionaries)
 	c.scan(start, end, func(key, value []byte) bool {
 		kept[string(spare.local(c.portable(key)))] = bytes.Clone(value)
 		return true

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/compression"
@@ -125,12 +126,12 @@ func (r *rebuilding) findSites(key, value []byte) {
 		return
 	}
 	switch portable := r.portable(key); {
-	case table(portable[0]) == tableRecords:
+	case tableOf(portable) == schema.Records:
 		tenant, name, _ := bytes.Cut(portable[1:], []byte{0})
 		r.addRecord(string(tenant), string(name), value)
-	case table(portable[0]) == tableDictionaries:
+	case tableOf(portable) == schema.Dictionaries:
 		r.add("", "", value)
-	case table(portable[0]) == tableLedger:
+	case tableOf(portable) == schema.Ledger:
 		if item := (&shardpb.Item{}); item.UnmarshalVTUnsafe(value) == nil {
 			r.addEntry(item.Write)
 			r.offerAt(item.Offset)
@@ -138,7 +139,7 @@ func (r *rebuilding) findSites(key, value []byte) {
 	case isRun(portable):
 		in := parseRun(offsetOf(key), value)
 		for _, item := range in.items {
-			if table(portable[0]) == tableUndo {
+			if tableOf(portable) == schema.Undo {
 				r.addUndo(looseUndo(item))
 			} else {
 				r.addEntry(looseEntry(item))
@@ -291,7 +292,7 @@ func (r *rebuilding) remakeFromCommit(commit *pb.CommitRequest) {
 		return
 	}
 	for _, src := range r.banks() {
-		start, end := src.table(tableIdempotencyRecords)
+		start, end := src.table(schema.IdempotencyRecords)
 		for {
 			generation, found := uint32(0), false
 			src.scan(start, end, func(key, _ []byte) bool {
@@ -325,7 +326,7 @@ func (r *rebuilding) takeOverwritten(src *source, offset uint64, e *shardpb.Entr
 func (r *rebuilding) remakeFromLogs() {
 	var records []int
 	for portable, place := range r.places {
-		if table(portable[0]) == tableRecords {
+		if tableOf([]byte(portable)) == schema.Records {
 			records = append(records, place)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -34,7 +35,7 @@ func runOf(e *shardpb.Entry) []byte {
 }
 
 func firstRunKey(l *lone) []byte {
-	return binary.BigEndian.AppendUint64(l.keys.start(tableEastLog, 8), 1)
+	return binary.BigEndian.AppendUint64(l.keys.start(schema.EastLog, 8), 1)
 }
 
 func TestADictionaryIsRebuiltFromTheLog(t *testing.T) {
@@ -119,7 +120,7 @@ func TestARunWhoseTwoCopiesAreDamagedInManyWritesIsRebuilt(t *testing.T) {
 		copies := [][]byte{sound, bytes.Replace(sound, []byte("sound"), []byte("round"), 1)}
 		value, here, there = append(value, sound...), append(here, copies[i%2]...), append(there, copies[1-i%2]...)
 	}
-	damage := &engine.Damage{Key: binary.BigEndian.AppendUint64(l.keys.start(tableEastLog, 8), 40), Checksum: engine.ChecksumOf(value), Remains: here}
+	damage := &engine.Damage{Key: binary.BigEndian.AppendUint64(l.keys.start(schema.EastLog, 8), 40), Checksum: engine.ChecksumOf(value), Remains: here}
 	if got := Scavenge(0, l.group.Store(), []*engine.Damage{damage}, slices.Values([][]byte{there}))[0]; !bytes.Equal(got, value) {
 		t.Fatalf("rebuilt %q, want %q", got, value)
 	}

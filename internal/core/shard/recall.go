@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
@@ -25,18 +26,18 @@ func Recall(id replica.GroupID, store storage.Reader, key []byte, size int) iter
 		portable := first.portable(key)
 		for _, bank := range []keys{first, first.otherBank()} {
 			src := &source{keys: bank, from: store}
-			if isRun(portable) && !yield(src.rebuildRun(bank.start(table(portable[0]), 0), offsetOf(key), size)) ||
+			if isRun(portable) && !yield(src.rebuildRun(bank.start(tableOf(portable), 0), offsetOf(key), size)) ||
 				!isRun(portable) && !yield(src.get(bank.local(portable))) {
 				return
 			}
 			// The owner may have closed an item since, and a replica that has lost it cannot follow until it has the item as it was.
-			if _, forRemains := store.(*storage.Remains); !forRemains && table(portable[0]) == tableLedger {
+			if _, forRemains := store.(*storage.Remains); !forRemains && tableOf(portable) == schema.Ledger {
 				if stored := src.get(bank.local(portable)); stored != nil && !yield(reopened(stored)) {
 					return
 				}
 			}
 			// A stand-in must be repaired before it can give way to its record, and the record is enough to make it again.
-			if _, forRemains := store.(*storage.Remains); !forRemains && table(portable[0]) == tableRecords {
+			if _, forRemains := store.(*storage.Remains); !forRemains && tableOf(portable) == schema.Records {
 				if stored := src.get(bank.local(portable)); stored != nil && !yield(standInOfSize(size, engine.ChecksumOf(stored))) {
 					return
 				}
@@ -46,7 +47,7 @@ func Recall(id replica.GroupID, store storage.Reader, key []byte, size int) iter
 }
 
 func isRun(portable []byte) bool {
-	return len(portable) == 1+8 && slices.Contains([]table{tableEastLog, tableWestLog, tableUndo}, table(portable[0]))
+	return len(portable) == 1+8 && slices.Contains([]schema.Table{schema.EastLog, schema.WestLog, schema.Undo}, tableOf(portable))
 }
 
 // rebuildRun returns a run of a series' items that ends at an offset and has at least so many bytes, or nil.

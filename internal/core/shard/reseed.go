@@ -10,6 +10,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -111,7 +112,7 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64, proposals
 		return false
 	})
 	writes := map[uint64]*shardpb.Entry{}
-	start, end := r.table(tableRecords)
+	start, end := r.table(schema.Records)
 	r.scan(start, end, func(key, value []byte) bool {
 		if rec := parseRecord(value); rec.origin == origin && first <= rec.offset && rec.offset <= through {
 			tenant, name, _ := strings.Cut(string(r.rest(key)), "\x00")
@@ -124,7 +125,7 @@ func (r *reading) lostEntries(origin pb.Region, first, through uint64, proposals
 	if origin == r.shard.region {
 		r.completeFromCommands(writes, offsetRange{first, through}, proposals)
 	}
-	start, end = r.table(tableLedger)
+	start, end = r.table(schema.Ledger)
 	r.scan(start, end, func(_, value []byte) bool {
 		item := &shardpb.Item{}
 		r.check(item.UnmarshalVT(value))

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -27,7 +28,7 @@ func (w *handoverWriter) takeRoom(c *change, r *shardpb.Create) *pb.Error {
 		return nil
 	}
 	var made uint64
-	key := c.named(tableCreators, r.Actor)
+	key := c.named(schema.Creators, r.Actor)
 	uvarints(c.get(key), &made)
 	if made += uint64(HandoverBytes(r.Tenant)); made+uint64(c.handoverBytes) > min(r.RoomBytes, mostRoomBytes) {
 		return pb.Errorf(pb.Code_CODE_QUOTA_EXCEEDED, "this token has created its share of the tenants that shard %d has room for; choose another name, or use another token", c.shard.ID)

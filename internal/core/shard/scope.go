@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -99,7 +100,7 @@ func (s *source) foreignItems(scope *pb.TenantScope, name string, tenant *row) f
 // It reads through a source of its own, so that damage costs no write. If the item is from the replica's ledger, stored is as it was there.
 func (a *audit) setAsideWrite(item, stored *shardpb.Item) {
 	s, name := a.source, item.Write.Tenant
-	to := parseRow(s.get(s.named(tableTenants, name))).identity()
+	to := parseRow(s.get(s.named(schema.Tenants, name))).identity()
 	if stored != nil {
 		if creation := s.unmadeCreation(stored, s.watchOf(name)); creation != nil {
 			to = identityOf(creation.Write)

@@ -67,6 +67,15 @@ type Shard struct {
 	returning     atomic.Bool
 }
 
+// A replica finds all but the first of these by type assertion, and would silently do without one that did not fit.
+var (
+	_ replica.StateMachine  = (*Shard)(nil)
+	_ replica.Auditor       = (*Shard)(nil)
+	_ replica.Rescuer       = (*Shard)(nil)
+	_ replica.StandInKeeper = (*Shard)(nil)
+	_ replica.Summarizer    = (*Shard)(nil)
+)
+
 // Observer follows a node's shards, on the loop.
 type Observer interface {
 	// Applied tells of applied commands, with the entries that they added to the end of the outbox.

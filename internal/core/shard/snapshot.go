@@ -3,10 +3,10 @@ package shard
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"sync"
 	"time"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -60,7 +60,7 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 				n.next, seed.State = bytes.Clone(key), nil
 				return false
 			}
-			if portable := n.keys.portable(key); table(portable[0]) != tableUndo {
+			if portable := n.keys.portable(key); tableOf(portable).Scope() != schema.Regional {
 				if damage != nil {
 					if n.lost.has(damage) && n.keys.dispensable(key) {
 						portable, value = n.doWithout(portable, damage)
@@ -82,15 +82,12 @@ func (n *Snapshot) Next() (*shardpb.Seed, bool) {
 
 // dispensable reports whether a shard can work without a value, at no cost beyond that value.
 func (k keys) dispensable(key []byte) bool {
-	start, end := k.otherBank().span()
-	within := func(t table) bool { return bytes.HasPrefix(key, k.start(t, 0)) }
-	return engine.Range{Start: start, End: end}.Contains(key) ||
-		slices.ContainsFunc([]table{tableRecords, tableEastLog, tableWestLog, tableUndo, tableLedger, tableItemParts}, within)
+	return k.otherBank().holds(key) || k.holds(key) && k.tableOf(key).Dispensable()
 }
 
 // doWithout returns the portable key and the value that go in a lost value's place.
 func (n *Snapshot) doWithout(portable []byte, d *engine.Damage) (key, value []byte) {
-	if table(portable[0]) == tableRecords {
+	if tableOf(portable) == schema.Records {
 		return portable, standIn(n.lost[string(d.Key)], d.Checksum)
 	}
 	return lackingKey(portable), lackingNote(d.Checksum)

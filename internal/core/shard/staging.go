@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -100,7 +101,7 @@ func (bs *banks) releaseOldBank(c *change, forNextSnapshot bool) {
 // switchBank puts the staged keys in use, and forgets all that described the old ones.
 func (bs *banks) switchBank(c *change) {
 	bs.logs.storeRuns(c)
-	c.deleteRange(c.table(tableTenants)) // A shard that has lost its state takes the bank with tenants for the one in use.
+	c.deleteRange(c.table(schema.Tenants)) // A shard that has lost its state takes the bank with tenants for the one in use.
 	state := c.state
 	state.OldBankKept, state.ItemsSetAside = true, false
 	state.SecondBank, state.NextPiece = !state.SecondBank, 0

@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -130,9 +131,9 @@ func TestARegionThatHasForgottenWhatItWasCountedOnForReplacesNothing(t *testing.
 }
 
 // lose takes the first value of a table out of a snapshot, as a sender does that has written it off.
-func lose(pieces []*shardpb.Seed, t table) (key, value []byte) {
+func lose(pieces []*shardpb.Seed, t schema.Table) (key, value []byte) {
 	for _, piece := range pieces {
-		if i := slices.IndexFunc(piece.Keys, func(key []byte) bool { return table(key[0]) == t }); i >= 0 {
+		if i := slices.IndexFunc(piece.Keys, func(key []byte) bool { return tableOf(key) == t }); i >= 0 {
 			key, value = piece.Keys[i], piece.Values[i]
 			piece.Keys[i], piece.Values[i] = new(Snapshot).doWithout(key, &engine.Damage{Checksum: engine.ChecksumOf(value)})
 			break
@@ -146,7 +147,7 @@ func (l *lone) restore(r *shardpb.Restore) {
 }
 
 func TestTheOldBankIsKeptUntilTheNewOneIsWhole(t *testing.T) {
-	for _, lost := range []table{tableRecords, tableLedger, tableWestLog} {
+	for _, lost := range []schema.Table{schema.Records, schema.Ledger, schema.WestLog} {
 		east, west := awaitingSeed(t)
 		east.salvageTo(west)
 		old, pieces := east.keys.record("acme", "a"), west.pieces()
@@ -168,7 +169,7 @@ func TestAnItemThatComesAfterItsReseedIsGivenWhatWasDecidedMeanwhile(t *testing.
 	east, west := awaitingSeed(t)
 	east.salvageTo(west)
 	pieces := west.pieces()
-	key, value := lose(pieces, tableLedger)
+	key, value := lose(pieces, schema.Ledger)
 	east.stage(pieces)
 	west.discard(west.ledger()[0])
 	west.deliver(east, west.ShardState().Outbox.End)
@@ -184,7 +185,7 @@ func TestAClosedItemGivesTheBytesThatItHadWhileOpen(t *testing.T) {
 	for _, discard := range []bool{true, false} {
 		east, west := awaitingSeed(t)
 		east.salvageTo(west)
-		key, whileOpen := lose(west.pieces(), tableLedger)
+		key, whileOpen := lose(west.pieces(), schema.Ledger)
 		west.resolve(&pb.ResolveRequest{Id: west.ledger()[0].Id, Discard: discard, Force: !discard})
 		if closed := west.source(west.group.Store()).get(west.keys.local(key)); slices.Equal(closed, whileOpen) || !slices.Equal(reopened(closed), whileOpen) {
 			t.Errorf("the item was %x, is %x, and is reopened as %x", whileOpen, closed, reopened(closed))
@@ -197,7 +198,7 @@ func lackingAnItem(t *testing.T) (east, west *lone, key, value []byte) {
 	east, west = awaitingSeed(t)
 	east.salvageTo(west)
 	pieces := west.pieces()
-	key, value = lose(pieces, tableLedger)
+	key, value = lose(pieces, schema.Ledger)
 	east.stage(pieces)
 	return east, west, key, value
 }

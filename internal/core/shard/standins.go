@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -12,10 +13,10 @@ import (
 
 // lostBehind names what a value stands in for, or returns nil if it is no stand-in and no note (lacking.go), or does not say.
 func lostBehind(portable, value []byte) *shardpb.LostValue {
-	if table(portable[0]) == tableLacking {
+	if tableOf(portable) == schema.Lacking {
 		return notedAsLacking(portable, value)
 	}
-	if table(portable[0]) != tableRecords || !isStandIn(value) || standsInFor(value).Size == 0 {
+	if tableOf(portable) != schema.Records || !isStandIn(value) || standsInFor(value).Size == 0 {
 		return nil
 	}
 	return lostValue(portable, standsInFor(value))
@@ -30,7 +31,7 @@ func lostValue(portable []byte, sum engine.Checksum) *shardpb.LostValue {
 func (s *Shard) NameRecords(lost []*shardpb.LostValue) {
 	s.look(func(r *reading) {
 		for i, l := range lost {
-			if !isPortable(l.Key) || table(l.Key[0]) != tableRecords {
+			if !isPortable(l.Key) || tableOf(l.Key) != schema.Records {
 				continue
 			}
 			stored, err := r.from.Get(r.local(l.Key))
@@ -54,7 +55,7 @@ func standInOfSize(size int, of engine.Checksum) []byte {
 func (s *Shard) MayHaveStandIns() bool { return s.state.MayHaveStandIns }
 
 func (s *Shard) StandsInFor(key, stored []byte) *engine.Damage {
-	if len(key) <= len(s.prefix) || !isStandIn(stored) && table(key[len(s.prefix)]&^secondBank) != tableLacking {
+	if len(key) <= len(s.prefix) || !isStandIn(stored) && (keys{prefix: s.prefix}).tableOf(key) != schema.Lacking {
 		return nil
 	}
 	bank := keys{prefix: s.prefix, bank: key[len(s.prefix)] & secondBank}
@@ -87,12 +88,12 @@ func (s *Shard) StandIns(cursor []byte) (lost []*shardpb.LostValue, next []byte,
 			}
 			return true
 		}
-		for _, t := range []table{tableRecords, tableLacking} {
+		for _, t := range []schema.Table{schema.Records, schema.Lacking} {
 			start, end := r.table(t)
-			if cursor != nil && table(cursor[0]) == t {
+			if cursor != nil && tableOf(cursor) == t {
 				start = r.local(cursor)
 			}
-			if next == nil && (cursor == nil || table(cursor[0]) <= t) {
+			if next == nil && (cursor == nil || tableOf(cursor) <= t) {
 				r.check(storage.ScanPastDamage(r.from, start, end, visit))
 			}
 		}
@@ -112,7 +113,7 @@ func (bs *banks) restore(c *change, r *shardpb.Restore) {
 			continue
 		}
 		key := c.local(portable)
-		if table(portable[0]) != tableRecords {
+		if tableOf(portable) != schema.Records {
 			bs.restoreLacking(c, portable, r.Values[i])
 		} else if l := lostBehind(portable, c.get(key)); l != nil && engine.ChecksumOf(r.Values[i]) == (engine.Checksum{Size: l.Size, CRC: l.Crc}) {
 			c.set(key, r.Values[i])
@@ -121,7 +122,7 @@ func (bs *banks) restore(c *change, r *shardpb.Restore) {
 	// An item may have been set aside since the leader's pass. A shard that was never re-seeded has no snapshot, and no other notes.
 	if r.NoneLeftOf == c.state.Snapshot && c.shardState.Readable() && !c.lacksItems("") {
 		c.state.MayHaveStandIns, c.state.ItemsSetAside, c.restated = false, false, true
-		c.deleteRange(c.table(tableLacking))
+		c.deleteRange(c.table(schema.Lacking))
 		bs.releaseOldBank(c, false)
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+
+	"tidewell.dev/homeport/internal/core/shard/schema"
 )
 
 // Every tenant's row is in the store. A shard caches as many as fit its share of the node's memory for tenants, which
@@ -104,7 +106,7 @@ func (x *tenantCache) fetch(src *source, name string) (*tenant, *row) {
 
 // fill reads an entry's row from the store. That does not count in source.fetched, which must be the same on every replica.
 func (x *tenantCache) fill(src *source, t *tenant) *row {
-	stored, err := src.from.Get(x.keys.named(tableTenants, t.name))
+	stored, err := src.from.Get(x.keys.named(schema.Tenants, t.name))
 	if src.check(err); err != nil {
 		return absent
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -152,7 +153,7 @@ func (c *change) allTenants() []namedRow {
 	for _, t := range c.drafts {
 		tenants = append(tenants, namedRow{t.name, t.draft})
 	}
-	start, end := c.table(tableTenants)
+	start, end := c.table(schema.Tenants)
 	c.scan(start, end, func(key, value []byte) bool {
 		tenants = append(tenants, namedRow{string(c.rest(key)), parseRow(value)})
 		return true
@@ -166,7 +167,7 @@ func (c *change) allTenants() []namedRow {
 // loadTenants counts the tenants that are stored, and caches as many as fit.
 func (c *change) loadTenants() {
 	c.tenants, c.census, c.handoverBytes = newTenantCache(c.keys, c.shard.tenantMemory, c.shard.m.Self().BootID), census{}, 0
-	start, end := c.table(tableTenants)
+	start, end := c.table(schema.Tenants)
 	c.scan(start, end, func(key, value []byte) bool {
 		name, r := string(c.rest(key)), parseRow(value)
 		c.tenants.offer(name, r)

@@ -6,6 +6,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
@@ -28,7 +29,7 @@ func (c *change) keepUndoneSettings(e *shardpb.Entry) {
 }
 
 func (k keys) undoneQuotaKey(offset uint64) []byte {
-	return binary.BigEndian.AppendUint64(k.start(tableUndoneQuotaKeys, 8), offset)
+	return binary.BigEndian.AppendUint64(k.start(schema.UndoneQuotaKeys, 8), offset)
 }
 
 // keepUndoneQuotaKey is needed because only a tenant's last setting is kept, and its history may not reach every key.
@@ -47,8 +48,8 @@ func (rs *resolver) restoreUndoneSettings(c *change) {
 		return
 	}
 	var kept []*shardpb.Item
-	_, end := c.table(tableDeferred)
-	c.scan(c.named(tableDeferred, "\x01"), end, func(_, value []byte) bool { // It passes over the kept lists.
+	_, end := c.table(schema.Deferred)
+	c.scan(c.named(schema.Deferred, "\x01"), end, func(_, value []byte) bool { // It passes over the kept lists.
 		item := &shardpb.Item{}
 		c.check(item.UnmarshalVT(value))
 		kept = append(kept, item)
@@ -72,7 +73,7 @@ func (rs *resolver) restoreUndoneSettings(c *change) {
 // Of the others it takes all: the entry in which that region kept a key may never have left it.
 func (rs *resolver) restoreUndoneQuotaKeys(c *change) {
 	var undone []*shardpb.Setting
-	start, end := c.table(tableUndoneQuotaKeys)
+	start, end := c.table(schema.UndoneQuotaKeys)
 	c.scan(start, end, func(_, value []byte) bool {
 		s := &shardpb.Setting{}
 		c.check(s.UnmarshalVT(value))

@@ -9,6 +9,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -26,17 +27,13 @@ func NeedsLabel(id replica.GroupID, key []byte) bool {
 	if len(key) <= len(prefix) || !bytes.HasPrefix(key, prefix) {
 		return false
 	}
-	switch table(key[len(prefix)] &^ secondBank) {
-	case tableEastLog, tableWestLog, tableRecords, tableTenants, tableSettings, tableDeferred, tableLedger:
-		return true
-	case tableItemParts:
-		return itemPart(key[len(key)-1]) == partOps
-	}
-	return false
+	t := keys{prefix: prefix}.tableOf(key)
+	isUndo := t == schema.ItemParts && itemPart(key[len(key)-1]) == partUndo
+	return t.Labelled() && !isUndo
 }
 
 // searchLabels visits each copy of each labelled value, under its key in the audit's bank. It reads all the files, if the index is damaged.
-func (a *audit) searchLabels(visit func(in table, key, value []byte)) {
+func (a *audit) searchLabels(visit func(in schema.Table, key, value []byte)) {
 	if !a.old.Unindexed() {
 		return
 	}
@@ -44,7 +41,7 @@ func (a *audit) searchLabels(visit func(in table, key, value []byte)) {
 	err := a.old.SearchLabels(func(key, value []byte) {
 		if a.stateless || key[len(a.prefix)]&secondBank == a.bank { // without the state, the bank is a guess
 			portable := a.portable(key)
-			visit(table(portable[0]), a.local(portable), value)
+			visit(tableOf(portable), a.local(portable), value)
 			a.checked()
 		}
 	})
@@ -80,9 +77,9 @@ func (a *audit) surveyed() *survey {
 		return s
 	}
 	a.survey = s
-	a.searchLabels(func(in table, key, value []byte) {
+	a.searchLabels(func(in schema.Table, key, value []byte) {
 		switch name := string(a.rest(key)); in {
-		case tableTenants:
+		case schema.Tenants:
 			t := parseRow(value)
 			if t.importedEpochs == 0 && !slices.Contains(s.epochs[name], t.epoch) {
 				s.epochs[name] = append(s.epochs[name], t.epoch)
@@ -90,7 +87,7 @@ func (a *audit) surveyed() *survey {
 			if !slices.ContainsFunc(s.tenants[name], func(had *row) bool { return had.identity() == t.identity() && had.firstEpoch == t.firstEpoch }) {
 				s.tenants[name] = append(s.tenants[name], t)
 			}
-		case tableLedger:
+		case schema.Ledger:
 			var item shardpb.Item
 			if item.UnmarshalVTUnsafe(value) == nil && (item.Emptied || item.State == discarded || item.State == superseded) {
 				s.closed[name] = true
@@ -107,8 +104,8 @@ func (a *audit) surveyed() *survey {
 }
 
 // parseRunOf returns no items unless the table is a log.
-func parseRunOf(in table, key, value []byte) run {
-	if in != tableEastLog && in != tableWestLog {
+func parseRunOf(in schema.Table, key, value []byte) run {
+	if in != schema.EastLog && in != schema.WestLog {
 		return run{}
 	}
 	return parseRun(offsetOf(key), value)
@@ -183,10 +180,10 @@ func (a *audit) auditCompressedCommands(proposals []replica.Proposal, carried ma
 
 // searchEntries visits each copy of each entry that is found at a hidden place.
 func (a *audit) searchEntries(visit func(ownership.Position, *shardpb.Entry)) {
-	a.searchLabels(func(in table, key, value []byte) {
+	a.searchLabels(func(in schema.Table, key, value []byte) {
 		found := parseRunOf(in, key, value)
 		for i, raw := range found.items {
-			p, hidden := a.hiddenPlace(pb.East+pb.Region(in-tableEastLog), found.first+uint64(i))
+			p, hidden := a.hiddenPlace(pb.East+pb.Region(in-schema.EastLog), found.first+uint64(i))
 			if e := (&shardpb.Entry{}); hidden && e.UnmarshalVT(raw) == nil {
 				visit(p, e)
 			}
@@ -237,28 +234,28 @@ func (a *audit) auditHiddenValues(lacksEntries bool) {
 	})
 	for _, name := range slices.Sorted(maps.Keys(a.survey.tenants)) {
 		for _, t := range a.survey.tenants[name] {
-			if lacksEntries && a.isHidden(a.named(tableTenants, name)) {
+			if lacksEntries && a.isHidden(a.named(schema.Tenants, name)) {
 				a.setAsideTenant(name, t)
 			}
 		}
 	}
-	a.searchLabels(func(in table, key, value []byte) {
+	a.searchLabels(func(in schema.Table, key, value []byte) {
 		switch {
-		case in == tableRecords && lacksEntries:
+		case in == schema.Records && lacksEntries:
 			auditRecord(key, value)
-		case in == tableSettings && lacksEntries && a.isHidden(key):
+		case in == schema.Settings && lacksEntries && a.isHidden(key):
 			a.auditSetting(key, value)
-		case in == tableDeferred && a.isHidden(key):
+		case in == schema.Deferred && a.isHidden(key):
 			a.auditDeferred(key, value)
-		case in == tableLedger && a.isHidden(key):
+		case in == schema.Ledger && a.isHidden(key):
 			a.auditItem(value, true)
 		}
 	})
 	if len(a.opless) == 0 {
 		return
 	}
-	a.searchLabels(func(in table, key, value []byte) {
-		if in != tableItemParts {
+	a.searchLabels(func(in schema.Table, key, value []byte) {
+		if in != schema.ItemParts {
 			return
 		}
 		name := string(a.rest(key[:len(key)-1]))

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -82,7 +83,7 @@ func (r *rebuilding) placeInLog(src *source, origin pb.Region, write *shardpb.En
 		end = last
 		return *tries > 0
 	})
-	if stored, _ := r.store.Reader.Get(src.named(tableTenants, write.Tenant)); err == nil && stored != nil {
+	if stored, _ := r.store.Reader.Get(src.named(schema.Tenants, write.Tenant)); err == nil && stored != nil {
 		t := parseRow(stored)
 		placeBefore(t.epoch, t.seq+1)
 	}

@@ -8,6 +8,7 @@ import (
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/compression"
 	"tidewell.dev/homeport/internal/core/storage/engine"
@@ -33,7 +34,7 @@ type offsetRange struct{ first, last uint64 }
 type unsentEntries struct {
 	keys
 	// missing has, for each log, the offsets that are yet to be seen.
-	missing      map[table]*offsetRange
+	missing      map[schema.Table]*offsetRange
 	dictionaries map[compression.ID]bool
 	unreadable   bool
 	// kept is the bank that a re-seed has left, if any. Its runs may have the same offsets, and are of another branch.
@@ -45,10 +46,10 @@ type unsentEntries struct {
 
 // Unsent returns the check for what some replicas' checkpoints had and the peer shard lacks. Each summary is the shard state of one checkpoint.
 func Unsent(id replica.GroupID, peer *ownership.ShardState, summaries []*ownership.ShardState) replica.Checklist {
-	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[table]*offsetRange{}, dictionaries: map[compression.ID]bool{}}
+	u := &unsentEntries{keys: keys{prefix: id.Prefix()}, missing: map[schema.Table]*offsetRange{}, dictionaries: map[compression.ID]bool{}}
 	u.summaries, u.entrusted = summaries, codec.Encode(ownership.Entrust(peer, summaries))
 	u.holdings = codec.Encode(&ownership.ShardState{Region: peer.Region.Other(), Outbox: peer.Inbox, Inbox: peer.Outbox})
-	for t, origin := range map[table]pb.Region{tableEastLog: pb.East, tableWestLog: pb.West} {
+	for t, origin := range map[schema.Table]pb.Region{schema.EastLog: pb.East, schema.WestLog: pb.West} {
 		for _, a := range summaries {
 			first, last := a.Log(origin).Common(peer.Log(origin))+1, a.Log(origin).End
 			if m := u.missing[t]; first <= last && m == nil {
@@ -71,10 +72,10 @@ func (u *unsentEntries) See(key, value []byte) {
 		}
 		u.kept.Start, u.kept.End = old.span()
 	}
-	if table(portable[0]) == tableDictionaries {
+	if tableOf(portable) == schema.Dictionaries {
 		u.dictionaries[compression.ID(binary.BigEndian.Uint32(portable[1:]))] = true
 	}
-	m := u.missing[table(portable[0])]
+	m := u.missing[tableOf(portable)]
 	if m == nil || offsetOf(key) < m.first || u.kept.Contains(key) {
 		return
 	}
@@ -89,7 +90,7 @@ func (u *unsentEntries) See(key, value []byte) {
 		}
 	}
 	if m.first = offsetOf(key) + 1; m.first > m.last {
-		delete(u.missing, table(portable[0]))
+		delete(u.missing, tableOf(portable))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/core/storage/engine"
 )
@@ -31,14 +32,14 @@ const mostTombstones = 100_000
 // watchOf returns a tenant's watch, which is empty if it has none.
 func (s *source) watchOf(tenant string) *shardpb.Watch {
 	w := &shardpb.Watch{}
-	s.load(s.named(tableWatches, tenant), w)
+	s.load(s.named(schema.Watches, tenant), w)
 	return w
 }
 
 func (l *ledger) editWatch(c *change, tenant string, edit func(*shardpb.Watch)) {
 	w := c.watchOf(tenant)
 	edit(w)
-	c.set(c.named(tableWatches, tenant), codec.Encode(w))
+	c.set(c.named(schema.Watches, tenant), codec.Encode(w))
 	if w.Open == 0 || !c.state.Watching {
 		l.reviewWatches(c)
 	}
@@ -136,7 +137,7 @@ func (l *ledger) countDeletes(c *change, e *shardpb.Entry, sign int64) (keys []s
 	period = w.Periods[len(w.Periods)-1]
 	if !isReplay(e) { // The ledger bounds what replays can delete, and they must not leave the items after them in doubt.
 		period.Deletes += sign * int64(len(keys))
-		c.set(c.named(tableWatches, e.Tenant), codec.Encode(w))
+		c.set(c.named(schema.Watches, e.Tenant), codec.Encode(w))
 	}
 	return keys, period
 }
@@ -219,7 +220,7 @@ func (l *ledger) endWatches(c *change) {
 	var ended []string
 	var stretches []engine.Range
 	stretching := false
-	start, end := c.table(tableWatches)
+	start, end := c.table(schema.Watches)
 	c.scan(start, end, func(key, value []byte) bool {
 		var w shardpb.Watch
 		if c.check(w.UnmarshalVTUnsafe(value)); w.Open > 0 {
@@ -227,7 +228,7 @@ func (l *ledger) endWatches(c *change) {
 			return true
 		}
 		tenant := string(c.rest(key))
-		from, to := c.ofTenant(tableWatched, tenant)
+		from, to := c.ofTenant(schema.Watched, tenant)
 		if !stretching {
 			stretches, stretching = append(stretches, engine.Range{Start: from}), true
 		}
@@ -235,7 +236,7 @@ func (l *ledger) endWatches(c *change) {
 		return true
 	})
 	for _, tenant := range ended {
-		c.delete(c.named(tableWatches, tenant))
+		c.delete(c.named(schema.Watches, tenant))
 	}
 	for _, stretch := range stretches {
 		c.deleteRange(stretch.Start, stretch.End)

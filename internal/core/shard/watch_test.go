@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -27,7 +28,7 @@ func (l *lone) resolve(request *pb.ResolveRequest) {
 // kept counts the keys that watches account for.
 func (l *lone) kept() (n int) {
 	src := l.source(l.group.Store())
-	for _, t := range []table{tableWatches, tableWatched} {
+	for _, t := range []schema.Table{schema.Watches, schema.Watched} {
 		start, end := src.table(t)
 		src.scan(start, end, func(_, _ []byte) bool { n++; return true })
 	}
