@@ -164,7 +164,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: drop a stranded entry that only keeps a quota's key",
-		[]edit{{"shard/ledger.go", " || onlyKeepsKey(e)", ""}},
+		[]edit{{"shard/kind_resolution.go", "if onlyKeepsKey(e) {", "if false {"}},
 		catcher{"internal/core/shard", "TestAReplacedQuotaKeepsItsKeyThroughASecondTakeover"},
 	},
 	{
@@ -239,7 +239,7 @@ var doorMutants = []mutant{
 	},
 	{
 		"door: create a stranded tenant again without the keys of its earlier quotas",
-		[]edit{{"shard/ledger.go", "c.noteStrandedQuotaKey(e)", ""}},
+		[]edit{{"shard/kind_quota.go", "c.noteStrandedQuotaKey(e)", ""}},
 		catcher{"internal/core/shard", "TestAStrandedTenantReturnsWithTheKeysOfAllItsReplacedQuotas"},
 	},
 	{

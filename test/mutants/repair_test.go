@@ -334,7 +334,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: force a rescued write into whichever tenant has the name",
-		[]edit{{"shard/resolve.go", "case stray:", "case stray && false:"}},
+		[]edit{{"shard/kind_write.go", "case stray:", "case stray && false:"}},
 		catcher{"internal/core", "TestAWriteOfAnUnknownTenantIsNotForcedIntoALaterOneOfItsName"},
 	},
 	{

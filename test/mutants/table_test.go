@@ -197,7 +197,7 @@ var mutants = []mutant{
 	},
 	{
 		"order a stranded replay by its own epoch",
-		[]edit{{"shard/conflict.go", "v.conflict == noConflict && original != item", "false"}},
+		[]edit{{"shard/kind_write.go", "v.conflict == noConflict && original != item", "false"}},
 		catcher{"internal/core/shard", "TestRandomStoriesOfTakeoversAgreeWithTheModelOfTheLedger"},
 	},
 	{
@@ -252,17 +252,17 @@ var mutants = []mutant{
 	},
 	{
 		"leave a stranded creation out of the ledger",
-		[]edit{{"shard/ledger.go", "e.Tenant, e.Epoch = h.Tenant, h.Epoch\n\t\t\treturn l.addItem(c, strandedItem(in, p, e))", "e.Tenant, e.Epoch = h.Tenant, h.Epoch"}},
+		[]edit{{"shard/ledger.go", "if k.item() == nil {", "if !c.hasSeq(e) {"}},
 		simulator,
 	},
 	{
 		"replay over a later write, though the ledger lists the conflict",
-		[]edit{{"shard/resolve.go", "case v.conflict != noConflict &&", "case v.conflict != noConflict && v.conflict != conflictWritten &&"}},
+		[]edit{{"shard/resolve.go", " || r.Force {", " || v.conflict == conflictWritten || r.Force {"}},
 		simulator,
 	},
 	{
 		"forget the deletes that follow a takeover",
-		[]edit{{"shard/commit.go", "ef.ledger.keepTombstones(c, e)", ""}},
+		[]edit{{"shard/kind_write.go", "l.keepTombstones(c, e)", ""}},
 		simulator,
 	},
 	{
@@ -377,12 +377,12 @@ var mutants = []mutant{
 	},
 	{
 		"forget how large a tenant's records are",
-		[]edit{{"shard/commit.go", "t.largest = max(t.largest, ", "t.largest = min(t.largest, "}},
+		[]edit{{"shard/kind_write.go", "t.largest = max(t.largest, ", "t.largest = min(t.largest, "}},
 		catcher{"internal/core/shard", "TestTheLimitOnWhatIsOverwrittenHoldsForRecordsOnDiskInEitherRegion"},
 	},
 	{
 		"leave a tenant's size as it is when a write is undone",
-		[]edit{{"shard/commit.go", "t.size.subtract(size{e.RecordsAdded, e.BytesAdded})", "t.size.subtract(size{})"}},
+		[]edit{{"shard/kind_write.go", "t.size.subtract(size{e.RecordsAdded, e.BytesAdded})", "t.size.subtract(size{})"}},
 		catcher{"internal/core", "TestATakeoverUndoesSizesAndQuotasWithTheirEntries"},
 	},
 	{
@@ -395,7 +395,7 @@ var mutants = []mutant{
 	},
 	{
 		"forget to undo a delete",
-		[]edit{{"shard/commit.go", "ef.setRecord(c, e.Tenant, op.Key, e.Undo.Before[i])", "if len(op.Value) > 0 { ef.setRecord(c, e.Tenant, op.Key, e.Undo.Before[i]) }"}},
+		[]edit{{"shard/kind_write.go", "; !refers {", "; !refers && len(op.Value) > 0 {"}},
 		simulator,
 	},
 	{
@@ -410,7 +410,7 @@ var mutants = []mutant{
 	},
 	{
 		"keep the key of an undone write",
-		[]edit{{"shard/commit.go", "c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))", ""}},
+		[]edit{{"shard/kind_write.go", "c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))", ""}},
 		simulator,
 	},
 	{
@@ -1084,7 +1084,7 @@ var mutants = []mutant{
 	},
 	{
 		"forget idempotency keys across the link",
-		[]edit{{"shard/commit.go", "if e.IdempotencyKey != \"\" {\n\t\tc.keepIdempotencyRecord(", "if e.IdempotencyKey != \"\" && origin == c.here {\n\t\tc.keepIdempotencyRecord("}},
+		[]edit{{"shard/kind_write.go", "if e.IdempotencyKey != \"\" {\n\t\tc.keepIdempotencyRecord(", "if e.IdempotencyKey != \"\" && origin == c.here {\n\t\tc.keepIdempotencyRecord("}},
 		catcher{"internal/core", "TestACutRefusesRemoteWritesAndReportsLag"},
 	},
 	{

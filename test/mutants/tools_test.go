@@ -29,7 +29,7 @@ var toolMutants = []mutant{
 	},
 	{
 		"tools: force a creation among several on its namesake",
-		[]edit{{"shard/resolve.go", "v.conflict == conflictTenant && r.Request.InOrder", "false"}},
+		[]edit{{"shard/kind_creation.go", "v.conflict == conflictTenant && r.Request.InOrder", "false"}},
 		catcher{"internal/core/shard", "TestACreationIsForcedOnItsNamesakeOnlyAlone"},
 	},
 	{

@@ -6,7 +6,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
-	"tidewell.dev/homeport/internal/core/storage/compression"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -129,57 +128,6 @@ func (cm *committer) write(c *change, e *shardpb.Entry, overwritten [][]byte, ad
 	}
 	cm.undos.keepUndo(c, undo)
 	return undo.offset
-}
-
-func (ef *effects) enactWrite(c *change, origin pb.Region, offset uint64, e *shardpb.Entry) {
-	t := c.edit(e.Tenant)
-	c.mustFollow(t, e)
-	for _, op := range e.Ops {
-		var stored []byte
-		if len(op.Value) > 0 {
-			t.largest = max(t.largest, uint64(compression.Size(op.Value)))
-			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch())
-		}
-		ef.setRecord(c, e.Tenant, op.Key, stored)
-	}
-	ef.ledger.keepTombstones(c, e)
-	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
-	t.size.add(size{e.RecordsAdded, e.BytesAdded})
-	if e.IdempotencyKey != "" {
-		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{
-			fingerprint: e.Fingerprint, origin: origin, offset: offset, epoch: e.Epoch, seq: e.Seq, replaced: e.Replaced,
-			unixSeconds: uint64(max(e.UnixMs, 0) / 1000),
-		})
-		c.dateKey(origin, offset, e)
-		ef.ledger.keepRetry(c, e)
-	}
-}
-
-// setRecord stores a record, or deletes it if stored is empty.
-func (ef *effects) setRecord(c *change, tenant, name string, stored []byte) {
-	if key := c.record(tenant, name); len(stored) == 0 {
-		c.delete(key)
-	} else {
-		c.set(key, stored)
-		c.written += len(stored)
-	}
-}
-
-func (ef *effects) retractWrite(c *change, e *shardpb.Entry) {
-	for i, op := range e.Ops {
-		// The write that is referred to is undone later, and sets the record then. Nobody reads meanwhile.
-		if _, refers := reference(e.Undo.Before[i]); !refers {
-			ef.setRecord(c, e.Tenant, op.Key, e.Undo.Before[i])
-		}
-	}
-	ef.ledger.dropTombstones(c, e)
-	t := c.edit(e.Tenant)
-	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
-	t.size.subtract(size{e.RecordsAdded, e.BytesAdded})
-	if e.IdempotencyKey != "" {
-		c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))
-		ef.ledger.dropRetry(c, e)
-	}
 }
 
 func (cm *committer) answer(c *change, tenant string, r *idempotencyRecord) (answer Result) {

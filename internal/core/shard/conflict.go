@@ -59,18 +59,15 @@ func (r *reading) defaultQuota() uint64 { return r.shard.DefaultMaxBytes }
 
 // judge decides whether an open item may be replayed without force. Replays and the ledger's listing
 // both ask it, so what an operator is shown is what a replay does.
-//
-// A stranded replay is no new word of its client's, so it may do nothing that its original may not. Say a=1 and then a=2
-// are stranded, the replay of a=1 is stranded too, and a=2 is replayed. That replay of a=1 has the later epoch, and is the older write.
 func (s *source) judge(item *shardpb.Item, now present) verdict {
-	if v := s.judgeRetry(item, now); v != (verdict{}) || isCreation(item) {
+	if v := s.judgeRetry(item, now); v != (verdict{}) {
 		return v
 	}
-	v := s.judgeWrite(item, now)
-	if original := s.original(item); v.conflict == noConflict && original != item {
-		return s.judgeWrite(original, now)
-	}
-	return v
+	return s.kindOfItem(item).judge(s, item, now)
+}
+
+func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
+	return s.kindOfItem(item).judgeRetry(s, item, now)
 }
 
 func (s *source) judgeWrite(item *shardpb.Item, now present) verdict {

@@ -33,15 +33,12 @@ func (l *ledger) noteStrandedDiscard(c *change, name []byte, actor string) {
 	}
 }
 
-// settingsOf returns the tenants whose quota an entry sets, or their home and not their owner.
-func settingsOf(e *shardpb.Entry) (tenants []string) {
-	if e.Kind == shardpb.Kind_KIND_QUOTA {
-		return []string{e.Tenant}
+// settingsOf returns the tenants for which an entry is made again if it is stranded.
+func (s *source) settingsOf(e *shardpb.Entry) []string {
+	if k := s.kindOf(e.Kind).setting(); k != nil {
+		return k.tenantsOf(e)
 	}
-	for _, h := range homesSetBy(e) {
-		tenants = append(tenants, h.Tenant)
-	}
-	return tenants
+	return nil
 }
 
 // homesSetBy returns the homes that a move sets without handing their tenants over. One that hands a tenant over is not done until the other
@@ -75,29 +72,22 @@ func firstNames(list, names []string) []string {
 	return slices.Clone(list[:min(len(list), limits.NamedTenants)])
 }
 
-// countSettings notes in their watches that an operator has changed some tenants' quota or home, or with a sign of -1 takes that back.
-func (l *ledger) countSettings(c *change, e *shardpb.Entry, sign int64) {
-	count := func(tenant string, quotas, moves int64) {
-		if w := c.watchOf(tenant); len(w.Periods) > 0 {
-			period := w.Periods[len(w.Periods)-1]
-			period.Quotas, period.Moves = period.Quotas+quotas, period.Moves+moves
-			c.set(c.named(schema.Watches, tenant), codec.Encode(w))
-		}
+// countSetting notes in a tenant's watch that an operator has changed one of its settings, or takes that back.
+func (c *change) countSetting(e *shardpb.Entry, tenant string, count func(*shardpb.WatchPeriod)) {
+	if !c.state.Watching || e.Restored {
+		return
 	}
-	switch {
-	case !c.state.Watching || e.Restored:
-	case e.Kind == shardpb.Kind_KIND_QUOTA:
-		count(e.Tenant, sign, 0)
-	case e.Kind == shardpb.Kind_KIND_MOVE:
-		for _, s := range e.Settings {
-			count(s.Tenant, 0, sign)
-		}
-		for _, h := range e.Handovers {
-			if h.Home != h.WasHome && len(e.Settings) == 0 { // The entry is from before settings were listed.
-				count(h.Tenant, 0, sign)
-			}
-		}
+	if w := c.watchOf(tenant); len(w.Periods) > 0 {
+		count(w.Periods[len(w.Periods)-1])
+		c.set(c.named(schema.Watches, tenant), codec.Encode(w))
 	}
+}
+
+// restoreLater is for a stranded entry that restoreSettings is to be given.
+func (f *filing) restoreLater(p ownership.Position, e *shardpb.Entry) {
+	setting := e.CloneVT()
+	setting.Term = uint64(p.Term)
+	f.settings = append(f.settings, setting)
 }
 
 // restoreSettings makes a stranded change of a quota or of homes again. The entry has its term.
@@ -106,10 +96,11 @@ func (rs *resolver) restoreSettings(c *change, stranded *shardpb.Entry) {
 		rs.outbox.keepKeys(c, stranded.Tenant, stranded.QuotaRequest)
 		return
 	}
-	if rs.deferSettings(c, stranded); stranded.Kind == shardpb.Kind_KIND_QUOTA {
-		rs.restoreQuota(c, stranded)
-		return
-	}
+	rs.deferSettings(c, stranded)
+	c.kindOfSetting(stranded.Kind).restore(c, rs, stranded)
+}
+
+func (rs *resolver) restoreHomes(c *change, stranded *shardpb.Entry) {
 	e := &shardpb.Entry{Kind: stranded.Kind, Restored: true, Settings: stranded.Settings}
 	for _, h := range homesSetBy(stranded) { // Even where the home is right, the decision must be in force, to outrank an older one that returns.
 		if t := c.current(h.Tenant); c.mayRestore(h.Tenant, stranded, (*shardpb.WatchPeriod).GetMoves) &&
@@ -144,11 +135,11 @@ func (rs *resolver) restoreQuota(c *change, stranded *shardpb.Entry) {
 
 // deferSettings keeps those of a stranded entry whose tenants were undone too, until they are created again (lost_decisions.go).
 func (rs *resolver) deferSettings(c *change, stranded *shardpb.Entry) {
-	e, tenants := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE}, slices.Sorted(slices.Values(settingsOf(stranded)))
+	e, tenants := &shardpb.Entry{Kind: shardpb.Kind_KIND_RESCUE}, slices.Sorted(slices.Values(c.settingsOf(stranded)))
 	for _, s := range stranded.Settings {
 		d := s.Decision
 		if _, listed := slices.BinarySearch(tenants, s.Tenant); listed && d.FirstHome.Valid() && c.current(s.Tenant).identity() != (identity{d.FirstHome, d.Creation}) {
-			e.Deferred = append(e.Deferred, settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: ownership.NewShardState(c.here)}, s))
+			e.Deferred = append(e.Deferred, c.settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: ownership.NewShardState(c.here)}, s))
 		}
 	}
 	if len(e.Deferred) > 0 {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"strings"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -29,7 +28,7 @@ func (l *logStore) extend(c *change, origin pb.Region, e *shardpb.Entry, raw []b
 		})
 		c.restated = true
 	}
-	if e.Kind == shardpb.Kind_KIND_WRITE {
+	if c.hasSeq(e) {
 		log.LastRequest = requestOf(e)
 	}
 	if origin == c.here {
@@ -64,49 +63,7 @@ type effects struct {
 
 // enact gives an entry its effect, the same in the region that wrote it and in the other.
 func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.Entry) {
-	switch e.Kind {
-	case shardpb.Kind_KIND_WRITE:
-		ef.enactWrite(c, origin, offset, e)
-	case shardpb.Kind_KIND_QUOTA:
-		c.edit(e.Tenant).quota = quotaOf(e.MaxBytes)
-	case shardpb.Kind_KIND_TAKEOVER:
-		c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
-			Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers), UnixMs: e.UnixMs, ForgottenEpochs: e.ForgottenEpochs,
-		})
-		ef.ledger.recordLoss(c, e)
-		ef.ledger.watchTenants(c, e.Term)
-		c.noteFork()
-		if e.KeysThrough != nil {
-			c.enactExpiry(origin, offset, e)
-		}
-		if origin == c.here {
-			c.completeExpiry()
-		}
-		c.state.KeysUnguarded = furthest(c.state.KeysUnguarded, e.KeysUnguarded)
-		c.restated = true
-		c.shardState.Outbox.EpochBumps, c.shardState.Inbox.EpochBumps = e.EpochBumps, e.EpochBumps // the other region is left no tenant to raise
-	case shardpb.Kind_KIND_MOVE:
-		if origin != c.here {
-			c.noteOrder(origin, e, false)
-		}
-	case shardpb.Kind_KIND_RAISE:
-		log := c.shardState.Log(origin)
-		if e.EpochBumps > log.EpochBumps {
-			log.BumpedOffset, log.BumpedUnixMs = offset, e.UnixMs
-			c.noteFork()
-		}
-		log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true
-	case shardpb.Kind_KIND_RESCUE:
-		ef.ledger.enactRescue(c, e)
-	case shardpb.Kind_KIND_RESOLUTION:
-		ef.ledger.empty(c, e, false)
-	case shardpb.Kind_KIND_EXPIRY:
-		c.enactExpiry(origin, offset, e)
-	case shardpb.Kind_KIND_REJOIN:
-		ef.ledger.recordLoss(c, e)
-		c.noteFork()
-		c.state.KeyDoubts, c.restated = nil, true // the ledger now tells the retry of a stranded write from a repeat
-	}
+	c.kindOf(e.Kind).enact(c, ef.ledger, origin, offset, e)
 	for _, h := range e.Handovers {
 		ef.enactHandover(c, origin, offset, e, h)
 	}
@@ -117,23 +74,11 @@ func (ef *effects) enact(c *change, origin pb.Region, offset uint64, e *shardpb.
 		c.setDecision(s, s.Decision)
 	}
 	c.keepQuotaKey(origin, offset, e)
-	ef.ledger.countSettings(c, e, 1)
 }
 
 // retract is the inverse of enact, for the newest entry of the outbox that is still in effect.
 func (ef *effects) retract(c *change, e *shardpb.Entry) {
-	switch e.Kind {
-	case shardpb.Kind_KIND_WRITE:
-		ef.retractWrite(c, e)
-	case shardpb.Kind_KIND_QUOTA:
-		c.edit(e.Tenant).quota = quotaOf(e.WasMaxBytes)
-	case shardpb.Kind_KIND_TAKEOVER:
-		ef.forgetTakeover(c, e.Term)
-		ef.ledger.unwatchTenants(c, e.Term)
-		c.retractExpiry(e)
-	case shardpb.Kind_KIND_EXPIRY:
-		c.retractExpiry(e)
-	}
+	c.kindOf(e.Kind).retract(c, ef.ledger, e)
 	for _, h := range e.Handovers {
 		ef.retractHandover(c, h)
 	}
@@ -144,7 +89,4 @@ func (ef *effects) retract(c *change, e *shardpb.Entry) {
 		c.setDecision(s, s.Was)
 	}
 	c.dropQuotaKey(e)
-	ef.ledger.countSettings(c, e, -1)
 }
-
-func kindName(k shardpb.Kind) string { return strings.ToLower(strings.TrimPrefix(k.String(), "KIND_")) }

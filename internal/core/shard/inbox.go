@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 
 	"tidewell.dev/homeport/internal/core/shard/ownership"
@@ -57,8 +56,7 @@ func (w *inboxWriter) receive(c *change, b *shardpb.Batch) Result {
 		} else {
 			w.effects.enact(c, b.Origin, offset, e)
 			w.handovers.raiseArrivals(c, e)
-			w.ledger.matchArrivals(c, e)
-			w.ledger.noteRescued(c, &filed, e)
+			c.kindOf(e.Kind).answer(c, w.ledger, &filed, e)
 		}
 	}
 	c.ageKeys()
@@ -79,11 +77,8 @@ func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb
 	if err := e.UnmarshalVTUnsafe(raw); err != nil {
 		return err
 	}
-	if e.Kind < 0 || e.Kind > shardpb.Kind_KIND_EXPIRY {
-		return fmt.Errorf("its kind, %d, is newer than this binary", e.Kind)
-	}
-	if e.Kind == shardpb.Kind_KIND_CREATION && len(e.Handovers) == 0 {
-		return errors.New("it creates no tenant")
+	if err := checkEntry(e); err != nil {
+		return err
 	}
 	for _, dictionary := range e.Dictionaries {
 		if !c.keepDictionary(dictionary) {
@@ -93,16 +88,12 @@ func (w *inboxWriter) misfit(c *change, b *shardpb.Batch, raw []byte, e *shardpb
 	if b.StrandedBy != 0 {
 		return nil
 	}
-	if t := c.current(e.Tenant); e.Kind == shardpb.Kind_KIND_WRITE && (t.owner != b.Origin || e.Epoch != t.epoch || e.Seq != t.seq+1) {
-		return fmt.Errorf("it writes tenant %q at epoch %d, seq %d, but here %s owns it at epoch %d, seq %d",
-			e.Tenant, e.Epoch, e.Seq, t.owner.Name(), t.epoch, t.seq)
-	}
 	for _, h := range e.Handovers {
 		if t := c.current(h.Tenant); h.WasEpoch != t.epoch {
 			return fmt.Errorf("it hands tenant %q over from epoch %d, but here it is at epoch %d", h.Tenant, h.WasEpoch, t.epoch)
 		}
 	}
-	return nil
+	return c.kindOf(e.Kind).misfit(c, b.Origin, e)
 }
 
 func (w *inboxWriter) halt(c *change, alarm string) {

@@ -104,36 +104,16 @@ type ledger struct {
 	filed *bloomFilter // of namesakes
 }
 
-// file counts a stranded entry and, if it is a write or a creation, puts it in the ledger and returns its item.
+// file counts a stranded entry and, if the ledger keeps its kind, puts it there and returns its item.
 func (l *ledger) file(c *change, in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
 	c.restated = true
-	switch e.Kind {
-	case shardpb.Kind_KIND_REJOIN:
-		l.recordLoss(c, e) // what was lost stays lost, whatever became of the entry that says so
-	case shardpb.Kind_KIND_CREATION:
-		for _, h := range e.Handovers { // it has one
-			in.Creations++
-			e.Tenant, e.Epoch = h.Tenant, h.Epoch
-			return l.addItem(c, strandedItem(in, p, e))
-		}
-	case shardpb.Kind_KIND_MOVE:
-		c.noteOrder(p.Origin, e, true)
-		in.Moves += countTenants(e.Handovers)
-		in.SettingsOf = firstNames(in.SettingsOf, settingsOf(e))
-	case shardpb.Kind_KIND_QUOTA:
-		in.Quotas++
-		c.noteStrandedQuotaKey(e)
-		in.SettingsOf = firstNames(in.SettingsOf, settingsOf(e))
-	case shardpb.Kind_KIND_RESOLUTION:
-		l.noteStrandedDiscards(c, e)
-		l.empty(c, e, true)
-	case shardpb.Kind_KIND_WRITE:
-		in.Writes++
-		return l.addItem(c, strandedItem(in, p, e))
-	case shardpb.Kind_KIND_RESCUE:
-		l.enactRescue(c, e)
+	k := c.kindOf(e.Kind)
+	k.strand(c, l, in, p.Origin, e)
+	if k.item() == nil {
+		return nil
 	}
-	return nil
+	k.item().name(e)
+	return l.addItem(c, strandedItem(in, p, e))
 }
 
 func strandedItem(in *ownership.Stranding, p ownership.Position, e *shardpb.Entry) *shardpb.Item {
@@ -151,13 +131,7 @@ func (l *ledger) addItem(c *change, item *shardpb.Item) *shardpb.Item {
 	e.Resolutions, e.Dictionaries = nil, nil
 	l.storeNewItem(c, name, item)
 	l.countOpen(c, item, 1)
-	l.watchItem(c, name, item)
-	if !isCreation(item) {
-		l.addNamesake(c, hashKey(e.Tenant, replayKey(item)), name)
-		l.listPiece(c, item)
-		l.keepEarlierRetry(c, item)
-		c.noteFiledDeletes(name, e)
-	}
+	c.kindOfItem(item).index(c, l, name, item)
 	return item
 }
 
@@ -190,26 +164,11 @@ func (f *filing) noteBase(tenant string, base uint64) {
 func (l *ledger) fileReceived(c *change, f *filing, p ownership.Position, by ownership.Term, e *shardpb.Entry) {
 	item := l.file(c, c.shardState.Log(p.Origin).Strand(p.Incarnation, p.Offset, by), p, e)
 	f.rivals = append(f.rivals, e.Handovers...)
-	if e.Kind == shardpb.Kind_KIND_CREATION {
-		for _, h := range e.Handovers {
-			f.noteBase(h.Tenant, baseEpoch(h.Epoch, e.EpochBumps))
-		}
-	}
 	if item != nil {
 		f.writes = append(f.writes, item)
 		l.noteIfDecided(c, f, item)
 	}
-	l.noteRescued(c, f, e)
-	for _, r := range e.Resolutions {
-		if item := (&shardpb.Item{}); r.State == discarded && c.load(c.item(r.Item), item) && item.State == open {
-			l.noteIfDecided(c, f, item)
-		}
-	}
-	if len(settingsOf(e)) > 0 || onlyKeepsKey(e) {
-		setting := e.CloneVT()
-		setting.Term = uint64(p.Term)
-		f.settings = append(f.settings, setting)
-	}
+	c.kindOf(e.Kind).answerStranded(c, l, f, p, e)
 }
 
 // noteIfDecided closes an item whose write was made again, or discarded, before the item reached the tenant's owner.
@@ -237,20 +196,6 @@ func (l *ledger) matchEarlierTerms(c *change) {
 	hasOlder := c.state.OpenAtTakeover || slices.ContainsFunc(slices.Concat(a.Outbox.Strandings, a.Inbox.Strandings), earlier) // a rescued item is in no stranding
 	if c.state.StrandedOpen > 0 && hasOlder {
 		c.state.MatchFrom, c.restated = []byte{}, true
-	}
-}
-
-// matchArrivals begins to match the open items of tenants that the other region has moved here. If an item
-// crossed the move on the link, then neither region was the owner when it filed the item.
-func (l *ledger) matchArrivals(c *change, e *shardpb.Entry) {
-	if e.Kind != shardpb.Kind_KIND_MOVE || c.state.StrandedOpen == 0 {
-		return
-	}
-	for _, h := range e.Handovers {
-		passed := c.state.MatchFrom == nil || h.Tenant < string(c.state.MatchFrom)
-		if h.Owner == c.here && passed && c.watchOf(h.Tenant).Open > 0 {
-			c.state.MatchFrom, c.restated = append([]byte{}, h.Tenant...), true
-		}
 	}
 }
 

@@ -60,7 +60,7 @@ func (c *change) homesDecidedBy(m *shardpb.Move) (homes []*shardpb.Setting) {
 
 // nameSettings lists what the outbox's next entry decides. If that makes a decision again, it comes with the settings of the original.
 func (c *change) nameSettings(e *shardpb.Entry) {
-	if e.Kind != shardpb.Kind_KIND_QUOTA && e.Kind != shardpb.Kind_KIND_MOVE {
+	if c.kindOf(e.Kind).setting() == nil {
 		return
 	}
 	var tenants []string
@@ -126,7 +126,7 @@ func (a *audit) setAsideSetting(s *shardpb.Setting, unixMs int64) {
 	if !d.FirstHome.Valid() && !a.completeFromRow(s) || s.Kind == shardpb.Kind_KIND_MOVE && d.Home != d.Origin && !a.arrived(d) {
 		return
 	}
-	item := settingItem(a.withLogs(&shardpb.Entry{UnixMs: unixMs}), s)
+	item := a.settingItem(a.withLogs(&shardpb.Entry{UnixMs: unixMs}), s)
 	if log := item.Known.Log(d.Origin); a.endUnknown && d.Again == nil && d.Offset > log.End { // It was found without the index.
 		log.Spans, log.End = append(log.Spans, &ownership.Span{First: log.End + 1, Incarnation: d.Incarnation}), d.Offset
 	}
@@ -134,14 +134,12 @@ func (a *audit) setAsideSetting(s *shardpb.Setting, unixMs int64) {
 }
 
 // settingItem fills in an item that has an empty entry.
-func settingItem(item *shardpb.Item, s *shardpb.Setting) *shardpb.Item {
-	d, e := s.Decision, item.Write
-	e.Kind, e.Tenant, e.Settings = s.Kind, s.Tenant, []*shardpb.Setting{s}
-	if item.FirstHome, item.Creation = d.FirstHome, d.Creation; s.Kind == shardpb.Kind_KIND_QUOTA {
-		e.MaxBytes = d.MaxBytes
-	} else {
-		e.Handovers = []*shardpb.Handover{{Tenant: s.Tenant, Home: d.Home}}
-	}
+func (s *source) settingItem(item *shardpb.Item, setting *shardpb.Setting) *shardpb.Item {
+	d, e := setting.Decision, item.Write
+	item.FirstHome, item.Creation = d.FirstHome, d.Creation
+	e.Kind, e.Tenant = setting.Kind, setting.Tenant
+	e.Settings = []*shardpb.Setting{setting}
+	s.kindOfSetting(setting.Kind).spellOut(e, d)
 	return item
 }
 
@@ -261,8 +259,12 @@ func (c *change) keepDeferred(settings []*shardpb.Item) {
 
 // deferredFor returns the settings that await a creation.
 func (s *source) deferredFor(creation *shardpb.Handover) (settings []*shardpb.Item) {
-	for _, kind := range []shardpb.Kind{shardpb.Kind_KIND_QUOTA, shardpb.Kind_KIND_MOVE} {
-		if setting := (&shardpb.Item{}); s.load(s.deferred(creation.Tenant, identity{creation.Home, creation.Creation}, kind), setting) && s.err == nil {
+	for number, k := range slices.Backward(kinds[:]) { // Logs of earlier releases made a quota before a home.
+		if k == nil || k.setting() == nil {
+			continue
+		}
+		key := s.deferred(creation.Tenant, identity{creation.Home, creation.Creation}, shardpb.Kind(number))
+		if setting := (&shardpb.Item{}); s.load(key, setting) && s.err == nil {
 			settings = append(settings, setting)
 		}
 	}
@@ -292,11 +294,7 @@ func (w *handoverWriter) setAgain(c *change, setting *shardpb.Item) {
 	if !c.isStillToMake(setting, t, c.shardState) {
 		return
 	}
-	e := &shardpb.Entry{Kind: lost.Kind, Restored: true, Settings: lost.Settings}
-	if lost.Kind == shardpb.Kind_KIND_QUOTA {
-		e.Tenant, e.MaxBytes, e.WasMaxBytes = lost.Tenant, lost.MaxBytes, t.quota.maxBytes()
-	} else {
-		e.Handovers = []*shardpb.Handover{t.handOver(lost.Tenant, lost.Handovers[0].Home, t.owner, t.epoch)}
-	}
+	e := c.kindOfSetting(lost.Kind).again(lost, t)
+	e.Restored, e.Settings = true, lost.Settings
 	w.outbox.append(c, e)
 }

@@ -238,13 +238,9 @@ func (s *source) isOlderUse(r *idempotencyRecord, item *shardpb.Item, now presen
 		})
 }
 
-// judgeRetry says whether an item has since been made again, or something else has taken its idempotency
-// key or its tenant's name.
-func (s *source) judgeRetry(item *shardpb.Item, now present) verdict {
+// judgeRetryOfWrite says whether a write has since been made again, or another has taken its idempotency key.
+func (s *source) judgeRetryOfWrite(item *shardpb.Item, now present) verdict {
 	w, key := item.Write, replayKey(item)
-	if isCreation(item) {
-		return judgeCreation(item, now.storedRow(w.Tenant))
-	}
 	original := s.original(item)
 	if original.RemadeBy != 0 {
 		return verdict{made: true, madeBy: original.RemadeBy, replaced: original.Replaced}

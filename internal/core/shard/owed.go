@@ -184,7 +184,8 @@ func (a *audit) auditAll() {
 
 // survives reports whether err is nil.
 func (a *audit) survives(err error) bool {
-	if d, damaged := errors.AsType[*engine.Damage](err); damaged && !d.Lasting() {
+	d, damaged := errors.AsType[*engine.Damage](err)
+	if damaged && !d.Lasting() || errors.Is(err, errUnknownKind) { // A later try, or a later binary, may read it.
 		a.failure = err
 	}
 	a.partial = a.partial || err != nil
@@ -272,34 +273,32 @@ func (a *audit) auditLog(origin pb.Region) {
 			a.partial, a.unreadable[p] = true, true
 			continue
 		}
-		for _, r := range e.Resolutions {
-			if origin == a.own.Region && e.Kind == shardpb.Kind_KIND_RESOLUTION {
-				a.resolvedAt[string(r.Item)] = place{p.Incarnation, offset}
-			}
-		}
-		if a.setAsideSettings(e); !a.becomesItem(e) {
-			continue
-		}
-		stranded := log.StrandingOf(p.Incarnation, offset) != nil
-		inLedger := stranded && a.get(a.item(itemName(p, e))) != nil
-		switch a.checked(); {
-		case inLedger || isReplay(e) && !a.isEmptied(e.Resolutions[0].Item): // auditItem has those, and what was replayed
-		case stranded && origin != a.own.Region: // It was never in force here, so no row says whose it is.
-			a.setAside(placedItem(p, e))
-		default:
-			a.setAsideWrite(placedItem(p, e), nil)
-		}
+		a.recover(p, e, false)
 	}
 }
 
-// becomesItem reports whether an entry is a write or a creation. It gives a creation what its item needs.
-func (a *audit) becomesItem(e *shardpb.Entry) bool {
-	if e.Kind != shardpb.Kind_KIND_CREATION {
-		return e.Kind == shardpb.Kind_KIND_WRITE
+// recover is for an entry that the group lacks.
+func (a *audit) recover(p ownership.Position, e *shardpb.Entry, found bool) {
+	a.kindOf(e.Kind).recover(a, p, e, found)
+	a.checked()
+}
+
+// setAsideEntry is for an entry that becomes an item.
+func (a *audit) setAsideEntry(p ownership.Position, e *shardpb.Entry, found bool) {
+	if found {
+		a.setAsideFound(p, e)
+		return
 	}
-	e.Tenant, e.Epoch = e.Handovers[0].Tenant, e.Handovers[0].Epoch
-	a.created[creationOf(e.Handovers[0])] = true
-	return true
+	stranded := a.own.Log(p.Origin).StrandingOf(p.Incarnation, p.Offset) != nil
+	inLedger := stranded && a.get(a.item(itemName(p, e))) != nil
+	a.checked()
+	switch {
+	case inLedger || isReplay(e) && !a.isEmptied(e.Resolutions[0].Item): // auditItem has those, and what was replayed
+	case stranded && p.Origin != a.own.Region: // It was never in force here, so no row says whose it is.
+		a.setAside(placedItem(p, e))
+	default:
+		a.setAsideWrite(placedItem(p, e), nil)
+	}
 }
 
 func (a *audit) isEmptied(name []byte) bool {
@@ -347,9 +346,8 @@ func (a *audit) auditCommands(proposals []replica.Proposal) {
 	trimmed := a.own.Position(here, a.own.Outbox.Trimmed)
 	a.writesIn(here, trimmed.Offset+1, func(_ uint64, e *shardpb.Entry) { retained[requestOf(e)] = true })
 	a.checked()
-	x := extraction{stored: map[regionsDictionary][]byte{}}
 	for _, p := range proposals {
-		for _, item := range x.itemsOf(p, here) {
+		for _, item := range a.itemsOf(p) {
 			if a.foundRequests[requestOf(item.Write)] {
 				continue
 			}
@@ -361,6 +359,14 @@ func (a *audit) auditCommands(proposals []replica.Proposal) {
 			}
 		}
 	}
+}
+
+// itemsOf returns the writes and the creations in a proposal.
+func (a *audit) itemsOf(p replica.Proposal) []*shardpb.Item {
+	x := extraction{stored: map[regionsDictionary][]byte{}}
+	items := x.itemsOf(p, a.own.Region)
+	a.survives(x.err)
+	return items
 }
 
 // auditItem leaves out an item that a client has made again. Of one that was discarded, it sets aside the discard.

@@ -104,11 +104,12 @@ func (x *extraction) itemsOfBatch(b *shardpb.Batch) (items []*shardpb.Item) {
 		for _, stored := range e.Dictionaries {
 			x.stored[regionsDictionary{b.Origin, compression.IDOf(stored)}] = stored
 		}
-		if incarnation = cmp.Or(e.Incarnation, incarnation); e.Kind == shardpb.Kind_KIND_CREATION {
-			e.Tenant = e.Handovers[0].Tenant
-		} else if e.Kind != shardpb.Kind_KIND_WRITE {
+		incarnation = cmp.Or(e.Incarnation, incarnation)
+		k := x.kindOf(e.Kind).item()
+		if k == nil {
 			continue
 		}
+		k.name(&e)
 		items = append(items, placedItem(ownership.Position{Origin: b.Origin, Incarnation: incarnation, Offset: b.First + uint64(i), Term: ownership.Term(b.Term)}, &e))
 	}
 	return items
@@ -170,7 +171,9 @@ func (s *Shard) Rescue(writes [][]byte, done func(ok, hadFirst bool)) {
 			var others []*shardpb.Item // decisions, tenants and lists of keys
 			for _, write := range writes {
 				item := &shardpb.Item{}
-				if r.check(item.UnmarshalVT(write)); item.Known == nil {
+				r.check(item.UnmarshalVT(write))
+				r.kindOf(item.Write.GetKind()) // If that is unknown, the replica keeps its file.
+				if item.Known == nil {
 					rescue.Items = append(rescue.Items, item)
 				} else if !covers(r.view.ShardState, item.Known) {
 					others = append(others, item)
@@ -303,7 +306,8 @@ func (s *source) writesIn(origin pb.Region, first uint64, visit func(offset uint
 				continue
 			}
 			var e shardpb.Entry
-			if s.check(e.UnmarshalVTUnsafe(raw)); e.Kind == shardpb.Kind_KIND_WRITE {
+			s.check(e.UnmarshalVTUnsafe(raw))
+			if s.hasSeq(&e) {
 				visit(in.first+uint64(i), &e)
 			}
 		}
@@ -428,9 +432,7 @@ func beganAt(creation *shardpb.Item) uint64 {
 // and raise a tenant past a rescued creation of its name.
 func (l *ledger) noteRescued(c *change, f *filing, e *shardpb.Entry) {
 	settings := slices.DeleteFunc(slices.Clone(e.Deferred), func(item *shardpb.Item) bool { return item.Keys != nil })
-	if f.lost = append(append(f.lost, e.Decisions...), settings...); e.Kind == shardpb.Kind_KIND_CREATION { // It may have crossed those.
-		f.lost = append(f.lost, c.deferredFor(e.Handovers[0])...)
-	}
+	f.lost = append(append(f.lost, e.Decisions...), settings...)
 	for _, rescued := range e.Rescued {
 		if rescued.BaseEpoch != 0 {
 			f.rivals = append(f.rivals, &shardpb.Handover{Tenant: rescued.Write.Tenant, Epoch: beganAt(rescued)})

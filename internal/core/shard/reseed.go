@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"iter"
 	"maps"
 	"slices"
@@ -68,7 +69,7 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 		for i, raw := range entries {
 			e, p := &shardpb.Entry{}, r.view.Position(origin, first+uint64(i))
 			r.check(e.UnmarshalVTUnsafe(raw))
-			if e.Undo == nil && origin == s.region && e.Kind == shardpb.Kind_KIND_WRITE && !salvage.Incomplete {
+			if e.Undo == nil && origin == s.region && r.hasSeq(e) && !salvage.Incomplete {
 				e.Undo = r.forLedger(undos.undoOf(p.Offset, e, p.Offset))
 			}
 			// A rejoin undoes the newest first. If it broke off, a write may refer to one that it never came to file.
@@ -79,7 +80,10 @@ func (s *Shard) ReadSalvage(origin pb.Region, first uint64, lost LostValues, pro
 			default:
 				e.Undo = nil
 			}
-			if r.loosen(e); r.err != nil && !isDamage(r.err) && r.view.Damaged { // its dictionary lay in a hole
+			r.check(checkEntry(e))
+			r.loosen(e)
+			dictionaryInHole := r.view.Damaged && r.err != nil && !isDamage(r.err) && !errors.Is(r.err, errUnknownKind)
+			if dictionaryInHole {
 				e, r.err, salvage.Incomplete = &shardpb.Entry{Kind: shardpb.Kind_KIND_RESTART}, nil, true
 				stamp(e, p)
 			}
@@ -200,6 +204,11 @@ func (rc *recovery) salvage(c *change, s *shardpb.Salvage) Result {
 	a := c.shardState
 	if s.Term != a.Term || !a.ForkOpen() || !a.Writable() || !s.Origin.Valid() {
 		return refusedBatch("no re-seed is under way in that term")
+	}
+	for _, e := range s.Entries {
+		if err := checkEntry(e); err != nil {
+			return refusedBatch("an entry cannot be filed: " + err.Error())
+		}
 	}
 	var filed filing
 	log, follows, branch, news := a.Log(s.Origin), s.Follows, a.Term, false

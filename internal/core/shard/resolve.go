@@ -45,7 +45,7 @@ func (rs *resolver) resolve(c *change, r *shardpb.Resolve, scope *pb.TenantScope
 	case item.State == open && r.Request.Discard:
 		rs.discard(c, item, r.Actor)
 	case item.State == open:
-		if e := rs.replay(c, name, item, r); e != nil {
+		if e := rs.replay(c, item, r); e != nil {
 			return refused(e)
 		}
 	case item.State != superseded && r.Request.Discard != (item.State == discarded):
@@ -112,45 +112,42 @@ func (rs *resolver) close(c *change, resolutions ...*shardpb.Resolution) {
 	rs.outbox.append(c, &shardpb.Entry{Kind: shardpb.Kind_KIND_RESOLUTION, Resolutions: rs.ledger.withOtherListings(c, resolutions)})
 }
 
-// replay makes a stranded write again, under its own idempotency key, so that the replay and the
-// client's retry are between them applied once.
-func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardpb.Resolve) *pb.Error {
+// replay makes an open item again, or closes it if that has been done.
+func (rs *resolver) replay(c *change, item *shardpb.Item, r *shardpb.Resolve) *pb.Error {
 	judge := c.judge
 	if r.Request.Force {
 		judge = c.judgeRetry // whatever the records hold would be overridden, so they need not be read
 	}
-	w, v := item.Write, judge(item, c)
-	anothers := !v.made && !isCreation(item) && c.mayBeAnothersTenant(item, c.current(w.Tenant))
-	stray := !v.made && !isCreation(item) && c.isStray(c.original(item), c.watchOf(w.Tenant), c.current(w.Tenant))
-	wasDiscarded := c.discardedOriginal(item) != nil || c.hasDiscardedReplay(item) || item.StrandedDiscardBy != nil || c.original(item).StrandedDiscardBy != nil
-	mayBeFiledTwice := !v.made && isRescued(item) && rs.ledger.mayRepeatHidden(c, w.Tenant, replayKey(item)) // see wasRescued
+	v := judge(item, c)
+	wasDiscarded := c.discardedOriginal(item) != nil || c.hasDiscardedReplay(item) ||
+		item.StrandedDiscardBy != nil || c.original(item).StrandedDiscardBy != nil
+	// See wasRescued.
+	mayBeFiledTwice := !v.made && isRescued(item) && rs.ledger.mayRepeatHidden(c, item.Write.Tenant, replayKey(item))
 	switch {
 	case c.metHidden || mayBeFiledTwice:
 		return errRestsOnHidden()
 	case v.made:
-		rs.close(c, v.superseding(name, r.Actor))
+		rs.close(c, v.superseding(nameOf(item), r.Actor))
 		return nil
 	case wasDiscarded:
 		return errAlready(discarded)
-	case !isCreation(item) && !c.current(w.Tenant).exists():
-		return c.errTenantUndone(item)
-	case v.conflict != noConflict && v.conflict != conflictQuota && !r.Request.Force: // the quota refuses it below
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
-	case isCreation(item) && r.Request.IfCurrent != "":
-		return pb.Errorf(pb.Code_CODE_INVALID, "a creation has no records, and takes no if_current")
-	case isCreation(item) && v.conflict == conflictTenant && r.Request.InOrder:
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "tenant %q was created again, and may be somebody else's; "+
-			"if the two are one, force its creation alone, and otherwise discard it and its writes", w.Tenant)
-	case anothers:
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "tenant %q was created again, and may be somebody else's; "+
-			"this write cannot enter it until its stranded creation, which GET /v1/stranded?kind=creation lists, is replayed by force", w.Tenant)
-	case stray:
-		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this write may be of another tenant named %q; force that tenant's creation first if the ledger has it, "+
-			"or else make sure whose the write is, put its records yourself, and discard it", w.Tenant)
-	case isCreation(item):
-		rs.replayCreation(c, name, item, r.Actor)
+	default:
+		return c.kindOfItem(item).replay(c, rs, item, v, r)
+	}
+}
+
+// refusal returns nil if a replay may go on. A quota refuses it later, even if it is forced.
+func (v verdict) refusal(r *pb.ResolveRequest) *pb.Error {
+	if v.conflict == noConflict || v.conflict == conflictQuota || r.Force {
 		return nil
 	}
+	return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "%s", v.conflict.Explain(v.record))
+}
+
+// replayWrite makes a stranded write again, under its own idempotency key, so that the replay and the
+// client's retry are between them applied once.
+func (rs *resolver) replayWrite(c *change, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error {
+	w := item.Write
 	if c.loadOps(item); len(w.Ops) == 0 {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "that write's documents were lost before the other region sent the shard; try again once the alarm has ended, or discard it")
 	}
@@ -192,7 +189,7 @@ func (rs *resolver) replay(c *change, name []byte, item *shardpb.Item, r *shardp
 	replaced, under := c.replacedByReplay(item, before)
 	rs.committer.write(c, &shardpb.Entry{
 		Tenant: w.Tenant, Ops: w.Ops, IdempotencyKey: replayKey(item), KeyTaken: v.conflict == conflictKey, Fingerprint: w.Fingerprint, Replaced: replaced,
-		Resolutions: []*shardpb.Resolution{{Item: name, State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under}},
+		Resolutions: []*shardpb.Resolution{{Item: nameOf(item), State: replayed, Actor: r.Actor, RemadeBy: c.current(w.Tenant).seq + 1, Replaced: replaced, Beneath: under}},
 	}, before, added)
 	if r.ClosesWhole {
 		rs.closeWholeOf(c, item)

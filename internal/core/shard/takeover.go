@@ -300,8 +300,3 @@ func (c *change) epochsOfTakeovers() uint64 {
 	}
 	return 2*count + forgotten + c.shardState.Outbox.EpochBumps*epochsPerBump
 }
-
-func (ef *effects) forgetTakeover(c *change, term uint64) {
-	c.state.Takeovers = slices.DeleteFunc(c.state.Takeovers, func(t *takeoverRecord) bool { return t.Term == term })
-	c.restated = true
-}

@@ -172,7 +172,8 @@ func (u *unwinding) take(in *ownership.Stranding, offset uint64) (e *shardpb.Ent
 		u.close()
 	}
 	e, raw := &shardpb.Entry{}, u.itemAt(&u.outbox, offset)
-	if u.check(e.UnmarshalVTUnsafe(raw)); e.Kind == shardpb.Kind_KIND_WRITE {
+	u.check(e.UnmarshalVTUnsafe(raw))
+	if u.hasSeq(e) {
 		if e.Undo = u.undoOf(offset, e, in.First); raw == nil || e.Undo == nil {
 			u.check(fmt.Errorf("entry %d is above the undo floor, %d, and cannot be undone", offset, u.c.shardState.UndoFloor))
 			return nil, nil, 0

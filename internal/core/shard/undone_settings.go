@@ -20,10 +20,10 @@ import (
 
 // keepUndoneSettings is for an entry of the outbox that has just been undone.
 func (c *change) keepUndoneSettings(e *shardpb.Entry) {
-	tenants := slices.Sorted(slices.Values(settingsOf(e)))
+	tenants := slices.Sorted(slices.Values(c.settingsOf(e)))
 	for _, s := range e.Settings {
 		if _, listed := slices.BinarySearch(tenants, s.Tenant); listed && s.Decision.FirstHome.Valid() {
-			c.keepDeferred([]*shardpb.Item{settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: bareLogs(c.shardState)}, s)})
+			c.keepDeferred([]*shardpb.Item{c.settingItem(&shardpb.Item{Write: &shardpb.Entry{}, Known: bareLogs(c.shardState)}, s)})
 		}
 	}
 }

@@ -150,7 +150,7 @@ func (a *audit) auditHiddenEntries() {
 	a.searchEntries(func(p ownership.Position, e *shardpb.Entry) {
 		if v := (version{foundWrite{p.Origin, e.Tenant, itemPlace{e.Epoch, e.Seq, p.Offset}}, requestOf(e)}); !seen[v] {
 			seen[v], a.found[v.foundWrite], a.foundRequests[v.request] = true, true, true
-			a.setAsideFound(p, e)
+			a.recover(p, e, true)
 		}
 	})
 	if len(carried) > 0 {
@@ -164,9 +164,8 @@ func (a *audit) auditCompressedCommands(proposals []replica.Proposal, carried ma
 	a.writesIn(a.own.Region, a.own.Outbox.Trimmed+1, func(_ uint64, e *shardpb.Entry) { known[requestOf(e)] = true })
 	a.checked()
 	needsCarried := func(op *pb.Op) bool { return carried[compression.Needs(op.Value)] != nil }
-	x := extraction{stored: map[regionsDictionary][]byte{}}
 	for _, p := range proposals {
-		for _, item := range x.itemsOf(p, a.own.Region) {
+		for _, item := range a.itemsOf(p) {
 			if known[requestOf(item.Write)] || !slices.ContainsFunc(item.Write.Ops, needsCarried) {
 				continue
 			}
@@ -203,14 +202,9 @@ func (a *audit) hiddenPlace(origin pb.Region, offset uint64) (ownership.Position
 }
 
 func (a *audit) setAsideFound(p ownership.Position, e *shardpb.Entry) {
-	for _, item := range slices.Concat(e.Rescued, e.Deferred) { // The pages of the ledger may be destroyed too.
-		a.setAside(item)
-	}
-	if a.setAsideSettings(e); a.becomesItem(e) {
-		item := placedItem(p, e)
-		item.Offset, item.MayBeInForce = requestOf(e), true // Two branches may each have a write there.
-		a.setAsideFor(a.onlyTenant(e), item)
-	}
+	item := placedItem(p, e)
+	item.Offset, item.MayBeInForce = requestOf(e), true // Two branches may each have a write there.
+	a.setAsideFor(a.onlyTenant(e), item)
 }
 
 // auditHiddenValues does for the values that the index hides what has been done for the others.

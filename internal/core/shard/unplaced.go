@@ -76,7 +76,7 @@ func (r *rebuilding) placeInLog(src *source, origin pb.Region, write *shardpb.En
 			}
 		}
 		for _, raw := range parseRun(last, value).items {
-			if e := looseEntry(raw); e.Kind == shardpb.Kind_KIND_WRITE && e.Tenant == write.Tenant {
+			if e := looseEntry(raw); src.hasSeq(e) && e.Tenant == write.Tenant {
 				placeBefore(e.Epoch, e.Seq)
 			}
 		}

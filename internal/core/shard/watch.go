@@ -70,21 +70,23 @@ func (l *ledger) unwatchTenants(c *change, term uint64) {
 
 // watchItem counts a new item of the ledger. The result does not depend on the order of filing, which
 // is newest first in the deposed region and oldest first in the survivor.
-func (l *ledger) watchItem(c *change, name []byte, item *shardpb.Item) {
-	e := item.Write
-	l.editWatch(c, e.Tenant, func(w *shardpb.Watch) {
+func (l *ledger) watchItem(c *change, item *shardpb.Item, note func(*shardpb.Watch)) {
+	l.editWatch(c, item.Write.Tenant, func(w *shardpb.Watch) {
 		w.Open++
-		if isCreation(item) {
-			i, _ := slices.BinarySearchFunc(w.Creations, name, bytes.Compare)
-			w.Creations = slices.Insert(w.Creations, i, name)
-		} else if isRescued(item) {
-			return // it had no place in its tenant's order
-		} else if f := findFork(w, item); f != nil {
-			f.Term, f.AfterSeq = min(f.Term, e.Term), min(f.AfterSeq, e.Seq-1)
-		} else {
-			w.Forks = append(w.Forks, &shardpb.Fork{Branch: branchOf(item), Term: e.Term, AfterSeq: e.Seq - 1})
-		}
+		note(w)
 	})
+}
+
+func addToFork(w *shardpb.Watch, write *shardpb.Item) {
+	if isRescued(write) {
+		return // it had no place in its tenant's order
+	}
+	e := write.Write
+	if f := findFork(w, write); f != nil {
+		f.Term, f.AfterSeq = min(f.Term, e.Term), min(f.AfterSeq, e.Seq-1)
+	} else {
+		w.Forks = append(w.Forks, &shardpb.Fork{Branch: branchOf(write), Term: e.Term, AfterSeq: e.Seq - 1})
+	}
 }
 
 // watchCreated watches a new tenant if the ledger has, or may yet get, writes to an earlier one of its name.

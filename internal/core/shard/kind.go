@@ -1,0 +1,154 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// Each kind of entry is one type in one file, kind_NAME.go. To add a kind, give it a number in shard.proto, a type, and
+// a line in kinds below. The compiler then asks for each part, and TestEveryKindIsRetractedWithoutATrace for a story.
+// No part has a default, on purpose: one that does nothing is written out, so that somebody has decided that.
+//
+// Any entry may also carry handovers, resolutions, settings and a quota's key. Those are enacted and retracted for all
+// kinds alike (entry.go). A command is judged, and becomes an entry or not, in the part that applier.execute names.
+
+// kind is all that may happen to an entry.
+type kind interface {
+	// check says what is wrong with an entry from the other region, whatever the state of the shard.
+	check(e *shardpb.Entry) error
+	// misfit says why such an entry cannot take effect next.
+	misfit(c *change, origin pb.Region, e *shardpb.Entry) error
+
+	// enact gives an entry its effect, in the region that wrote it and in the other.
+	enact(c *change, l *ledger, origin pb.Region, offset uint64, e *shardpb.Entry)
+	// retract is its inverse, for the newest entry of the outbox that is in force. It restores every shared table,
+	// unless strand has the same effect as enact.
+	retract(c *change, l *ledger, e *shardpb.Entry)
+	// strand keeps what must outlive a takeover. The deposed region meets the entries newest first, each once it is
+	// retracted, and the survivor oldest first. They must end with the same.
+	strand(c *change, l *ledger, in *ownership.Stranding, origin pb.Region, e *shardpb.Entry)
+
+	// answer notes what this region must do about an entry of the other's that has taken effect here.
+	answer(c *change, l *ledger, f *filing, e *shardpb.Entry)
+	// answerStranded does the same for one that was stranded.
+	answerStranded(c *change, l *ledger, f *filing, p ownership.Position, e *shardpb.Entry)
+
+	// recover sets aside what would be lost with an entry that only a stale or damaged replica has (owed.go).
+	// One that was found without the index may be of a branch that the replica had left (unindexed.go).
+	recover(a *audit, p ownership.Position, e *shardpb.Entry, found bool)
+
+	// item returns nil unless a stranded or lost entry goes to the ledger, for an operator to decide on.
+	item() itemKind
+	// setting returns nil unless such an entry is made again unasked (decisions.go, lost_decisions.go).
+	setting() settingKind
+}
+
+// itemKind is what the ledger needs of a kind whose entries it keeps.
+type itemKind interface {
+	// hasSeq reports whether an entry has a place in its tenant's order, and with that operations and an undo.
+	hasSeq() bool
+	// name gives an entry the tenant and the epoch that its item is named for.
+	name(e *shardpb.Entry)
+	// index has a new item's tenant watched, and lets the item be found by whatever repeats it.
+	index(c *change, l *ledger, name []byte, item *shardpb.Item)
+	// judgeRetry says whether an item has since been made again, or something else has taken its key or its name.
+	judgeRetry(s *source, item *shardpb.Item, now present) verdict
+	// judge says what else a replay would meet.
+	judge(s *source, item *shardpb.Item, now present) verdict
+	// replay makes an item again, or refuses. The verdict is judgeRetry's alone if the replay is forced.
+	replay(c *change, rs *resolver, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error
+}
+
+// settingKind is what it takes to make an operator's decision again.
+type settingKind interface {
+	// tenantsOf returns the tenants for which a stranded entry is to be made again.
+	tenantsOf(e *shardpb.Entry) []string
+	// restore does that, wherever nothing has replaced it. The entry has its term.
+	restore(c *change, rs *resolver, stranded *shardpb.Entry)
+	// spellOut puts what a decision chose into an entry that has its tenant, to be set aside.
+	spellOut(e *shardpb.Entry, d *shardpb.Decision)
+	// again returns an entry that chooses the same for the tenant as it is now.
+	again(spelledOut *shardpb.Entry, t *row) *shardpb.Entry
+}
+
+var kinds = [...]kind{
+	shardpb.Kind_KIND_WRITE:      writeKind{},
+	shardpb.Kind_KIND_CREATION:   creationKind{},
+	shardpb.Kind_KIND_MOVE:       moveKind{},
+	shardpb.Kind_KIND_TAKEOVER:   takeoverKind{},
+	shardpb.Kind_KIND_RAISE:      raiseKind{},
+	shardpb.Kind_KIND_RESOLUTION: resolutionKind{},
+	shardpb.Kind_KIND_REJOIN:     rejoinKind{},
+	shardpb.Kind_KIND_RESTART:    restartKind{},
+	shardpb.Kind_KIND_SALVAGE:    salvageKind{},
+	shardpb.Kind_KIND_QUOTA:      quotaKind{},
+	shardpb.Kind_KIND_RESCUE:     rescueKind{},
+	shardpb.Kind_KIND_EXPIRY:     expiryKind{},
+}
+
+var errUnknownKind = errors.New("newer than this binary")
+
+func unknownKind(k shardpb.Kind) error { return fmt.Errorf("its kind, %d, is %w", k, errUnknownKind) }
+
+func findKind(k shardpb.Kind) (kind, error) {
+	if k < 0 || int(k) >= len(kinds) || kinds[k] == nil {
+		return nil, unknownKind(k)
+	}
+	return kinds[k], nil
+}
+
+// kindOf fails the source if the kind is unknown. As after a failed read, the caller is given something to go on with,
+// and nothing comes of its work.
+func (s *source) kindOf(k shardpb.Kind) kind {
+	found, err := findKind(k)
+	if err != nil {
+		s.check(err)
+		return restartKind{}
+	}
+	return found
+}
+
+// kindOfItem also fails the source if this binary would not have filed such an item.
+func (s *source) kindOfItem(item *shardpb.Item) itemKind {
+	found := s.kindOf(item.Write.GetKind()).item()
+	if found == nil {
+		s.check(unknownKind(item.Write.GetKind()))
+		return writeKind{}
+	}
+	return found
+}
+
+// kindOfSetting is the same for a setting.
+func (s *source) kindOfSetting(k shardpb.Kind) settingKind {
+	found := s.kindOf(k).setting()
+	if found == nil {
+		s.check(unknownKind(k))
+		return quotaKind{}
+	}
+	return found
+}
+
+func (s *source) hasSeq(e *shardpb.Entry) bool {
+	k := s.kindOf(e.Kind).item()
+	return k != nil && k.hasSeq()
+}
+
+// checkEntry is for every entry that comes from the other region, before any of it is stored.
+func checkEntry(e *shardpb.Entry) error {
+	var known source // It has no store, and only keeps the first error.
+	k := known.kindOf(e.Kind)
+	for _, s := range e.Settings {
+		known.kindOfSetting(s.Kind)
+	}
+	if known.err != nil {
+		return known.err
+	}
+	return k.check(e)
+}
+
+func kindName(k shardpb.Kind) string { return strings.ToLower(strings.TrimPrefix(k.String(), "KIND_")) }

@@ -1,0 +1,89 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// creationKind makes a tenant, by its one handover. creations.go says what becomes of one that is stranded.
+type creationKind struct{}
+
+func (creationKind) check(e *shardpb.Entry) error {
+	if len(e.Handovers) == 0 {
+		return errors.New("it creates no tenant")
+	}
+	return nil
+}
+
+func (creationKind) strand(_ *change, _ *ledger, in *ownership.Stranding, _ pb.Region, _ *shardpb.Entry) {
+	in.Creations++
+}
+
+// answer makes the settings that awaited the tenant, since the creation may have crossed those on the link.
+func (creationKind) answer(c *change, _ *ledger, f *filing, e *shardpb.Entry) {
+	f.lost = append(f.lost, c.deferredFor(e.Handovers[0])...)
+}
+
+func (k creationKind) answerStranded(c *change, l *ledger, f *filing, _ ownership.Position, e *shardpb.Entry) {
+	h := e.Handovers[0]
+	f.noteBase(h.Tenant, baseEpoch(h.Epoch, e.EpochBumps))
+	k.answer(c, l, f, e)
+}
+
+func (k creationKind) recover(a *audit, p ownership.Position, e *shardpb.Entry, found bool) {
+	k.name(e)
+	a.created[creationOf(e.Handovers[0])] = true
+	a.setAsideEntry(p, e, found)
+}
+
+func (k creationKind) item() itemKind { return k }
+
+func (creationKind) hasSeq() bool { return false }
+
+func (creationKind) name(e *shardpb.Entry) {
+	e.Tenant, e.Epoch = e.Handovers[0].Tenant, e.Handovers[0].Epoch
+}
+
+func (creationKind) index(c *change, l *ledger, name []byte, item *shardpb.Item) {
+	l.watchItem(c, item, func(w *shardpb.Watch) {
+		i, _ := slices.BinarySearchFunc(w.Creations, name, bytes.Compare)
+		w.Creations = slices.Insert(w.Creations, i, name)
+	})
+}
+
+func (creationKind) judgeRetry(_ *source, item *shardpb.Item, now present) verdict {
+	return judgeCreation(item, now.storedRow(item.Write.Tenant))
+}
+
+func (creationKind) judge(*source, *shardpb.Item, present) verdict { return verdict{} }
+
+func (creationKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error {
+	conflict := v.refusal(r.Request)
+	switch {
+	case conflict != nil:
+		return conflict
+	case r.Request.IfCurrent != "":
+		return pb.Errorf(pb.Code_CODE_INVALID, "a creation has no records, and takes no if_current")
+	case v.conflict == conflictTenant && r.Request.InOrder:
+		return errCreatedAgain(item.Write.Tenant,
+			"if the two are one, force its creation alone, and otherwise discard it and its writes")
+	default:
+		rs.replayCreation(c, nameOf(item), item, r.Actor)
+		return nil
+	}
+}
+
+func errCreatedAgain(tenant, advice string) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED,
+		"tenant %q was created again, and may be somebody else's; %s", tenant, advice)
+}
+
+func (creationKind) misfit(*change, pb.Region, *shardpb.Entry) error           { return nil }
+func (creationKind) enact(*change, *ledger, pb.Region, uint64, *shardpb.Entry) {}
+func (creationKind) retract(*change, *ledger, *shardpb.Entry)                  {}
+func (creationKind) setting() settingKind                                      { return nil }

@@ -1,0 +1,25 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// expiryKind ends idempotency keys in both regions (expiry.go).
+type expiryKind struct{}
+
+func (expiryKind) enact(c *change, _ *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+	c.enactExpiry(origin, offset, e)
+}
+
+func (expiryKind) retract(c *change, _ *ledger, e *shardpb.Entry) { c.retractExpiry(e) }
+
+func (expiryKind) check(*shardpb.Entry) error                                                   { return nil }
+func (expiryKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
+func (expiryKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
+func (expiryKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
+func (expiryKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
+func (expiryKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
+func (expiryKind) item() itemKind                                                               { return nil }
+func (expiryKind) setting() settingKind                                                         { return nil }

@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// moveKind carries out or cancels an operator's order (orders.go). Its handovers change tenants' owners or homes.
+type moveKind struct{}
+
+func (moveKind) enact(c *change, _ *ledger, origin pb.Region, _ uint64, e *shardpb.Entry) {
+	if origin != c.here {
+		c.noteOrder(origin, e, false)
+	}
+	c.countMoves(e, 1)
+}
+
+func (moveKind) retract(c *change, _ *ledger, e *shardpb.Entry) { c.countMoves(e, -1) }
+
+func (k moveKind) strand(c *change, _ *ledger, in *ownership.Stranding, origin pb.Region, e *shardpb.Entry) {
+	c.noteOrder(origin, e, true)
+	in.Moves += countTenants(e.Handovers)
+	in.SettingsOf = firstNames(in.SettingsOf, k.tenantsOf(e))
+}
+
+// answer begins to match the open items of the tenants that were moved here. If an item crossed the move on the link,
+// then neither region was the owner when it filed the item.
+func (moveKind) answer(c *change, _ *ledger, _ *filing, e *shardpb.Entry) {
+	if c.state.StrandedOpen == 0 {
+		return
+	}
+	for _, h := range e.Handovers {
+		passed := c.state.MatchFrom == nil || h.Tenant < string(c.state.MatchFrom)
+		if h.Owner == c.here && passed && c.watchOf(h.Tenant).Open > 0 {
+			c.state.MatchFrom, c.restated = append([]byte{}, h.Tenant...), true
+		}
+	}
+}
+
+func (k moveKind) answerStranded(_ *change, _ *ledger, f *filing, p ownership.Position, e *shardpb.Entry) {
+	if len(k.tenantsOf(e)) > 0 {
+		f.restoreLater(p, e)
+	}
+}
+
+func (moveKind) recover(a *audit, _ ownership.Position, e *shardpb.Entry, _ bool) {
+	a.setAsideSettings(e)
+}
+
+func (k moveKind) setting() settingKind { return k }
+
+func (moveKind) tenantsOf(e *shardpb.Entry) []string {
+	var tenants []string
+	for _, h := range homesSetBy(e) {
+		tenants = append(tenants, h.Tenant)
+	}
+	return tenants
+}
+
+func (moveKind) restore(c *change, rs *resolver, stranded *shardpb.Entry) {
+	rs.restoreHomes(c, stranded)
+}
+
+func (moveKind) spellOut(e *shardpb.Entry, d *shardpb.Decision) {
+	e.Handovers = []*shardpb.Handover{{Tenant: e.Tenant, Home: d.Home}}
+}
+
+func (moveKind) again(spelledOut *shardpb.Entry, t *row) *shardpb.Entry {
+	h := t.handOver(spelledOut.Tenant, spelledOut.Handovers[0].Home, t.owner, t.epoch)
+	return &shardpb.Entry{Kind: shardpb.Kind_KIND_MOVE, Handovers: []*shardpb.Handover{h}}
+}
+
+func (c *change) countMoves(e *shardpb.Entry, sign int64) {
+	count := func(p *shardpb.WatchPeriod) { p.Moves += sign }
+	for _, s := range e.Settings {
+		c.countSetting(e, s.Tenant, count)
+	}
+	for _, h := range e.Handovers {
+		if h.Home != h.WasHome && len(e.Settings) == 0 { // The entry is from before settings were listed.
+			c.countSetting(e, h.Tenant, count)
+		}
+	}
+}
+
+func (moveKind) check(*shardpb.Entry) error                      { return nil }
+func (moveKind) misfit(*change, pb.Region, *shardpb.Entry) error { return nil }
+func (moveKind) item() itemKind                                  { return nil }

@@ -1,0 +1,30 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// raiseKind raises epochs and changes no owner (raise.go). If it is stranded, the takeover sets both logs' counts of
+// epoch bumps, and the survivor passes its handovers as it does any rival's.
+type raiseKind struct{}
+
+func (raiseKind) enact(c *change, _ *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+	log := c.shardState.Log(origin)
+	if e.EpochBumps > log.EpochBumps {
+		log.BumpedOffset, log.BumpedUnixMs = offset, e.UnixMs
+		c.noteFork()
+	}
+	log.EpochBumps, c.restated = max(log.EpochBumps, e.EpochBumps), true
+}
+
+func (raiseKind) check(*shardpb.Entry) error                                                   { return nil }
+func (raiseKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
+func (raiseKind) retract(*change, *ledger, *shardpb.Entry)                                     {}
+func (raiseKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
+func (raiseKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
+func (raiseKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
+func (raiseKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
+func (raiseKind) item() itemKind                                                               { return nil }
+func (raiseKind) setting() settingKind                                                         { return nil }

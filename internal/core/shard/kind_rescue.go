@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// rescueKind files what a replica had set aside (rescue.go). That may be the last copy, so it is never retracted, and
+// has the same effect if it is stranded.
+type rescueKind struct{}
+
+func (rescueKind) check(e *shardpb.Entry) error {
+	var known source // It has no store, and only keeps the first error.
+	for _, item := range e.Rescued {
+		known.kindOfItem(item)
+	}
+	for _, item := range slices.Concat(e.Rescued, e.Decisions, e.Deferred) {
+		if item.Write == nil {
+			return errors.New("it files an item that has no entry")
+		}
+		known.check(checkEntry(item.Write))
+	}
+	return known.err
+}
+
+func (rescueKind) enact(c *change, l *ledger, _ pb.Region, _ uint64, e *shardpb.Entry) {
+	l.enactRescue(c, e)
+}
+
+func (rescueKind) strand(c *change, l *ledger, _ *ownership.Stranding, _ pb.Region, e *shardpb.Entry) {
+	l.enactRescue(c, e)
+}
+
+func (rescueKind) answer(c *change, l *ledger, f *filing, e *shardpb.Entry) {
+	l.noteRescued(c, f, e)
+}
+
+func (rescueKind) answerStranded(c *change, l *ledger, f *filing, _ ownership.Position, e *shardpb.Entry) {
+	l.noteRescued(c, f, e)
+}
+
+// recover leaves the items to the audit of the ledger, unless its pages may be destroyed too.
+func (rescueKind) recover(a *audit, _ ownership.Position, e *shardpb.Entry, found bool) {
+	if !found {
+		return
+	}
+	for _, item := range slices.Concat(e.Rescued, e.Deferred) {
+		a.setAside(item)
+	}
+}
+
+func (rescueKind) misfit(*change, pb.Region, *shardpb.Entry) error { return nil }
+func (rescueKind) retract(*change, *ledger, *shardpb.Entry)        {}
+func (rescueKind) item() itemKind                                  { return nil }
+func (rescueKind) setting() settingKind                            { return nil }

@@ -1,0 +1,21 @@
+package shard
+
+import (
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// salvageKind has no effect. It marks where a survivor filed what its peer shard handed over (reseed.go).
+type salvageKind struct{}
+
+func (salvageKind) check(*shardpb.Entry) error                                                   { return nil }
+func (salvageKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
+func (salvageKind) enact(*change, *ledger, pb.Region, uint64, *shardpb.Entry)                    {}
+func (salvageKind) retract(*change, *ledger, *shardpb.Entry)                                     {}
+func (salvageKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
+func (salvageKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
+func (salvageKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
+func (salvageKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
+func (salvageKind) item() itemKind                                                               { return nil }
+func (salvageKind) setting() settingKind                                                         { return nil }

@@ -1,0 +1,49 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// takeoverKind opens a term, and by its handovers takes the other region's tenants (takeover.go).
+type takeoverKind struct{}
+
+func (takeoverKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+	c.state.Takeovers = append(c.state.Takeovers, &takeoverRecord{
+		Term: e.Term, Reason: strings.Clone(e.Reason), Tenants: countTaken(e.Handovers),
+		UnixMs: e.UnixMs, ForgottenEpochs: e.ForgottenEpochs,
+	})
+	l.recordLoss(c, e)
+	l.watchTenants(c, e.Term)
+	c.noteFork()
+	if e.KeysThrough != nil {
+		c.enactExpiry(origin, offset, e)
+	}
+	if origin == c.here {
+		c.completeExpiry()
+	}
+	c.state.KeysUnguarded = furthest(c.state.KeysUnguarded, e.KeysUnguarded)
+	c.restated = true
+	// The other region is left no tenant to raise.
+	c.shardState.Outbox.EpochBumps, c.shardState.Inbox.EpochBumps = e.EpochBumps, e.EpochBumps
+}
+
+func (takeoverKind) retract(c *change, l *ledger, e *shardpb.Entry) {
+	c.state.Takeovers = slices.DeleteFunc(c.state.Takeovers, func(t *takeoverRecord) bool { return t.Term == e.Term })
+	c.restated = true
+	l.unwatchTenants(c, e.Term)
+	c.retractExpiry(e)
+}
+
+func (takeoverKind) check(*shardpb.Entry) error                                                   { return nil }
+func (takeoverKind) misfit(*change, pb.Region, *shardpb.Entry) error                              { return nil }
+func (takeoverKind) strand(*change, *ledger, *ownership.Stranding, pb.Region, *shardpb.Entry)     {}
+func (takeoverKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
+func (takeoverKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
+func (takeoverKind) recover(*audit, ownership.Position, *shardpb.Entry, bool)                     {}
+func (takeoverKind) item() itemKind                                                               { return nil }
+func (takeoverKind) setting() settingKind                                                         { return nil }

@@ -1,0 +1,141 @@
+package shard
+
+import (
+	"fmt"
+
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
+	"tidewell.dev/homeport/internal/core/storage/compression"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// writeKind changes a tenant's records: a client's commit (commit.go), or the replay of one (resolve.go).
+type writeKind struct{}
+
+func (writeKind) misfit(c *change, origin pb.Region, e *shardpb.Entry) error {
+	t := c.current(e.Tenant)
+	if t.owner != origin || e.Epoch != t.epoch || e.Seq != t.seq+1 {
+		return fmt.Errorf("it writes tenant %q at epoch %d, seq %d, but here %s owns it at epoch %d, seq %d",
+			e.Tenant, e.Epoch, e.Seq, t.owner.Name(), t.epoch, t.seq)
+	}
+	return nil
+}
+
+func (writeKind) enact(c *change, l *ledger, origin pb.Region, offset uint64, e *shardpb.Entry) {
+	t := c.edit(e.Tenant)
+	c.mustFollow(t, e)
+	for _, op := range e.Ops {
+		var stored []byte
+		if len(op.Value) > 0 {
+			t.largest = max(t.largest, uint64(compression.Size(op.Value)))
+			stored = record{origin, offset, e.Epoch, e.Seq, op.Value}.appendTo(c.scratch())
+		}
+		c.setRecord(e.Tenant, op.Key, stored)
+	}
+	l.keepTombstones(c, e)
+	t.seq, t.lastOrigin, t.lastOffset = e.Seq, origin, offset
+	t.size.add(size{e.RecordsAdded, e.BytesAdded})
+	if e.IdempotencyKey != "" {
+		c.keepIdempotencyRecord(e.Tenant, idempotencyRecordKey(e), idempotencyRecord{
+			fingerprint: e.Fingerprint, origin: origin, offset: offset, epoch: e.Epoch, seq: e.Seq, replaced: e.Replaced,
+			unixSeconds: uint64(max(e.UnixMs, 0) / 1000),
+		})
+		c.dateKey(origin, offset, e)
+		l.keepRetry(c, e)
+	}
+}
+
+func (writeKind) retract(c *change, l *ledger, e *shardpb.Entry) {
+	for i, op := range e.Ops {
+		// The write that is referred to is undone later, and sets the record then. Nobody reads meanwhile.
+		if _, refers := reference(e.Undo.Before[i]); !refers {
+			c.setRecord(e.Tenant, op.Key, e.Undo.Before[i])
+		}
+	}
+	l.dropTombstones(c, e)
+	t := c.edit(e.Tenant)
+	t.seq, t.lastOrigin, t.lastOffset = e.Seq-1, e.Undo.LastOrigin, e.Undo.LastOffset
+	t.size.subtract(size{e.RecordsAdded, e.BytesAdded})
+	if e.IdempotencyKey != "" {
+		c.dropIdempotencyRecord(e.Tenant, idempotencyRecordKey(e))
+		l.dropRetry(c, e)
+	}
+}
+
+func (writeKind) strand(_ *change, _ *ledger, in *ownership.Stranding, _ pb.Region, _ *shardpb.Entry) {
+	in.Writes++
+}
+
+func (writeKind) recover(a *audit, p ownership.Position, e *shardpb.Entry, found bool) {
+	a.setAsideEntry(p, e, found)
+}
+
+func (k writeKind) item() itemKind { return k }
+
+func (writeKind) hasSeq() bool { return true }
+
+func (writeKind) name(*shardpb.Entry) {}
+
+func (writeKind) index(c *change, l *ledger, name []byte, item *shardpb.Item) {
+	l.watchItem(c, item, func(w *shardpb.Watch) { addToFork(w, item) })
+	l.addNamesake(c, hashKey(item.Write.Tenant, replayKey(item)), name)
+	l.listPiece(c, item)
+	l.keepEarlierRetry(c, item)
+	c.noteFiledDeletes(name, item.Write)
+}
+
+func (writeKind) judgeRetry(s *source, item *shardpb.Item, now present) verdict {
+	return s.judgeRetryOfWrite(item, now)
+}
+
+// judge lets a stranded replay do nothing that its original may not, since it is no new word of its client's. Say a=1
+// and then a=2 are stranded, the replay of a=1 is stranded too, and a=2 is replayed. That replay of a=1 has the later
+// epoch, and is the older write.
+func (writeKind) judge(s *source, item *shardpb.Item, now present) verdict {
+	v := s.judgeWrite(item, now)
+	if original := s.original(item); v.conflict == noConflict && original != item {
+		return s.judgeWrite(original, now)
+	}
+	return v
+}
+
+// replay first makes sure that the tenant is the one that was written to.
+func (writeKind) replay(c *change, rs *resolver, item *shardpb.Item, v verdict, r *shardpb.Resolve) *pb.Error {
+	name := item.Write.Tenant
+	tenant := c.current(name)
+	anothers := c.mayBeAnothersTenant(item, tenant)
+	stray := c.isStray(c.original(item), c.watchOf(name), tenant)
+	conflict := v.refusal(r.Request)
+	switch {
+	case c.metHidden:
+		return errRestsOnHidden()
+	case !tenant.exists():
+		return c.errTenantUndone(item)
+	case conflict != nil:
+		return conflict
+	case anothers:
+		return errCreatedAgain(name, "this write cannot enter it until its stranded creation, which "+
+			"GET /v1/stranded?kind=creation lists, is replayed by force")
+	case stray:
+		return pb.Errorf(pb.Code_CODE_PRECONDITION_FAILED, "this write may be of another tenant named %q; "+
+			"force that tenant's creation first if the ledger has it, "+
+			"or else make sure whose the write is, put its records yourself, and discard it", name)
+	default:
+		return rs.replayWrite(c, item, v, r)
+	}
+}
+
+// setRecord stores a record, or deletes it if stored is empty.
+func (c *change) setRecord(tenant, name string, stored []byte) {
+	if key := c.record(tenant, name); len(stored) == 0 {
+		c.delete(key)
+	} else {
+		c.set(key, stored)
+		c.written += len(stored)
+	}
+}
+
+func (writeKind) check(*shardpb.Entry) error                                                   { return nil }
+func (writeKind) answer(*change, *ledger, *filing, *shardpb.Entry)                             {}
+func (writeKind) answerStranded(*change, *ledger, *filing, ownership.Position, *shardpb.Entry) {}
+func (writeKind) setting() settingKind                                                         { return nil }
