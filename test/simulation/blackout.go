@@ -9,7 +9,7 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// This file has the faults after which a machine is missing, and says when they excuse an operator's help.
+// This file has the faults after which a machine is missing.
 
 // drawVouchAfter gives the standing word to half the runs in which it is true.
 func (s setting) drawVouchAfter(plan *rand.Rand) time.Duration {
@@ -25,9 +25,6 @@ func (r *run) blackOut(plan *rand.Rand) {
 	r.reopen()
 	r.clients.start()
 	r.world.Run(between(plan, time.Second, 3*time.Second))
-	for _, p := range r.processes {
-		p.unproved = false
-	}
 	f := &fault{run: r, kind: "blackout", rand: plan}
 	f.lasts = between(plan, 0, pick(plan, time.Second, 16*time.Second))
 	powerLoss := f.chance(0.5)
@@ -48,18 +45,6 @@ func (f *fault) destroy(p *process) {
 	f.diskLost[p.region()], f.destroyed[p.region()] = true, p
 	f.note("destroy_node", p.name).End = 0
 	f.kill(p, true)
-}
-
-// vouchForSurvivors is the one thing that recovery may need of an operator, and only if a machine is gone for good
-// and another cannot prove its disk current. If the standing word was given, not even then.
-func (r *run) vouchForSurvivors() {
-	for _, region := range regions {
-		unproved := func(p *process) bool { return p != r.destroyed[region] && p.unproved }
-		if r.destroyed[region] != nil && r.vouchAfter == 0 && slices.ContainsFunc(r.nodes[region], unproved) {
-			r.world.Run(3 * time.Second) // so that every node that is coming back is known to be up
-			r.log.Warn("ORDER", "call", r.clients.record(r.clients.ask(region, vouchFor("disks"))))
-		}
-	}
 }
 
 // awaitLatecomer cuts the power of both regions under load. One region comes back whole, and one machine of the other is late.

@@ -31,7 +31,8 @@ func changeNode(p *process, change string) *pb.Request {
 }
 
 func vouchFor(what string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: what, AcceptRisk: true}}}
+	word := &pb.VouchRequest{For: what, AcceptRisk: true, FormerMachinesOff: true}
+	return &pb.Request{Body: &pb.Request_Vouch{Vouch: word}}
 }
 
 // drainNode moves a node's copies away, if the region can spare it, and later puts it back to work.

@@ -48,9 +48,14 @@ func (c *clients) send(region pb.Region, request *pb.Request, done func(*history
 // operatorsDate is when a run begins, by the calendar of whoever gives the orders. The nodes' calendars are days apart.
 var operatorsDate = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+func (r *run) date() time.Time { return operatorsDate.Add(r.world.Now()) }
+
 func (c *clients) sendNode(p *process, request *pb.Request, done func(*history.Call)) *history.Call {
 	if order := request.GetFailover(); order != nil {
-		order.UnixMs = operatorsDate.Add(c.r.world.Now()).UnixMilli()
+		order.UnixMs = c.r.date().UnixMilli()
+	}
+	if word := request.GetVouch(); word != nil && word.UnixMs == 0 {
+		word.UnixMs = c.r.date().UnixMilli()
 	}
 	call := &history.Call{Start: c.r.world.Now(), End: c.r.world.Now(), Region: p.region(), Node: p.name, Request: request}
 	if request.GetStatus() != nil {

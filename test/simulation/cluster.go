@@ -45,9 +45,8 @@ type process struct {
 	oldDisk *memfs.FS
 	// watermark is memory that outlives the process, but not a power loss.
 	watermark [replica.WatermarkBytes]byte
-	// unproved says that it has restarted without the watermark's proof, or on another disk.
-	unproved bool
-	boots    int
+	sinceRest upsets
+	boots     int
 	// founders, if set, replaces the usual ones, which are all the nodes of its region.
 	founders []*process
 	// misconfigure, if set, changes the settings that it starts with.
@@ -85,6 +84,14 @@ func newCluster(r *run) *cluster {
 }
 
 func (p *process) region() pb.Region { return p.peer.Site.Region() }
+
+// standing is what a process knows of takeovers, or knew as its last boot ended.
+func (p *process) standing() lease.Standing {
+	if p.core == nil {
+		return p.lastStanding
+	}
+	return p.core.Vitals().Standing
+}
 
 // rules reports whether a process knows that its region's takeover is in effect, or died during one that is not known to be over.
 func (r *run) rules(p *process) bool {
@@ -129,7 +136,10 @@ func (r *run) config(p *process) core.Config {
 func (r *run) start(p *process) {
 	m := r.world.Start(p.name, p.peer, mostDrift*pick(r.world.Rand, -1, 1, r.world.Rand.Float64()-0.5))
 	p.machine = m
-	p.unproved = p.unproved || p.boots > 0 && [8]byte(p.watermark[:]) == [8]byte{}
+	if p.boots > 0 {
+		p.sinceRest.restarted = true
+		p.sinceRest.unproved = p.sinceRest.unproved || [8]byte(p.watermark[:]) == [8]byte{}
+	}
 	p.boots++
 	if r.charged && p != r.witness {
 		m.Processor = processorOf(p)

@@ -102,7 +102,7 @@ func (f *fault) loseDisk() {
 }
 
 func (p *process) swapDisk(empty bool) {
-	p.unproved = true
+	p.sinceRest.unproved, p.sinceRest.swapped = true, true
 	if p.disk = newDisk(); !empty {
 		p.disk = diskOf(diskOf(p.oldDisk).synced())
 	}

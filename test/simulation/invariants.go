@@ -94,6 +94,7 @@ func (r *run) watch() {
 			r.entered[t] = cmp.Or(r.entered[t], r.world.Now())
 		}
 		v, other := p.core.Vitals(), p.region().Other()
+		p.sinceRest.ruled = p.sinceRest.ruled || v.Standing.Deposed == other
 		if t := (takeover{other, v.Standing.Term}); v.Standing.OldLeaseExpired && r.oldLeaseExpired[t] == 0 {
 			r.oldLeaseExpired[t], r.latest[p.region()] = r.world.Now(), max(r.latest[p.region()], t.term)
 			r.tookOver[p.region()] = append(r.tookOver[p.region()], leaseExpiry{at: r.world.Now(), term: t.term, epochBumps: v.Standing.EpochBumps})

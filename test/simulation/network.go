@@ -64,6 +64,10 @@ func (n *network) applies(i *impairment, from, to machine.Peer) bool {
 	return n.world.Now() < i.until && from != to && i.on(from, to)
 }
 
+func (n *network) impaired(from, to machine.Peer) bool {
+	return slices.ContainsFunc(n.impairments, func(i impairment) bool { return n.applies(&i, from, to) })
+}
+
 func (n *network) lost(from, to machine.Peer) bool {
 	return slices.ContainsFunc(n.impairments, func(i impairment) bool {
 		return i.loss > 0 && n.applies(&i, from, to) && n.world.Rand.Float64() < i.loss

@@ -1,212 +1,179 @@
 package simulation
 
 import (
-	"fmt"
+	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
-	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/operate/recovery"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/history"
 )
 
-// order sends an operator's request. Any outcome is allowed, but the faults are not over until it has one.
-func (f *fault) order(region pb.Region, request *pb.Request, done ...func(*history.Call)) {
-	f.active++
-	f.clients.record(f.clients.send(region, request, func(call *history.Call) {
-		f.log.Warn("ORDER", "call", call)
-		for _, then := range done {
-			then(call)
+// This file is an operator who says only what is true. The planner of `homeport recover` chooses every word, and
+// operator_facts.go judges what each assumes. So nothing that this operator says excuses a second writer.
+
+// statusWait is how long the operator waits for a status, before taking its region for one that does not answer.
+const statusWait = 4 * time.Second
+
+// temper is how far an operator goes.
+type temper int
+
+const (
+	// patient speaks only if the faults so far may call for a word, and orders no takeover.
+	patient temper = iota
+	// eager takes any step that the planner offers, and stops a region or the witness if that makes it true.
+	eager
+)
+
+// standBy has the operator look in at random moments, for as long as the clients work, and take one step each time.
+// Unlike the command, it does not wait to see whether a step stays needed: a true word must be safe at any moment.
+func (r *run) standBy(plan *rand.Rand, t temper) {
+	longestGap := pick(plan, time.Second, 3*time.Second, 15*time.Second)
+	var lookIn func()
+	again := func() { r.world.After(between(plan, 0, longestGap), lookIn) }
+	lookIn = func() {
+		switch {
+		case !r.clients.working:
+		case t == patient && !r.mayNeedWord():
+			again()
+		default:
+			r.readStatuses(func(statuses recovery.Statuses) { r.takeAnyStep(plan, t, statuses, again) })
 		}
-		f.active--
-	}))
+	}
+	again()
 }
 
-func failover(from pb.Region, confirmDown bool) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Failover{Failover: &pb.FailoverRequest{From: from, ConfirmDown: confirmDown}}}
+func (r *run) takeAnyStep(draw *rand.Rand, t temper, statuses recovery.Statuses, done func()) {
+	plan, _ := recovery.Make(statuses, r.recoveryOptions(statuses)) // with an error, it has no steps
+	steps := slices.DeleteFunc(plan.Steps, func(step recovery.Step) bool {
+		return !r.canBeTrue(step) || t == patient && ordersTakeover(step)
+	})
+	if len(steps) == 0 || !r.clients.working {
+		done()
+		return
+	}
+	r.take(pick(draw, steps[0], pick(draw, steps...)), done)
 }
 
-// failoverWithoutWitness also says that the witness is stopped.
-func failoverWithoutWitness(from pb.Region) *pb.Request {
-	request := failover(from, true)
-	request.GetFailover().WitnessStopped = true
-	return request
+func ordersTakeover(step recovery.Step) bool {
+	return slices.ContainsFunc(step.Orders, func(o recovery.Order) bool { return o.Request.GetFailover() != nil })
 }
 
-func failback(to pb.Region) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: to}}}
+// recoveryOptions keeps the side of a fork that serves, which is the one that does not wait.
+func (r *run) recoveryOptions(statuses recovery.Statuses) recovery.Options {
+	options := recovery.Options{Date: r.date(), Keep: pb.East}
+	if slices.ContainsFunc(statuses[pb.East].GetWaits(), func(w *pb.Wait) bool { return w.Code == pb.WaitForked }) {
+		options.Keep = pb.West
+	}
+	return options
 }
 
-// move gives the other region some of the tenants that this one thinks it owns.
-func (f *fault) move() {
-	f.note(f.kind, f.region.Name())
-	owned := &pb.Request{Body: &pb.Request_ListTenants{ListTenants: &pb.ListTenantsRequest{Owner: f.region}}}
-	f.clients.send(f.region, owned, func(call *history.Call) {
-		move := &pb.MoveRequest{To: f.region.Other()}
-		for _, tenant := range call.Response.GetListTenants().GetItems() {
-			if f.chance(0.6) {
-				move.Tenants = append(move.Tenants, tenant.Name)
-			}
+// awaitWithOperator is await, while the operator runs `homeport recover`. But if the faults so far call for no word,
+// the cluster must get there by itself.
+func (r *run) awaitWithOperator(what string, try func() error) bool {
+	if !r.mayNeedWord() {
+		return r.await(what+", with no operator,", try)
+	}
+	command := &recoverCommand{run: r}
+	return r.await(what, func() error {
+		err := try()
+		if err != nil {
+			command.advance()
 		}
-		if len(move.Tenants) > 0 {
-			f.later(0, func() { f.order(f.region, &pb.Request{Body: &pb.Request_Move{Move: move}}) })
-		}
+		return err
 	})
 }
 
-func (f *fault) failback() {
-	f.note(f.kind, f.region.Name())
-	f.order(f.region.Other(), failback(f.region))
+// recoverCommand is `homeport recover`. If it ends with an error, the operator runs it again, as it advises.
+type recoverCommand struct {
+	*run
+	underWay *recovery.Run
+	began    time.Duration
 }
 
-// orderedFailover takes over from a region that may be perfectly well. The witness makes that safe.
-func (f *fault) orderedFailover() {
-	f.note(f.kind, f.region.Name())
-	f.order(f.region.Other(), failover(f.region, false))
-}
-
-// disaster is the runbook's case: a region loses the link, then goes down, and an operator says so.
-// It comes back only once the order has been answered and has had time to take effect.
-func (f *fault) disaster() { f.stopAndConfirm(f.twoSites && f.chance(0.5), f.confirmDown) }
-
-// unwitnessedDisaster is one in which the witness cannot hear of the takeover until after the region is back.
-func (f *fault) unwitnessedDisaster() {
-	isolation := *f
-	isolation.lasts += 12 * time.Second
-	isolation.block(bothWays(outOfSite(machine.Site(f.region.Other()))))
-	f.stopAndConfirm(f.chance(0.5), f.confirmWitnessStopped)
-}
-
-// forgottenDisaster is one whose survivor loses its disks just before the other region is back.
-func (f *fault) forgottenDisaster() {
-	loss := *f
-	loss.kind, loss.region, loss.lasts = "lose_region_disks", f.region.Other(), f.lasts/8
-	f.later(f.lasts/4+6500*time.Millisecond, loss.loseRegionDisks)
-	f.unwitnessedDisaster()
-}
-
-// confirmDown gives the word that the region is down. If the witness does not record it, it goes on as the runbook says.
-func (f *fault) confirmDown(done func(*history.Call)) {
-	f.order(f.region.Other(), failover(f.region, true), func(answer *history.Call) {
-		if strings.Contains(answer.Response.GetError().GetDetail(), "witness_stopped") {
-			f.later(0, func() { f.confirmWitnessStopped(done) })
+// advance reads the statuses once, and takes the step that is due, if that is true.
+func (c *recoverCommand) advance() {
+	ended := false
+	done := func() { ended = true }
+	c.readStatuses(func(statuses recovery.Statuses) {
+		if step := c.next(statuses); step != nil && c.canBeTrue(*step) {
+			c.take(*step, done)
 		} else {
-			done(answer)
+			done()
 		}
 	})
+	c.world.RunUntil(recoveryLimit, func() bool { return ended })
 }
 
-// confirmWitnessStopped restarts the witness first, so that the word is true.
-func (f *fault) confirmWitnessStopped(done func(*history.Call)) {
-	if f.witness != nil {
-		f.kill(f.witness, true)
-		f.later(time.Second, func() { f.revive(f.witness) })
+func (c *recoverCommand) next(statuses recovery.Statuses) *recovery.Step {
+	if c.underWay == nil {
+		c.began = c.world.Now()
+		c.underWay = recovery.Begin(c.recoveryOptions(statuses), func(recovery.Plan) error { return nil })
 	}
-	f.order(f.region.Other(), failoverWithoutWitness(f.region), done)
+	step, _, err := c.underWay.Next(statuses, c.world.Now()-c.began)
+	if err != nil {
+		c.log.Warn("RECOVER ended", "error", err)
+		c.underWay = nil
+	}
+	return step
 }
 
-func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call))) {
-	const takesEffect = 7 * time.Second
-	nodes := f.nodes[f.region]
-	stop, restart := func(p *process) { f.kill(p, true) }, f.revive
-	if frozen {
-		stop, restart = f.pause, f.resume
-	}
-	f.lasts /= 4
-	f.note(f.kind, f.region.Name())
-	f.block(bothWays(fromSite(machine.East, machine.West)))
-	f.later(f.lasts, func() {
-		// The watch may not have seen a takeover that became in effect just now.
-		isSurvivor := slices.ContainsFunc(nodes, f.rules)
-		for _, p := range nodes {
-			stop(p)
-		}
-		f.lasts = takesEffect
-		rivals := isSurvivor || !f.reinstated(f.region.Other())
-		down := f.note("down", f.region.Name())
-		// Two regions that each wait for the other's answer would stay down for ever.
+// readStatuses asks one node of each region. done runs outside any machine.
+func (r *run) readStatuses(done func(recovery.Statuses)) {
+	statuses := recovery.Statuses{}
+	awaited := len(regions)
+	for _, region := range regions {
 		ended := false
-		end := func(answer *history.Call) {
+		end := func(status *pb.StatusResponse) {
 			if ended {
 				return
 			}
 			ended = true
-			if rivals && !answer.NotApplied() {
-				f.noteLasting(history.Rivals, f.region)
-				if isSurvivor && f.logBudgetBytes == tinyBudgetBytes && !f.twoSites {
-					f.noteLasting(history.AbandonedLog, f.region)
-				}
+			if status != nil {
+				statuses[region] = status
 			}
-			if !answer.OK() && !answer.NotApplied() {
-				f.noteLasting(history.FalseWord, f.region) // the order may be carried out after the return
+			awaited--
+			if awaited == 0 {
+				r.world.After(0, func() { done(statuses) })
 			}
-			f.later(takesEffect, func() {
-				down.End = f.world.Now()
-				for _, p := range nodes {
-					restart(p)
-				}
-			})
 		}
-		confirm(end)
-		f.later(10*time.Second, func() { end(&history.Call{}) })
-	})
-}
-
-// termOf returns the highest term that a region's nodes know of.
-func (r *run) termOf(region pb.Region) (term uint64) {
-	for _, p := range r.running(region) {
-		term = max(term, p.core.Vitals().Standing.Term)
+		request := &pb.Request{Body: &pb.Request_Status{Status: &pb.StatusRequest{Shards: true}}}
+		r.clients.send(region, request, func(call *history.Call) { end(call.Response.GetStatus()) })
+		r.world.After(statusWait, func() { end(nil) })
 	}
-	return term
 }
 
-// reinstated reports whether a region knows that the last takeover from it is over, or there was none.
-func (r *run) reinstated(region pb.Region) bool {
-	return r.reinstatedAfter(region, r.latest[region.Other()])
-}
-
-// reinstatedAfter reports whether a region knows that the takeover from it in some term is over.
-func (r *run) reinstatedAfter(region pb.Region, term uint64) bool {
-	return slices.ContainsFunc(r.running(region), func(p *process) bool {
-		standing := p.core.Vitals().Standing
-		return standing.Term >= term && standing.Deposed != region
-	})
-}
-
-// falseConfirmDown takes over from a region that is only out of reach, and goes on writing.
-func (f *fault) falseConfirmDown() {
-	f.lasts += 7 * time.Second
-	f.noteLasting(history.FalseWord, f.region)
-	f.block(bothWays(outOfSite(machine.Site(f.region.Other()))))
-	f.later(between(f.rand, 0, 2*time.Second), func() { f.order(f.region.Other(), failoverWithoutWitness(f.region)) })
-}
-
-// rivalTakeovers has each side take over from the other.
-func (f *fault) rivalTakeovers() {
-	f.falseConfirmDown()
-	f.later(between(f.rand, 0, 4*time.Second), func() { f.order(f.region, failoverWithoutWitness(f.region.Other())) })
-}
-
-// vouch restarts a region that is out of reach, and tells it to go on whatever the other has done.
-func (f *fault) vouch() {
-	f.lasts += 7 * time.Second
-	f.noteLasting(history.FalseWord, f.region)
-	f.block(bothWays(outOfSite(f.site())))
-	f.lasts = between(f.rand, 0, time.Second)
-	f.down(f.nodes[f.region]...)
-	f.later(between(f.rand, 3*time.Second, 6*time.Second), func() {
-		f.order(f.region, vouchFor("region"))
-	})
-}
-
-// failBack moves a region's tenants home, and returns nil once all are there.
-func (r *run) failBack(home pb.Region) error {
-	tenants, err := r.clients.tenants(home)
-	for _, tenant := range tenants {
-		if tenant.Home == home && tenant.Owner != home {
-			return fmt.Errorf("%s is away: %v", tenant.Name, r.clients.record(r.clients.ask(home.Other(), failback(home))))
+// take makes true what a step assumes, and gives its orders.
+func (r *run) take(step recovery.Step, done func()) {
+	r.log.Warn("STEP", "does", step.Does, "assumes", step.Assumes)
+	r.steps++
+	f := &fault{run: r}
+	give := func(answered func(*history.Call)) {
+		for _, assumption := range step.Assumes {
+			r.makeTrue(assumption)
+		}
+		f.orderInTurn(step.Orders, func(last *history.Call) {
+			answered(last)
+			done()
+		})
+	}
+	for _, assumption := range step.Assumes {
+		if assumption.Fact == recovery.RegionDown {
+			f.region = assumption.Region
+			f.keepDown(false, give)
+			return
 		}
 	}
-	return err
+	give(func(*history.Call) {})
+}
+
+func (f *fault) orderInTurn(orders []recovery.Order, done func(last *history.Call)) {
+	f.order(orders[0].Region, orders[0].Request, func(answer *history.Call) {
+		if len(orders) == 1 {
+			done(answer)
+		} else {
+			f.later(0, func() { f.orderInTurn(orders[1:], done) })
+		}
+	})
 }

@@ -42,7 +42,7 @@ func (r *run) orphanReseed(plan *rand.Rand) {
 
 // awaitSettled is awaitRest while clients still write.
 func (r *run) awaitSettled(after string) {
-	r.await("a settlement after "+after, func() error { return history.Settled(r.clients.ask) })
+	r.awaitWithOperator("a settlement after "+after, func() error { return history.Settled(r.clients.ask) })
 }
 
 func (r *run) anyReplica(region pb.Region, matches func(*shard.Shard) bool) bool {

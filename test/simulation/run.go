@@ -2,7 +2,7 @@
 // from a seed, and judges what the clients saw.
 //
 // A run has four parts: the cluster forms; clients work while faults overlap; every fault ends, and
-// the cluster must recover by itself; and the history is checked. The same seed
+// the cluster must recover, with no help but true words; and the history is checked. The same seed
 // gives the same run, message for message.
 //
 // The plan of faults has its own random numbers, so a seed keeps its faults when the code changes.
@@ -45,6 +45,8 @@ type Result struct {
 	Trace uint64
 	// Mixed is how long some region had more than one node that led shards.
 	Mixed time.Duration
+	// Steps counts those of `homeport recover` that the operator took.
+	Steps int
 	Err   error
 }
 
@@ -67,6 +69,7 @@ type run struct {
 	fences
 	truth truth
 	mixed time.Duration
+	steps int
 	// revocations are those of credentials that were acknowledged.
 	revocations []revocation
 	// lasting is the faults that end only when the cluster has recovered.
@@ -127,6 +130,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 			r.shutDown()
 		}
 		result.Trace, result.Mixed, result.Err = r.trace.sum, r.mixed, errors.Join(r.errs...)
+		result.Steps = r.steps
 	}()
 
 	judge := func() {
@@ -139,6 +143,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	parts := []func(){r.form}
 	for _, ordeal := range ordeals {
 		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.reconcile, r.checkReplicas, r.checkCredentials, r.observe, judge)
+		parts = append(parts, r.forgetUpsets)
 	}
 	for _, part := range parts {
 		if part(); len(r.errs) > 0 {
@@ -192,10 +197,7 @@ func (r *run) await(what string, try func() error) bool {
 }
 
 func (r *run) awaitRest(after string) bool {
-	return r.await("rest after "+after, func() error {
-		r.confirmLostFoundings()
-		return history.AtRest(r.clients.ask)
-	})
+	return r.awaitWithOperator("rest after "+after, func() error { return history.AtRest(r.clients.ask) })
 }
 
 // form starts every process, a little apart, and creates the tenants.
@@ -227,6 +229,7 @@ func (r *run) suffer() {
 	r.planRareDisasters(rand.New(rand.NewPCG(r.seed, 41)))
 	r.planDamage(rand.New(rand.NewPCG(r.seed, 61)))
 	r.planFurtherFaults(rand.New(rand.NewPCG(r.seed, 71)))
+	r.standBy(rand.New(rand.NewPCG(r.seed, 80)), patient)
 	r.world.Run(r.duration)
 	r.calmDown()
 }
@@ -239,12 +242,12 @@ func (r *run) calmDown() {
 	r.world.Run(max(r.network.quiet-r.world.Now(), 0)) // a request that is still on its way may yet be applied
 }
 
-// recover demands that the cluster comes to rest by itself, and that everything then works again.
+// recover demands that the cluster comes to rest, and that everything then works again.
 func (r *run) recover() {
 	r.log.Info("every fault has ended")
 	r.network.calm()
-	r.vouchForSurvivors()
-	if !r.awaitRest("the faults") || !r.await("every copy's recovery", func() error { return cmp.Or(r.allReady(), r.noneLeftBehind()) }) {
+	recovered := func() error { return cmp.Or(r.allReady(), r.noneLeftBehind()) }
+	if !r.awaitRest("the faults") || !r.awaitWithOperator("every copy's recovery", recovered) {
 		return
 	}
 	for _, f := range r.lasting {
@@ -253,7 +256,7 @@ func (r *run) recover() {
 	for _, region := range regions {
 		r.await("a failback to "+region.Name(), func() error { return r.failBack(region) })
 	}
-	r.await("a write to every tenant", r.clients.writeEverywhere)
+	r.awaitWithOperator("a write to every tenant", r.clients.writeEverywhere)
 	r.await("an answer to every request", r.clients.allAnswered)
 	r.await("the end of every operation", r.clients.allEnded)
 	if r.awaitRest("the last writes") {

@@ -183,6 +183,7 @@ func runAll(t *testing.T, list []uint64) {
 type totals struct {
 	mu                  sync.Mutex
 	runs, failed, mixed int
+	steps               int
 	history.Report
 }
 
@@ -190,6 +191,7 @@ func (s *totals) add(result Result) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.runs++
+	s.steps += result.Steps
 	if result.Err != nil {
 		s.failed++
 	}
@@ -207,6 +209,7 @@ func (s *totals) add(result Result) {
 }
 
 func (s *totals) String() string {
-	return fmt.Sprintf("%d runs, %d failed, %d with several leaders in a region: %d faults, %d takeovers, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks",
-		s.runs, s.failed, s.mixed, s.Faults, s.Takeovers, s.Calls, s.Acknowledged, s.Stranded, s.Lost)
+	return fmt.Sprintf("%d runs, %d failed, %d with several leaders in a region: %d faults, %d takeovers, "+
+		"%d steps of recovery, %d calls; %d writes acknowledged, %d stranded, %d lost with a region's disks",
+		s.runs, s.failed, s.mixed, s.Faults, s.Takeovers, s.steps, s.Calls, s.Acknowledged, s.Stranded, s.Lost)
 }

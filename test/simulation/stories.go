@@ -299,7 +299,7 @@ func (f *fault) holdUpWord() {
 }
 
 // tearInBlackout cuts the power of both regions while one machine is in the middle of a large write, and keeps one of its
-// neighbours down. No synced byte is lost, so the standing word or one vouch must bring every tenant a writer.
+// neighbours down. No synced byte is lost, so the standing word or `homeport recover` must bring every tenant a writer.
 func (f *fault) tearInBlackout() {
 	tenant := fmt.Sprintf("shop-%d", f.rand.IntN(f.tenants))
 	holders := slices.DeleteFunc(f.running(f.region), func(p *process) bool {
@@ -320,31 +320,13 @@ func (f *fault) tearInBlackout() {
 		return errors.New("none has reached the disk")
 	})
 	f.world.Run(f.lasts + 5*time.Second)
-	if f.vouchAfter == 0 {
-		f.log.Warn("ORDER", "call", f.clients.record(f.clients.ask(f.region, vouchFor("disks"))))
+	await := f.awaitWithOperator
+	if f.vouchAfter != 0 && f.witness != nil {
+		await = f.await
 	}
-	f.await("a write to every tenant after a torn write", func() error {
+	await("a write to every tenant after a torn write", func() error {
 		tenants, err := f.clients.tenants(f.region.Other())
 		return cmp.Or(err, f.clients.writeEach(tenants, func(tenant *pb.Tenant) pb.Region { return tenant.Owner }))
 	})
 	f.revive(f.victim)
-}
-
-// confirmLostFoundings follows the runbook for a region that has restarted on unproved disks, and meets one that has lost all its own.
-// The word is true, since no earlier founding runs once the faults are over. No other wait for a second founding gets an operator.
-func (r *run) confirmLostFoundings() {
-	for _, region := range []pb.Region{pb.East, pb.West} {
-		waits := func(p *process) bool { return p.core.Vitals().Standing.Waiting && p.core.Vitals().Standing.Stranger }
-		if !slices.ContainsFunc(r.running(region), waits) || r.truth.disksLost[region.Other()] == 0 {
-			continue
-		}
-		if r.world.Run(5 * time.Second); !slices.ContainsFunc(r.running(region), waits) {
-			continue // the witness has told it the seats
-		}
-		if r.witness != nil {
-			r.kill(r.witness, true)
-			r.start(r.witness)
-		}
-		r.log.Warn("ORDER", "call", r.clients.record(r.clients.ask(region, failoverWithoutWitness(region.Other()))))
-	}
 }

@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"slices"
+
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// This file says which faults may call for an operator. After any others the cluster gets no word, and must recover.
+
+// upsets is what has befallen a process since the cluster was last at rest.
+type upsets struct {
+	restarted bool
+	// unproved says that it has restarted without the watermark's proof, or on another disk.
+	unproved bool
+	// swapped says that it was put on an old or an empty disk.
+	swapped bool
+	// ruled says that it has known its region to be the survivor.
+	ruled bool
+}
+
+func (r *run) forgetUpsets() {
+	for _, p := range r.processes {
+		p.sinceRest = upsets{}
+	}
+}
+
+func (r *run) mayNeedWord() bool {
+	return slices.ContainsFunc(regions[:], func(region pb.Region) bool {
+		return r.mayMissVoter(region) || r.mayHaveNewHistory(region) && !r.needsNobodyToReturn(region)
+	})
+}
+
+// mayMissVoter reports whether a machine is gone for good, another cannot prove its disk, and no standing word covers it.
+func (r *run) mayMissVoter(region pb.Region) bool {
+	unproved := func(p *process) bool { return p != r.destroyed[region] && p.sinceRest.unproved }
+	return r.destroyed[region] != nil && r.vouchAfter == 0 && slices.ContainsFunc(r.nodes[region], unproved)
+}
+
+// mayHaveNewHistory reports whether the region has had more than a fault of one machine, or restarts of processes.
+func (r *run) mayHaveNewHistory(region pb.Region) bool {
+	upset, unproved := 0, false
+	for _, p := range r.nodes[region] {
+		if p.sinceRest.restarted || p == r.destroyed[region] {
+			upset++
+		}
+		unproved = unproved || p.sinceRest.unproved
+	}
+	return upset > 1 && unproved
+}
+
+// needsNobodyToReturn reports whether the other region remembers, and this one's predecessor can be waited out.
+// That takes a witness that has seen it all, and a predecessor that never granted its own lease.
+func (r *run) needsNobodyToReturn(region pb.Region) bool {
+	witnessed := r.witness != nil && !r.witness.sinceRest.restarted
+	ruled := slices.ContainsFunc(r.processes, func(p *process) bool { return p.region() == region && p.sinceRest.ruled })
+	return witnessed && !ruled && !r.mayHaveNewHistory(region.Other())
+}
