@@ -32,13 +32,17 @@ type cluster struct {
 	nodes     map[pb.Region][]*process
 	// witness is nil with two sites.
 	witness *process
+	// rifts has the nodes that run twice. processes has both sides, and nodes only the copies.
+	rifts []*rift
 }
 
 // process is a node or the witness, through all its boots.
 type process struct {
 	name string
-	peer machine.Peer
-	disk *disk
+	// label tells a copy from the original, whose name it has.
+	label string
+	peer  machine.Peer
+	disk  *disk
 	// unreadable has parts of the names of the files that its disks fail to read just now.
 	unreadable []string
 	// oldDisk is a copy from some earlier time.
@@ -68,7 +72,7 @@ type process struct {
 func newCluster(r *run) *cluster {
 	c := &cluster{nodes: map[pb.Region][]*process{}}
 	add := func(site machine.Site, name string) *process {
-		p := &process{name: name, peer: machine.Peer{Site: site, Address: name + ":7000"}, disk: newDisk()}
+		p := &process{name: name, label: name, peer: machine.Peer{Site: site, Address: name + ":7000"}, disk: newDisk()}
 		c.processes = append(c.processes, p)
 		return p
 	}
@@ -153,8 +157,8 @@ func (r *run) start(p *process) {
 			return
 		}
 		var err error
-		if p.core, err = core.Start(tapped{m, r, p}, r.config(p)); err != nil {
-			r.failf("%s did not start: %w", p.name, err)
+		if p.core, err = core.Start(tapped{m, r, p, r.log.With("node", p.label)}, r.config(p)); err != nil {
+			r.failf("%s did not start: %w", p.label, err)
 		}
 	})
 }
@@ -167,7 +171,7 @@ func (r *run) kill(p *process, powerLoss bool) {
 		return
 	}
 	r.history.Faults = append(r.history.Faults, &history.Fault{
-		Start: r.world.Now(), End: r.world.Now(), Kind: history.Crash, Target: p.name,
+		Start: r.world.Now(), End: r.world.Now(), Kind: history.Crash, Target: p.label,
 	})
 	r.clients.abandon(p)
 	if p.core != nil {
@@ -193,7 +197,7 @@ func (r *run) end(p *process) {
 	p.disk.failing.Store(p.disk.failing.Load() && failure != nil)
 	if p.core != nil {
 		if err := p.core.Close(); err != nil && failure == nil {
-			r.failf("%s did not close: %w", p.name, err)
+			r.failf("%s did not close: %w", p.label, err)
 		}
 	}
 	p.machine, p.core = nil, nil
@@ -221,7 +225,11 @@ func (r *run) resume(p *process) {
 
 // running returns a region's nodes that are up, though perhaps paused.
 func (r *run) running(region pb.Region) []*process {
-	return slices.DeleteFunc(slices.Clone(r.nodes[region]), func(p *process) bool { return p.core == nil })
+	return up(r.nodes[region])
+}
+
+func up(nodes []*process) []*process {
+	return slices.DeleteFunc(slices.Clone(nodes), func(p *process) bool { return p.core == nil })
 }
 
 // leaders returns a region's nodes that are at work, and lead a shard.

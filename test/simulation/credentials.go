@@ -65,12 +65,12 @@ func (r *run) planRevocations(plan *rand.Rand) {
 // not even a node that is frozen or cut off. A region may forget a revocation only with its disks.
 func (r *run) checkRevocations() {
 	for _, v := range r.revocations {
-		for _, p := range r.nodes[v.region] {
+		for _, p := range r.machines(v.region) {
 			if p.core == nil || r.mayHaveForgotten(v.region) || len(r.errs) > 0 {
 				continue
 			}
 			if honoured, _ := p.judge(v.name); honoured {
-				r.failf("%s honours %s, whose revocation its region has acknowledged", p.name, v.name)
+				r.failf("%s honours %s, whose revocation its region has acknowledged", p.label, v.name)
 			}
 		}
 	}
@@ -98,4 +98,4 @@ func (r *run) allJudge(secret string, want bool) error {
 }
 
 // mayHaveForgotten reports whether a region has lost its disks by now.
-func (r *run) mayHaveForgotten(region pb.Region) bool { return r.regionLost == region }
+func (r *run) mayHaveForgotten(region pb.Region) bool { return r.truth.disksLost[region] != 0 }

@@ -126,7 +126,10 @@ func (r *run) schedule(plan *rand.Rand, at time.Duration, kind faultKind) {
 		for range 8 {
 			r.clients.buy(f.region)
 		}
-		r.later(r.world.Between(0, 2*time.Millisecond), func() { kind.inject(f) })
+		r.later(r.world.Between(0, 2*time.Millisecond), func() {
+			f.victim = f.namesakeOf(f.victim)
+			kind.inject(f)
+		})
 	})
 }
 

@@ -10,12 +10,12 @@ import (
 )
 
 func (f *fault) killNode() {
-	f.note(f.kind, f.victim.name)
+	f.note(f.kind, f.victim.label)
 	f.down(f.victim)
 }
 
 func (f *fault) pauseNode() {
-	f.note(f.kind, f.victim.name)
+	f.note(f.kind, f.victim.label)
 	f.freeze(f.victim)
 }
 
@@ -23,7 +23,7 @@ func (f *fault) slowDisk() {
 	if m := f.victim.machine; m != nil {
 		m.Slowness = pick(f.rand, 50*time.Millisecond, 500*time.Millisecond, 5*time.Second)
 		m.ComputeTime = m.Slowness // as if every read missed the kernel's cache
-		f.note(f.kind, f.victim.name, "by", m.Slowness)
+		f.note(f.kind, f.victim.label, "by", m.Slowness)
 		f.later(f.lasts, func() { m.Slowness, m.ComputeTime = time.Millisecond, sim.UsualComputeTime })
 	}
 }
@@ -41,7 +41,7 @@ func (f *fault) failingDisk() {
 }
 
 func (f *fault) fullDisk() {
-	f.note(f.kind, f.victim.name)
+	f.note(f.kind, f.victim.label)
 	disk := f.victim.disk
 	disk.setFree(1 << 20)
 	f.later(f.lasts, func() { disk.setFree(diskBytes / 2) })
@@ -55,7 +55,7 @@ var (
 
 // noRoom fills a disk, or all a region's, to the last byte and with no warning.
 func (f *fault) noRoom() {
-	target, victims := f.victim.name, []*process{f.victim}
+	target, victims := f.victim.label, []*process{f.victim}
 	if f.chance(0.3) {
 		f.prolong()
 		target, victims = f.region.Name(), f.nodes[f.region]
@@ -96,13 +96,13 @@ func (f *fault) loseDisk() {
 	}
 	f.diskLost[f.region] = true
 	empty := f.chance(0.4)
-	f.note(f.kind, f.victim.name, "empty", empty)
+	f.note(f.kind, f.victim.label, "empty", empty)
 	f.down(f.victim)
 	f.victim.swapDisk(empty)
 }
 
 func (p *process) swapDisk(empty bool) {
-	p.sinceRest.unproved, p.sinceRest.swapped = true, true
+	p.sinceRest.swapDisk()
 	if p.disk = newDisk(); !empty {
 		p.disk = diskOf(diskOf(p.oldDisk).synced())
 	}
@@ -111,6 +111,6 @@ func (p *process) swapDisk(empty bool) {
 func (f *fault) wrongCalendar() {
 	if m := f.victim.machine; m != nil {
 		m.WallError = between(f.rand, -1000*time.Hour, 1000*time.Hour)
-		f.note(f.kind, f.victim.name, "by", m.WallError)
+		f.note(f.kind, f.victim.label, "by", m.WallError)
 	}
 }

@@ -30,13 +30,13 @@ func (f *fault) block(on route) {
 
 func (f *fault) partitionNode() {
 	way := pick(f.rand, "in", "out", "both")
-	f.note(f.kind, f.victim.name, "way", way)
+	f.note(f.kind, f.victim.label, "way", way)
 	f.block(map[string]route{"in": into(f.victim), "out": outOf(f.victim), "both": bothWays(outOf(f.victim))}[way])
 }
 
 func (f *fault) partitionPair() {
 	other, both := pick(f.rand, f.nodes[f.region]...), f.chance(0.5)
-	f.note(f.kind, f.victim.name, "from", other.name, "both_ways", both)
+	f.note(f.kind, f.victim.label, "from", other.name, "both_ways", both)
 	var on route = func(from, to machine.Peer) bool { return from == f.victim.peer && to == other.peer }
 	if both {
 		on = bothWays(on)
@@ -48,7 +48,7 @@ func (f *fault) partitionPair() {
 func (f *fault) badLink() {
 	f.prolong()
 	other, whole, way := pick(f.rand, f.nodes[f.region.Other()]...), f.chance(0.5), pick(f.rand, "in", "out", "both")
-	f.note(f.kind, f.victim.name, "from", other.name, "and_its_region", whole, "way", way)
+	f.note(f.kind, f.victim.label, "from", other.name, "and_its_region", whole, "way", way)
 	var out route = func(from, to machine.Peer) bool {
 		return from == f.victim.peer && (to == other.peer || whole && to.Site == other.peer.Site)
 	}
@@ -60,7 +60,7 @@ func (f *fault) badNetwork() {
 		on: pick(f.rand, everywhere, bothWays(outOf(f.victim)), bothWays(outOfSite(f.site()))), until: f.world.Now() + f.lasts,
 		loss: pick(f.rand, 0, 0.02, 0.3), jitter: pick(f.rand, 0, 20*time.Millisecond, 400*time.Millisecond),
 	}
-	f.note(f.kind, f.victim.name, "loss", i.loss, "jitter", i.jitter)
+	f.note(f.kind, f.victim.label, "loss", i.loss, "jitter", i.jitter)
 	f.network.impair(i)
 	f.later(f.lasts, func() {})
 }

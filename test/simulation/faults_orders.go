@@ -113,7 +113,8 @@ func (f *fault) stopAndConfirm(frozen bool, confirm func(done func(*history.Call
 // keepDown stops the region, and starts it again once the word that it is down has had time to take effect.
 func (f *fault) keepDown(frozen bool, confirm func(done func(*history.Call))) {
 	const takesEffect = 7 * time.Second
-	nodes := f.nodes[f.region]
+	nodes := f.machines(f.region)
+	f.keptDown[f.region]++
 	stop, restart := func(p *process) { f.kill(p, true) }, f.revive
 	if frozen {
 		stop, restart = f.pause, f.resume
@@ -144,6 +145,7 @@ func (f *fault) keepDown(frozen bool, confirm func(done func(*history.Call))) {
 		}
 		f.later(takesEffect, func() {
 			down.End = f.world.Now()
+			f.keptDown[f.region]--
 			for _, p := range nodes {
 				restart(p)
 			}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"maps"
 	"runtime/debug"
 	"slices"
@@ -101,9 +102,9 @@ func (r *run) watch() {
 		}
 		for _, t := range r.tookOver[other] {
 			// A takeover that was lost with its disks is made up for by an epoch bump, which raises the epochs.
-			madeUpFor := r.regionLost == other && v.Standing.EpochBumps > t.epochBumps
+			madeUpFor := r.mayHaveForgotten(other) && v.Standing.EpochBumps > t.epochBumps
 			if v.HoldsLease && v.Standing.Term < t.term && !madeUpFor && !r.excused(r.world.Now()) && len(r.errs) == 0 {
-				r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.name, v.Standing.Term, other.Name(), t.term)
+				r.failf("%s holds a lease in term %d, though %s has taken over in term %d", p.label, v.Standing.Term, other.Name(), t.term)
 			}
 		}
 		isSurvivor[p.region()] = isSurvivor[p.region()] || v.HoldsLease && v.Standing.OldLeaseExpired
@@ -237,9 +238,12 @@ func (r *run) agree(nodes []*process, read *pb.Request) error {
 // tapped is a machine that tells the run what its process receives.
 type tapped struct {
 	machine.Machine
-	r *run
-	p *process
+	r   *run
+	p   *process
+	log *slog.Logger
 }
+
+func (t tapped) Log() *slog.Logger { return t.log }
 
 func (t tapped) Handle(topic machine.Topic, receive func(machine.Sender, []byte)) {
 	t.Machine.Handle(topic, func(from machine.Sender, body []byte) {

@@ -113,7 +113,7 @@ func (r *run) caughtUp() error {
 }
 
 func (r *run) replicas(region pb.Region) (replicas []*shard.Shard) {
-	for _, p := range r.running(region) {
+	for _, p := range up(r.machines(region)) {
 		replicas = slices.AppendSeq(replicas, p.core.Replicas)
 	}
 	return replicas
@@ -123,6 +123,9 @@ func (r *run) replicas(region pb.Region) (replicas []*shard.Shard) {
 // in its inbox or its ledger, or nil.
 func (r *run) oldestLacked(region pb.Region, replicas []*shard.Shard) []*history.Call {
 	origin, oldest := region.Other(), make([]*history.Call, r.shards)
+	if r.mayHaveForgotten(origin) && len(r.formerMachines(origin)) > 0 {
+		return oldest // one side's writes will be lost with its disks, and it is not yet known which
+	}
 	for id := range uint32(r.shards) {
 		for _, w := range r.truth.written[logName{origin, id}] {
 			holds := func(s *shard.Shard) bool {

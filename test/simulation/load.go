@@ -88,7 +88,6 @@ func (r *run) sufferUnderLoad() {
 		l.every(marketGap, func() { r.clients.buy(l.nearest(region)) })
 		l.every(plainReadGap, func() { l.read(region) })
 	}
-	r.watch()
 	r.world.Run(3 * time.Second)
 
 	f := &fault{run: r, kind: r.kinds[0].name, rand: r.plan, region: pick(r.plan, regions[:]...), lasts: r.duration}

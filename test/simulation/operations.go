@@ -16,7 +16,7 @@ func (c *clients) follow(region pb.Region, accepted *pb.Operation) {
 		if o := p.core.Operation(accepted.Id); o.GetStartedUnixMs() == accepted.StartedUnixMs && o.GetState() != "running" {
 			now := c.r.world.Now()
 			c.record(&history.Call{
-				Start: now, End: now, Region: region, Node: p.name,
+				Start: now, End: now, Region: region, Node: p.label,
 				Request:  &pb.Request{Body: &pb.Request_GetOperation{GetOperation: &pb.GetOperationRequest{Id: accepted.Id}}},
 				Response: &pb.Response{Body: &pb.Response_Operation{Operation: o}},
 			})

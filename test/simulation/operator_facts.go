@@ -42,7 +42,10 @@ func (r *run) makeTrue(a recovery.Assumption) {
 	switch a.Fact {
 	case recovery.WitnessStopped:
 		r.restartWitness()
+	case recovery.FormerMachinesOff:
+		r.powerOffFormerMachines(a.Region)
 	case recovery.NothingElseLeft:
+		r.powerOffFormerMachines(a.Region)
 		r.discardBackups(a.Region)
 	default:
 	}

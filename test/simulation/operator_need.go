@@ -19,6 +19,12 @@ type upsets struct {
 	ruled bool
 }
 
+func (u *upsets) swapDisk() {
+	u.restarted = true
+	u.unproved = true
+	u.swapped = true
+}
+
 func (r *run) forgetUpsets() {
 	for _, p := range r.processes {
 		p.sinceRest = upsets{}

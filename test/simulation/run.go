@@ -32,6 +32,9 @@ const firstDamagingSeed = 1_000_000_000
 // The seeds from firstStorySeed up to endOfStorySeeds open with one of the stories in stories.go, and have further kinds of fault.
 const firstStorySeed, endOfStorySeeds = 2_000_000_000, 3_000_000_000
 
+// The seeds from firstCopiesSeed on have nothing but the ordeal of copies, with which half of the others end.
+const firstCopiesSeed = endOfStorySeeds
+
 var regions = [...]pb.Region{pb.East, pb.West}
 
 // Result is what one run showed.
@@ -81,6 +84,8 @@ type run struct {
 	harm     map[pb.Region]*harm
 	// destroyed is the machine that each region has lost for good, if any.
 	destroyed map[pb.Region]*process
+	// keptDown counts the words in force that each region is down.
+	keptDown map[pb.Region]int
 	// regionLost is the region that has lost all its disks, if one has.
 	regionLost pb.Region
 	errs       []error
@@ -103,6 +108,10 @@ func drawRun(seed uint64, logs slog.Handler) *run {
 // Run simulates the cluster of one seed. What its nodes log goes to logs.
 func Run(seed uint64, logs slog.Handler) Result {
 	r := drawRun(seed, logs)
+	copies := func() { r.sufferCopies(rand.New(rand.NewPCG(seed, 81))) }
+	if seed >= firstCopiesSeed {
+		return r.through(copies)
+	}
 	ordeals := []func(){r.suffer}
 	if r.story != nil {
 		ordeals = []func(){r.tellStory, func() { r.reopen(); r.suffer() }}
@@ -157,7 +166,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 	r := &run{
 		seed: seed, world: sim.NewWorld(seed), plan: rand.New(rand.NewPCG(seed, 1)),
 		history: &history.History{}, diskLost: map[pb.Region]bool{}, destroyed: map[pb.Region]*process{},
-		truth: newTruth(), harm: map[pb.Region]*harm{},
+		truth: newTruth(), keptDown: map[pb.Region]int{}, harm: map[pb.Region]*harm{},
 		fences: fences{
 			oldLeaseExpired: map[takeover]time.Duration{}, latest: map[pb.Region]uint64{},
 			tookOver: map[pb.Region][]leaseExpiry{}, entered: map[shardTerm]time.Duration{},
@@ -209,17 +218,19 @@ func (r *run) form() {
 	if r.awaitRest("the start") {
 		r.issueCredentials()
 		r.clients.createTenants()
+		r.watch()
 	}
 }
 
 // suffer runs the clients through the plan of faults, until the last has been undone.
 func (r *run) suffer() {
-	if r.story == nil { // or else the watch has begun
-		r.watch()
-	}
 	r.watchLag(rand.New(rand.NewPCG(r.seed, 9)))
 	r.clients.start()
 	r.orphanReseed(rand.New(rand.NewPCG(r.seed, 21)))
+	r.overlapFaults(patient)
+}
+
+func (r *run) overlapFaults(operator temper) {
 	r.planFaults()
 	r.planChores()
 	r.planRevocations(rand.New(rand.NewPCG(r.seed, 30)))
@@ -229,7 +240,7 @@ func (r *run) suffer() {
 	r.planRareDisasters(rand.New(rand.NewPCG(r.seed, 41)))
 	r.planDamage(rand.New(rand.NewPCG(r.seed, 61)))
 	r.planFurtherFaults(rand.New(rand.NewPCG(r.seed, 71)))
-	r.standBy(rand.New(rand.NewPCG(r.seed, 80)), patient)
+	r.standBy(rand.New(rand.NewPCG(r.seed, 80)), operator)
 	r.world.Run(r.duration)
 	r.calmDown()
 }

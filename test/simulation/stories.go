@@ -41,7 +41,6 @@ func (s *setting) openWith(story *faultKind) {
 // tellStory has its own random numbers, as planBadLinks has.
 func (r *run) tellStory() {
 	plan := rand.New(rand.NewPCG(r.seed, 70))
-	r.watch()
 	r.clients.start()
 	r.watchLag(rand.New(rand.NewPCG(r.seed, 72)))
 	r.world.Run(between(plan, time.Second, 3*time.Second))
@@ -110,15 +109,10 @@ func (f *fault) goOnFromStaleReplica() {
 	}
 }
 
-// noteDisksLost declares that the region is losing a majority of some group's disks.
+// noteDisksLost is noteForgetting for the one region of a run that may lose its disks.
 func (f *fault) noteDisksLost(rolledBack bool) {
 	f.regionLost, f.diskLost[f.region] = f.region, true
-	f.noteLasting(history.LostDisks, f.region)
-	if rolledBack {
-		f.noteLasting(history.OldDisks, f.region)
-	}
-	f.truth.disksLost[f.region] = f.world.Now()
-	f.forgetTakeovers(f.region)
+	f.noteForgetting(rolledBack)
 }
 
 // returnToSlowPeer brings a region back on disks from before a move, which the other region is still committing or has yet
