@@ -371,6 +371,12 @@ var violations = []struct {
 			e.logs[pb.East], e.logs[pb.West] = append(e.logs[pb.East], entry(9, 2, 4, put("b", ""))), e.logs[pb.West][:1]
 		})
 	}},
+	{ruleOneWriter, "a copy of west gives out a seq that west gave out", func(s *story) {
+		twin := acknowledged(2, 3)
+		twin.GetCommit().Token, twin.GetCommit().Etag = "token-twin", "etag-twin"
+		s.commit(pb.West, "k5", put("c", "5"), twin)
+		s.fault(LostDisks, "west")
+	}},
 	{ruleFence, "the old owner acknowledges a write", func(s *story) { s.a3.Start, s.a3.End = s.now, s.now }},
 	{ruleFence, "the old owner acknowledges a repeat", func(s *story) { s.commit(pb.East, "k3", put("a", "3"), acknowledged(1, 3)) }},
 	{ruleFence, "the old owner loses its disks and acknowledges a repeat", func(s *story) {

@@ -48,6 +48,7 @@ func (t *tenant) checkFencing() {
 		}
 		t.checkEpochHeader(w)
 	}
+	t.checkSlotsUsedOnce()
 	for _, call := range t.calls {
 		t.checkOwnerNamed(call)
 	}
@@ -55,6 +56,28 @@ func (t *tenant) checkFencing() {
 		t.violate(ruleOneWriter, "a tenant's owner does not match its epoch", t.info)
 	}
 }
+
+// checkSlotsUsedOnce finds two writers under one epoch, such as a region and a copy of it. Lost disks do not excuse
+// that: whoever may have forgotten a write must go on under another epoch.
+func (t *tenant) checkSlotsUsedOnce() {
+	users := map[slot]*Call{}
+	for _, w := range t.writes {
+		ack := w.firstAck()
+		if ack == nil || t.mayBeOfUndoneCreation(w) {
+			continue
+		}
+		switch rival := users[w.slot]; {
+		case rival == nil:
+			users[w.slot] = ack
+		case t.during(FalseWord, min(rival.Start, ack.Start), max(rival.End, ack.End)) == nil:
+			t.violate(ruleOneWriter, "two writes were acknowledged with one epoch and seq", rival, ack)
+		}
+	}
+}
+
+// mayBeOfUndoneCreation reports whether a write is on a branch from the very start. If its creation was undone, the
+// tenant that was created again need not know of its epoch.
+func (t *tenant) mayBeOfUndoneCreation(w *write) bool { return w.line != t.trunk && w.line.fork == 0 }
 
 // overtaken reports whether an epoch that the latest write builds on had by then been seen to use w's seq, or
 // an earlier one. After rival takeovers it need not build on the other region's epochs.
@@ -68,13 +91,8 @@ func (t *tenant) overtaken(w, latest *write, by time.Duration) bool {
 func (t *tenant) firstAcknowledgedByEpoch() map[uint64]*write {
 	began := map[uint64]*write{}
 	for _, w := range t.writes {
-		// A branch from the very start may be of a creation that was undone, and the tenant created
-		// again need not know of its epoch.
-		if w.line != t.trunk && w.line.fork == 0 {
-			continue
-		}
 		ack := w.firstAck()
-		if ack == nil {
+		if ack == nil || t.mayBeOfUndoneCreation(w) {
 			continue
 		}
 		if began[w.epoch] == nil || ack.End < began[w.epoch].firstAck().End {

@@ -86,7 +86,7 @@ func (f *fault) cutAllPower() {
 // one had missed them, and the other is rolled back with the whole of the region that wrote them.
 func (f *fault) returnOnOldDisks(rolledBack, lagging *process) {
 	for _, p := range append(slices.Clone(f.nodes[f.region]), rolledBack) {
-		p.oldDisk = p.disk.synced()
+		p.backUp(f.world.Now())
 	}
 	f.writeWithout(lagging)
 	f.cutAllPower()

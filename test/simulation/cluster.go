@@ -45,8 +45,9 @@ type process struct {
 	disk  *disk
 	// unreadable has parts of the names of the files that its disks fail to read just now.
 	unreadable []string
-	// oldDisk is a copy from some earlier time.
-	oldDisk *memfs.FS
+	// oldDisk is a copy from an earlier time, which is backedUp.
+	oldDisk  *memfs.FS
+	backedUp time.Duration
 	// watermark is memory that outlives the process, but not a power loss.
 	watermark [replica.WatermarkBytes]byte
 	sinceRest upsets

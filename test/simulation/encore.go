@@ -261,7 +261,7 @@ func (f *fault) rewindSurvivor() {
 	revive := f.killOther()
 	f.awaitTakeover()
 	for _, p := range f.nodes[f.region] {
-		p.oldDisk = p.disk.synced()
+		p.backUp(f.world.Now())
 	}
 	revive()
 

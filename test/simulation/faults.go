@@ -61,8 +61,8 @@ func (r *run) planFaults() {
 		// The copies of one region's disks are from one moment, or each from its own.
 		at, spread := between(r.plan, 0, r.duration/2), pick(r.plan, 0, 3*time.Second)
 		for _, p := range r.nodes[region] {
-			p.oldDisk = p.disk.synced()
-			r.later(at+between(r.plan, 0, spread), func() { p.oldDisk = p.disk.synced() })
+			p.backUp(r.world.Now())
+			r.later(at+between(r.plan, 0, spread), func() { p.backUp(r.world.Now()) })
 		}
 	}
 }

@@ -104,11 +104,17 @@ func (f *fault) drawOriginals() []*process {
 func (f *fault) copyOf(original *process, disks string, readdressed bool) *process {
 	p := &process{
 		name: original.name, label: fmt.Sprint(original.name, "#", len(f.processes)), peer: original.peer,
-		oldDisk: original.oldDisk, boots: original.boots, kills: 1,
+		oldDisk: original.oldDisk, backedUp: original.backedUp, boots: original.boots, kills: 1,
 	}
 	p.swapDisk(disks == "empty")
-	if disks == "current" {
+	switch disks {
+	case "current":
 		p.disk = diskOf(original.disk.synced())
+		f.truth.noteRollback(f.region, f.world.Now())
+	case "old":
+		f.truth.noteRollback(f.region, p.backedUp)
+	default:
+		f.truth.noteRollback(f.region, 0)
 	}
 	if readdressed {
 		p.peer.Address = fmt.Sprintf("host-%d:7000", len(f.processes))

@@ -99,7 +99,10 @@ func (f *fault) loseDisk() {
 	f.note(f.kind, f.victim.label, "empty", empty)
 	f.down(f.victim)
 	f.victim.swapDisk(empty)
+	f.truth.noteRollback(f.region, 0)
 }
+
+func (p *process) backUp(now time.Duration) { p.oldDisk, p.backedUp = p.disk.synced(), now }
 
 func (p *process) swapDisk(empty bool) {
 	p.sinceRest.swapDisk()

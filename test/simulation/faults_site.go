@@ -62,14 +62,8 @@ func (f *fault) loseRegionDisks() {
 }
 
 func (f *fault) swapRegionDisks(empty bool) {
-	f.regionLost, f.diskLost[f.region] = f.region, true
 	f.note(f.kind, f.region.Name(), "empty", empty)
-	f.noteLasting(history.LostDisks, f.region)
-	if !empty {
-		f.noteLasting(history.OldDisks, f.region)
-	}
+	f.noteDisksLost(!empty)
 	f.down(f.nodes[f.region]...)
-	f.truth.disksLost[f.region] = f.world.Now()
-	f.forgetTakeovers(f.region)
 	f.swapDisksSparingRecords(empty)
 }

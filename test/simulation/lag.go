@@ -27,10 +27,17 @@ type truth struct {
 	heard map[pb.Region]time.Duration
 	// disksLost is when a region last lost its disks. What it had been sent by then may never cross the link.
 	disksLost map[pb.Region]time.Duration
+	// rolledBackTo has the times of the disks that it was then given.
+	rolledBackTo map[pb.Region][]time.Duration
 }
 
 func newTruth() truth {
-	return truth{map[logName][]written{}, map[pb.Region]time.Duration{}, map[pb.Region]time.Duration{}}
+	return truth{
+		written:      map[logName][]written{},
+		heard:        map[pb.Region]time.Duration{},
+		disksLost:    map[pb.Region]time.Duration{},
+		rolledBackTo: map[pb.Region][]time.Duration{},
+	}
 }
 
 type logName struct {

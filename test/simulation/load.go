@@ -83,7 +83,7 @@ func (r *run) sufferUnderLoad() {
 	l := &load{run: r, judgedFrom: time.Hour}
 	for _, region := range regions {
 		for _, p := range r.nodes[region] {
-			p.oldDisk = p.disk.synced()
+			p.backUp(r.world.Now())
 		}
 		l.every(marketGap, func() { r.clients.buy(l.nearest(region)) })
 		l.every(plainReadGap, func() { l.read(region) })

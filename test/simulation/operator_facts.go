@@ -62,7 +62,7 @@ func (r *run) restartWitness() {
 func (r *run) discardBackups(region pb.Region) {
 	for _, p := range r.nodes[region] {
 		if p.sinceRest.swapped {
-			p.oldDisk = p.disk.synced()
+			p.backUp(r.world.Now())
 		}
 	}
 }

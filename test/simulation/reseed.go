@@ -79,6 +79,7 @@ func (f *fault) loseSurvivor() {
 	survivor := f.region.Other()
 	faults := []*history.Fault{f.note(history.LostDisks, survivor.Name()), f.note(history.Rivals, survivor.Name())}
 	f.truth.disksLost[survivor] = f.world.Now()
+	f.truth.noteRollback(survivor, 0)
 	for _, p := range f.nodes[survivor] {
 		f.kill(p, true)
 		p.swapDisk(true)

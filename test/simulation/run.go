@@ -144,6 +144,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 
 	judge := func() {
 		r.checkFences()
+		r.checkBothWrites()
 		result.Report = history.Check(r.history)
 		if err := result.Report.Err(); err != nil {
 			r.errs = append(r.errs, err)

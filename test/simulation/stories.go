@@ -13,7 +13,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/history"
 )
 
 // Each of these stories gave two writers, or a stop without an end, that tens of thousands of seeds had missed: see bugs 25 to 29
@@ -113,13 +112,14 @@ func (f *fault) goOnFromStaleReplica() {
 func (f *fault) noteDisksLost(rolledBack bool) {
 	f.regionLost, f.diskLost[f.region] = f.region, true
 	f.noteForgetting(rolledBack)
+	f.truth.noteRollback(f.region, 0)
 }
 
 // returnToSlowPeer brings a region back on disks from before a move, which the other region is still committing or has yet
 // to receive. The link is cut soon after, when that region may have confirmed the restart.
 func (f *fault) returnToSlowPeer() {
 	for _, p := range f.nodes[f.region] {
-		p.oldDisk = p.disk.synced()
+		p.backUp(f.world.Now())
 	}
 	peer := machine.Site(f.region.Other())
 	slow := impairment{on: f.network.carrying(machine.TopicRaft, fromSite(peer, peer)), delay: between(f.rand, time.Second, 3*time.Second)}
