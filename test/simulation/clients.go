@@ -120,6 +120,9 @@ func (c *clients) allAnswered() error {
 
 // ask sends a request and lets time pass until it has ended. It is not recorded.
 func (c *clients) ask(region pb.Region, request *pb.Request) *history.Call {
+	if len(c.r.running(region)) == 0 {
+		return c.send(region, request, func(*history.Call) {})
+	}
 	return c.askNode(pick(c.r.world.Rand, c.r.running(region)...), request)
 }
 

@@ -191,7 +191,7 @@ func (r *run) kill(p *process, powerLoss bool) {
 // end stops the boot and closes its store, which leaves all that it wrote on the disk.
 func (r *run) end(p *process) {
 	failure := p.machine.Failure
-	if failure != nil && !p.disk.failing.Load() && !p.ranOutOfRoom() {
+	if failure != nil && !p.disk.failing.Load() && !r.mayStop(p) {
 		r.failf("%s stopped itself: %w", p.name, failure)
 	}
 	p.machine.Kill()

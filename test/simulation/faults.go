@@ -83,7 +83,6 @@ func (r *run) planNoRoom(plan *rand.Rand) {
 	if !slices.ContainsFunc(r.kinds, func(kind faultKind) bool { return kind.name == "full_disk" }) {
 		return
 	}
-	r.supervise()
 	for at := between(plan, 0, 5*time.Second); at < r.duration; at += between(plan, 0, 4*r.faultGap) {
 		r.schedule(plan, at, faultKind{"no_room", (*fault).noRoom})
 	}

@@ -3,6 +3,8 @@ package simulation
 import (
 	"errors"
 	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -73,16 +75,22 @@ func (f *fault) noRoom() {
 	}
 }
 
-func (p *process) ranOutOfRoom() bool {
-	return p.machine != nil && errors.Is(p.machine.Failure, syscall.ENOSPC)
+// mayStop reports whether a node that has stopped itself had a good reason: its disk is full, or it runs twice.
+func (r *run) mayStop(p *process) bool {
+	if p.machine == nil || p.machine.Failure == nil {
+		return false
+	}
+	isNamesake := func(other *process) bool { return other != p && other.name == p.name }
+	replaced := strings.Contains(p.machine.Failure.Error(), "another machine has taken the place of")
+	return errors.Is(p.machine.Failure, syscall.ENOSPC) || replaced && slices.ContainsFunc(r.processes, isNamesake)
 }
 
-// supervise starts a node again a second after it has stopped for want of room, as systemd would.
+// supervise starts such a node again a second later, as systemd would.
 func (r *run) supervise() {
 	r.world.After(watchEvery, r.supervise)
 	for _, p := range r.processes {
-		if p.ranOutOfRoom() {
-			r.log.Warn("STOPPED", "node", p.name, "error", p.machine.Failure)
+		if r.mayStop(p) {
+			r.log.Warn("STOPPED", "node", p.label, "error", p.machine.Failure)
 			r.kill(p, false)
 			r.later(time.Second, func() { r.revive(p) })
 		}

@@ -30,11 +30,13 @@ const (
 // Unlike the command, it does not wait to see whether a step stays needed: a true word must be safe at any moment.
 func (r *run) standBy(plan *rand.Rand, t temper) {
 	longestGap := pick(plan, time.Second, 3*time.Second, 15*time.Second)
+	// A takeover counts as a fault, so the clients would work for as long as the operator found one to order.
+	leaves := r.world.Now() + r.duration + 20*time.Second
 	var lookIn func()
 	again := func() { r.world.After(between(plan, 0, longestGap), lookIn) }
 	lookIn = func() {
 		switch {
-		case !r.clients.working:
+		case !r.clients.working || r.world.Now() > leaves:
 		case t == patient && !r.mayNeedWord():
 			again()
 		default:

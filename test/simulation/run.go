@@ -220,6 +220,7 @@ func (r *run) form() {
 		r.issueCredentials()
 		r.clients.createTenants()
 		r.watch()
+		r.supervise()
 	}
 }
 
