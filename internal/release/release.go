@@ -23,9 +23,16 @@ const (
 	// First is also the level of whatever does not state one.
 	First Level = 1
 
+	// Histories gives leases to histories, and has whoever may have forgotten wait for a word. A binary of the first
+	// level would ignore both, and so be a second writer. So the two never meet: that upgrade stops both regions.
+	Histories Level = 2
+
 	// Oldest and Newest bound the levels at which this binary can work.
-	Oldest       = First
-	Newest Level = 1
+	Oldest = Histories
+	Newest = Histories
+
+	// OldestStored is the lowest level of a data folder that this binary opens. It first raises the folder to Oldest.
+	OldestStored = First
 )
 
 // The formats are older than the levels, and so have higher numbers. Each level has its own, so that even a binary

@@ -1,14 +1,21 @@
 package upgrade
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
+
+	"tidewell.dev/homeport/internal/release"
+	"tidewell.dev/homeport/test/harness"
 )
 
 // previousRelease is the commit of the release before this tree's. Change it whenever release.Name changes.
-const previousRelease = "bd60bc1bd898eccabb7c96f3dadb91116daafdf3"
+const previousRelease = "59cbc9ed3738f69bafd8e5649c5775566acdbc15"
 
 // buildPrevious builds the previous release from the repository's history.
 func buildPrevious(t *testing.T) string {
@@ -34,4 +41,40 @@ func buildPrevious(t *testing.T) string {
 		}
 	}
 	return binary
+}
+
+// buildNext builds this tree as the release after it would be, with one more feature level.
+func buildNext(t *testing.T) string {
+	t.Helper()
+	source, _ := filepath.Abs("../../internal/release/release.go")
+	text, err := os.ReadFile(source)
+	if err != nil {
+		t.Fatal(err)
+	}
+	text = regexp.MustCompile(`(?m)^const Name = ".*"$`).ReplaceAll(text, []byte(`$0 + "-next"`))
+	text = regexp.MustCompile(`(?m)^\tNewest = \w+$`).ReplaceAll(text, []byte(`$0 + 1`))
+	dir := t.TempDir()
+	overlay := fmt.Appendf(nil, `{"Replace": {%q: %q}}`, source, dir+"/release.go")
+	err = errors.Join(os.WriteFile(dir+"/release.go", text, 0o600), os.WriteFile(dir+"/overlay", overlay, 0o600))
+	if err != nil {
+		t.Fatal(err)
+	}
+	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", dir+"/overlay", "-o", dir, "../../cmd/homeport")
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", build, err, output)
+	}
+	return dir + "/homeport"
+}
+
+// rollingPair returns the previous release and this tree. If those share no level, it returns this tree and the next.
+func rollingPair(t *testing.T) (older, newer binary) {
+	current := describe(t, harness.PlainBinary(t))
+	if release.OldestStored == release.Oldest {
+		return describe(t, buildPrevious(t)), current
+	}
+	next := describe(t, buildNext(t))
+	if next.FeatureLevels[1] != release.Newest+1 {
+		t.Fatalf("the next release has the levels %v", next.FeatureLevels)
+	}
+	return current, next
 }

@@ -104,8 +104,8 @@ func (c *cluster) expect(level release.Level, running ...binary) {
 }
 
 func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T) {
-	old, current := describe(t, buildPrevious(t)), describe(t, harness.PlainBinary(t))
-	oldLevel := old.FeatureLevels[1]
+	old, current := rollingPair(t)
+	oldLevel, newLevel := old.FeatureLevels[1], current.FeatureLevels[1]
 	c := &cluster{t: t, installed: filepath.Join(t.TempDir(), "homeport")}
 	c.install(old)
 	c.Cluster = harness.Start(t, local.Options{Binary: c.installed, Gateways: true})
@@ -117,7 +117,7 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 	some := []string{"gateway-east", "east-0", "east-1", "witness", "east-2", "west-0"}
 	c.roll(l, current, some...)
 	c.expect(oldLevel, old, current)
-	if release.Newest > oldLevel {
+	if newLevel > oldLevel {
 		if answer := c.Do("east-0", "POST", "/v1/upgrade/finish", ""); answer.OK() == nil {
 			t.Fatal("the upgrade was finished while nodes ran the previous release")
 		}
@@ -143,7 +143,7 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 		}
 		return nil
 	})
-	c.expect(release.Newest, current)
+	c.expect(newLevel, current)
 	for _, r := range gated {
 		c.Must(c.Do("east-0", r.method, r.path, r.body).OK())
 	}
@@ -151,7 +151,7 @@ func TestAClusterIsUpgradedUnderLoadAndCanGoBackUntilThatIsFinished(t *testing.T
 	c.roll(l, current, "witness", "gateway-east", "gateway-west")
 	l.expectEveryWrite(c.Client())
 
-	if release.Newest > oldLevel {
+	if newLevel > oldLevel {
 		c.expectNoWayBack(old)
 	}
 }

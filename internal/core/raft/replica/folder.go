@@ -84,7 +84,7 @@ func (f *folder) claim(self identity, newest release.Level) error {
 		return err
 	}
 	var owner identity
-	readable := release.Range(self.Format, newest.DiskFormat())
+	readable := release.Range(release.OldestStored.DiskFormat(), newest.DiskFormat())
 	switch err := json.Unmarshal(text, &owner); {
 	case err != nil:
 		// Whose data this is cannot be told, so it is neither used nor thrown away.
@@ -92,7 +92,7 @@ func (f *folder) claim(self identity, newest release.Level) error {
 	case owner.Format > newest.DiskFormat():
 		return fmt.Errorf("the data folder %s has format %d, which is too new for release %s (it reads %s). The cluster has finished an upgrade, "+
 			"and cannot go back: run release %s or the one after it", f.dir, owner.Format, release.Name, readable, owner.Release)
-	case owner.Format < self.Format:
+	case owner.Format < release.OldestStored.DiskFormat():
 		if owner.Release == release.Name { // Builds from before that release have its name too.
 			owner.Release = ""
 		}
@@ -105,8 +105,13 @@ func (f *folder) claim(self identity, newest release.Level) error {
 		return fmt.Errorf("shards: the data folder %s was made for %d, not %d; set that, or empty the folder if it never joined its cluster",
 			f.dir, owner.Shards, self.Shards)
 	}
-	f.owner.Format = owner.Format
+	f.owner.Format = max(owner.Format, self.Format)
 	f.owner.CopiedFrom = owner.CopiedFrom
+	if owner.Format < self.Format {
+		// Nothing else is rewritten: a field that the older format lacks means what held there. This one step comes
+		// before any other write, so a crash leaves either a folder of the old release or one that it refuses.
+		return f.writeIdentity(f.owner)
+	}
 	return nil
 }
 
