@@ -105,9 +105,12 @@ func (c *checker) oldDisksMayRevive(in *intent) bool {
 }
 
 // copyGivenUp reports whether what a region held at that time may not have survived: it lost its
-// disks, or the other did, and a false word then let those old disks take over.
+// disks, or the other did, and an operator then let those old disks take over.
 func (c *checker) copyGivenUp(region pb.Region, at time.Duration) bool {
-	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && c.during(FalseWord, at, forever) != nil
+	lets := func(f *Fault) bool {
+		return (f.Kind == FalseWord || f.Kind == GivenUp && f.Target == region.Name()) && f.overlaps(at, forever)
+	}
+	return c.disksLostIn(region, at) || c.disksLostIn(region.Other(), at) && slices.ContainsFunc(c.faults, lets)
 }
 
 // bothCopiesGivenUp reports whether a write that both regions had at that time may not survive. One region's lost disks are not enough,

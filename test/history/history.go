@@ -68,6 +68,9 @@ const (
 	// FalseWord says that an operator confirmed a live region down, or vouched for a deposed one,
 	// and that the regions had heard each other again by End. P2 is not promised in between.
 	FalseWord = "false_word"
+	// GivenUp says that an operator let the other region take over from the region Target with what its disks had.
+	// If those were old, what only Target had goes to the ledger, even if both once had it. P2 holds all the same.
+	GivenUp = "given_up"
 	// Rivals says that an operator had a region take over before it had rejoined the other's takeover,
 	// or put back disks with a takeover on them after their region had been re-seeded without it.
 	// What the losing takeover called stranded may then survive after all.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"tidewell.dev/homeport/internal/operate/recovery"
@@ -20,7 +21,7 @@ const statusWait = 4 * time.Second
 type temper int
 
 const (
-	// patient speaks only if the faults so far may call for a word, and orders no takeover.
+	// patient speaks only if the faults so far may call for a word, orders no takeover, and gives up no write.
 	patient temper = iota
 	// eager takes any step that the planner offers, and stops a region or the witness if that makes it true.
 	eager
@@ -49,7 +50,7 @@ func (r *run) standBy(plan *rand.Rand, t temper) {
 func (r *run) takeAnyStep(draw *rand.Rand, t temper, statuses recovery.Statuses, done func()) {
 	plan, _ := recovery.Make(statuses, r.recoveryOptions(statuses)) // with an error, it has no steps
 	steps := slices.DeleteFunc(plan.Steps, func(step recovery.Step) bool {
-		return !r.canBeTrue(step) || t == patient && ordersTakeover(step)
+		return !r.canBeTrue(step) || t == patient && (ordersTakeover(step) || r.givenUpBy(step).Valid())
 	})
 	if len(steps) == 0 || !r.clients.working {
 		done()
@@ -94,12 +95,12 @@ type recoverCommand struct {
 	began    time.Duration
 }
 
-// advance reads the statuses once, and takes the step that is due, if that is true.
+// advance reads the statuses once, and takes the step that is due, if that is true. It stops no region.
 func (c *recoverCommand) advance() {
 	ended := false
 	done := func() { ended = true }
 	c.readStatuses(func(statuses recovery.Statuses) {
-		if step := c.next(statuses); step != nil && c.canBeTrue(*step) {
+		if step := c.next(statuses); step != nil && c.canBeTrue(*step) && len(c.running(needsDown(*step))) == 0 {
 			c.take(*step, done)
 		} else {
 			done()
@@ -150,7 +151,7 @@ func (r *run) readStatuses(done func(recovery.Statuses)) {
 func (r *run) take(step recovery.Step, done func()) {
 	r.log.Warn("STEP", "does", step.Does, "assumes", step.Assumes)
 	r.steps++
-	f := &fault{run: r}
+	f := &fault{run: r, region: needsDown(step)}
 	give := func(answered func(*history.Call)) {
 		for _, assumption := range step.Assumes {
 			r.makeTrue(assumption)
@@ -160,14 +161,35 @@ func (r *run) take(step recovery.Step, done func()) {
 			done()
 		})
 	}
+	if region := r.givenUpBy(step); region.Valid() {
+		f.noteLasting(history.GivenUp, region)
+	}
+	if f.region.Valid() {
+		f.keepDown(false, give)
+	} else {
+		give(func(*history.Call) {})
+	}
+}
+
+// needsDown returns the region that a step says is down, if any.
+func needsDown(step recovery.Step) pb.Region {
 	for _, assumption := range step.Assumes {
 		if assumption.Fact == recovery.RegionDown {
-			f.region = assumption.Region
-			f.keepDown(false, give)
-			return
+			return assumption.Region
 		}
 	}
-	give(func(*history.Call) {})
+	return 0
+}
+
+// givenUpBy returns the region that a step lets old disks take over from, if any. The command warns of what that loses.
+func (r *run) givenUpBy(step recovery.Step) pb.Region {
+	takesOver := needsDown(step).Valid() || strings.Contains(step.Loses, "even `both` writes")
+	for _, assumption := range step.Assumes {
+		if takesOver && assumption.Fact == recovery.NothingElseLeft && !r.disksCurrent(assumption.Region) {
+			return assumption.Region.Other()
+		}
+	}
+	return 0
 }
 
 func (f *fault) orderInTurn(orders []recovery.Order, done func(last *history.Call)) {
