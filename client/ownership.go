@@ -93,7 +93,8 @@ func (c *Client) Operations(ctx context.Context) ([]*pb.Operation, error) {
 // Vouch lets a waiting "region" or waiting "disks" go on, says that "replaced" machines are stopped, or gives up shards whose "damage"
 // will last. The caller accepts the risk: if the word is false, writes may be stranded or lost, or a revoked secret honoured.
 func (c *Client) Vouch(ctx context.Context, what string) error {
-	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: what, AcceptRisk: true}}})
+	word := &pb.VouchRequest{For: what, AcceptRisk: true, UnixMs: time.Now().UnixMilli()}
+	_, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Vouch{Vouch: word}})
 	return err
 }
 

@@ -51,7 +51,7 @@ func (r *run) failOver(ctx context.Context, e *results.Event) error {
 	if r.statuses[from.Other()].Load().GetDeposed() == from {
 		return nil // the cluster did it by itself
 	}
-	failover := &pb.FailoverRequest{From: from, ConfirmDown: r.TwoSites}
+	failover := &pb.FailoverRequest{From: from, ConfirmDown: r.TwoSites, UnixMs: time.Now().UnixMilli()}
 	return r.operate(ctx, from.Other(), &pb.Request{Body: &pb.Request_Failover{Failover: failover}}, e)
 }
 

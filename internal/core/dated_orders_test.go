@@ -21,6 +21,36 @@ func (c *cluster) takeOverOnADate(survivor pb.Region, began time.Time, than map[
 	return c.demandHigherEpochs(survivor, than)
 }
 
+// dated gives a word or an order the date of an operator whose calendar is right, unless it has one or has noDate.
+func (c *cluster) dated(request *pb.Request) *pb.Request {
+	if request.GetFailover() == nil && request.GetVouch() == nil {
+		return request
+	}
+	request = request.CloneVT()
+	switch date := dateOf(request); *date {
+	case 0:
+		*date = c.today().UnixMilli()
+	case noDate:
+		*date = 0
+	}
+	return request
+}
+
+// noDate has a story send a word or an order as a caller of release 0.1.0 may.
+const noDate = -1
+
+func dateOf(request *pb.Request) *int64 {
+	if order := request.GetFailover(); order != nil {
+		return &order.UnixMs
+	}
+	return &request.GetVouch().UnixMs
+}
+
+func onDate(unixMs int64, request *pb.Request) *pb.Request {
+	*dateOf(request) = unixMs
+	return request
+}
+
 func newYear(year int) time.Time { return time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC) }
 
 func TestTheLaterOfTwoRivalsThatHadBothBeenDownWins(t *testing.T) {
@@ -44,25 +74,17 @@ func TestTheLaterOfTwoRivalsThatHadBothBeenDownWins(t *testing.T) {
 	}
 }
 
-// Nothing but the order of such rivals rests on the date. An epoch bump passes a forgotten takeover of any date, and still raises its tenants.
+// However far ahead the date, an epoch bump still raises the tenants of its takeover, and a double still holds their epochs.
 func TestAnEpochBumpPassesATakeoverOfAnyDate(t *testing.T) {
 	t.Parallel()
 	for _, year := range []int{1970, 2049, 9999} {
 		t.Run(strconv.Itoa(year), func(t *testing.T) {
 			c := twoSitesWithATenantEach(t)
-			old := c.disks(west)
-			c.kill(east)
-			forgotten := c.takeOverOnADate(west, newYear(year), nil)
-			c.restartWith(west, old)
-			c.start(east)
-			c.demandHigherEpochs(east, forgotten)
-			c.converge()
-
 			c.kill(east)
 			kept := c.takeOverOnADate(west, newYear(year), nil)
 			c.start(east)
 			c.converge()
-			c.demandHigherEpochs(west, kept)
+			equal(c, "that the epoch is below 2^53", c.demandHigherEpochs(west, kept)["acme"] < 1<<53, true)
 		})
 	}
 }

@@ -6,11 +6,12 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core"
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// epochsPerBump is what an epoch bump adds to every epoch.
+// epochsPerBump is what a cluster's first epoch bump adds to every epoch. Each later one adds generation.Step.
 const epochsPerBump = 10_000_000_000_000
 
 // awaitConfirmationWithoutABump runs until West has confirmed a restarted shard of East's, and stops before its epochs are raised.
@@ -152,7 +153,7 @@ func TestAPowerLossCostsOneEpochBumpAndAShardThatStartsLateAnother(t *testing.T)
 			}
 			c.converge()
 			c.Run(30 * time.Second)
-			equal(c, "the epoch at rest", c.epochOfAWrite(east, tenant), before+bumps*epochsPerBump)
+			equal(c, "the epoch at rest", c.epochOfAWrite(east, tenant), before+epochsPerBump+(bumps-1)*generation.Step)
 		})
 	}
 }

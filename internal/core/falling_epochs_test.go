@@ -11,7 +11,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // moveThereAndBack raises the epoch of a tenant of East's by six.
@@ -384,7 +383,6 @@ func TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks(t *testing.T) {
 
 // West's power loss raises every epoch. West then dies for good, and East's disks from before that are all that is left.
 func TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump(t *testing.T) {
-	knownissue.Expect(t, 33, "and after the takeover under")
 	c := twoSitesWithATenantEach(t)
 	old := c.disks(east)
 	c.restartWith(west, c.disks(west))
@@ -394,7 +392,7 @@ func TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump(t *testing
 	c.restartWith(east, old)
 	c.Run(10 * time.Second)
 	c.must(east, vouch("disks"))
-	c.must(east, confirmDown(west))
+	c.must(east, c.dated(confirmDown(west)))
 	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(east, "some shards do not take over") })
 	c.must(east, vouch("disks"))
 	if epoch := c.epochOfAWrite(east, "acme"); epoch < before {

@@ -1,12 +1,10 @@
 package core_test
 
 import (
-	"strconv"
 	"testing"
 	"time"
 
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // forgetATakeoverTwice has East take over from a dead West. One shard then comes back, twice, on disks from before that.
@@ -51,68 +49,58 @@ func TestNoEpochIsUsedAgainThoughAShardForgetsATakeoverTwice(t *testing.T) {
 	forgetATakeoverTwice(t, false)
 }
 
-// West takes over, loses that with its disks, and takes over again. Only the dates of the orders can put the second above the first,
-// so the operator must be told. Once East is back, an epoch bump passes both.
-func TestARegionPassesItsOwnForgottenTakeoverOrSaysThatItMayNot(t *testing.T) {
+// takeOverTwiceFromTheSameDisks has West take over, lose that with its disks, and take over again on an order of another date.
+func takeOverTwiceFromTheSameDisks(t *testing.T, date func(c *cluster) int64) (c *cluster, forgotten map[string]uint64) {
+	c = twoSitesWithATenantEach(t)
+	old := c.disks(west)
+	c.kill(east)
+	forgotten = c.takeOverOnADate(west, rightCalendar, nil)
+	c.restartWith(west, old)
+	c.Run(10 * time.Second)
+	c.must(west, vouch("disks"))
+	c.must(west, c.dated(onDate(date(c), confirmDown(east))))
+	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(west, "some shards do not take over") })
+	return c, forgotten
+}
+
+func TestARegionPassesItsOwnForgottenTakeover(t *testing.T) {
+	c, forgotten := takeOverTwiceFromTheSameDisks(t, func(c *cluster) int64 { return c.today().UnixMilli() })
+	c.must(west, vouch("disks"))
+	c.demandHigherEpochs(west, forgotten)
+
+	c.start(east)
+	c.converge()
+	c.demandHigherEpochs(west, forgotten)
+}
+
+// Nothing that is left can show such a date to be wrong, so epochs may fall. The operator is told before any write,
+// and for as long as the loss is open. The nodes' calendars are right, and must not stand in.
+func TestARecoveryOnAWrongDateOrNoneSaysThatEpochsMayFall(t *testing.T) {
 	t.Parallel()
-	for _, year := range []int{2030, 2029} {
-		t.Run(strconv.Itoa(year), func(t *testing.T) {
-			c := twoSitesWithATenantEach(t)
-			old := c.disks(west)
-			c.kill(east)
-			forgotten := c.takeOverOnADate(west, newYear(2030), nil)
-			c.restartWith(west, old)
-			c.Run(10 * time.Second)
+	for says, date := range map[string]int64{
+		"dated 2026-01-01 00:00:00Z; if that date": newYear(2026).UnixMilli(),
+		"that had no date; if its disks were old":  noDate,
+	} {
+		t.Run(says, func(t *testing.T) {
+			c, forgotten := takeOverTwiceFromTheSameDisks(t, func(c *cluster) int64 {
+				for _, n := range c.nodes[west] {
+					n.machine.WallError += c.today().Sub(n.machine.Wall())
+				}
+				return date
+			})
+			alarm := "west last recovered on a word " + says
+			equal(c, "that the operator is told before any write", c.hasAlarm(west, alarm), true)
+			c.expect(pb.Code_CODE_FENCED, west, put("acme", "a", "1", ""))
 			c.must(west, vouch("disks"))
-			order := confirmDown(east)
-			order.GetFailover().UnixMs = newYear(year).Add(c.Now()).UnixMilli()
-			c.must(west, order)
-			c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(west, "some shards do not take over") })
-			c.must(west, vouch("disks"))
-			if year == 2030 {
-				c.demandHigherEpochs(west, forgotten)
-			}
-			equal(c, "that the alarm covers it", c.hasAlarm(west, "an earlier takeover by either region"), true)
+			recovered := c.demandHigherEpochs(west, nil)
+			equal(c, "that a node's calendar stood in", recovered["acme"] > forgotten["acme"], false)
 
 			c.start(east)
 			c.converge()
-			c.demandHigherEpochs(west, forgotten)
+			c.demandHigherEpochs(west, recovered)
+			equal(c, "that the operator is still told", c.hasAlarm(west, alarm), true)
 		})
 	}
-}
-
-// forgetADatedTakeover has West take over in 2030, lose that with its disks, and take over again on an order of another date. Its own calendars say 2031.
-func forgetADatedTakeover(t *testing.T, year int) {
-	c := twoSitesWithATenantEach(t)
-	old := c.disks(west)
-	c.kill(east)
-	forgotten := c.takeOverOnADate(west, newYear(2030), nil)
-	c.restartWith(west, old)
-	c.Run(10 * time.Second)
-	for _, n := range c.nodes[west] {
-		n.machine.WallError += newYear(2031).Sub(n.machine.Wall())
-	}
-	c.must(west, vouch("disks"))
-	order := confirmDown(east)
-	order.GetFailover().UnixMs = newYear(year).UnixMilli()
-	c.must(west, order)
-	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(west, "some shards do not take over") })
-	c.must(west, vouch("disks"))
-	if epoch := c.epochOfAWrite(west, "acme"); epoch <= forgotten["acme"] {
-		t.Fatalf("acme was written under epoch %d, and after the takeover under %d", forgotten["acme"], epoch)
-	}
-}
-
-func TestAnImpossibleDateGivesWayToTheNodesCalendar(t *testing.T) {
-	t.Parallel()
-	for _, year := range []int{2000, 2106} {
-		t.Run(strconv.Itoa(year), func(t *testing.T) { forgetADatedTakeover(t, year) })
-	}
-}
-
-func TestARegionPassesItsOwnForgottenTakeoverThoughTheOrdersDateIsEarlier(t *testing.T) {
-	knownissue.Expect(t, 33, "and after the takeover under")
-	forgetADatedTakeover(t, 2029)
 }
 
 // East's disks are older than an epoch bump, and West is dead. The operator is told for as long as epochs may be lower, and afterwards.

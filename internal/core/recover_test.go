@@ -1,7 +1,6 @@
 package core_test
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -37,7 +36,7 @@ func (c *cluster) waitsFor(region pb.Region, code string) bool {
 }
 
 // today is the date by the operator's calendar, which is right.
-func (c *cluster) today() time.Time { return cmp.Or(c.calendar, rightCalendar).Add(c.Now()) }
+func (c *cluster) today() time.Time { return rightCalendar.Add(c.Now()) }
 
 // recover does as `homeport recover`, until every tenant is writable, and returns what its words assumed. It says nothing
 // to a cluster that recovers by itself. It takes over from a region whose nodes are all dead or frozen.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/codec"
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/core/shard/mirror/mirrorpb"
@@ -184,7 +185,7 @@ func TestAShardDoesNotCarryOutATakeoverThatWasCountedFromTooLowATerm(t *testing.
 	equal(c, "whether East had to take over again", c.nodes[east][0].core.Vitals().Standing.Term > 102, true)
 	c.start(west)
 	c.converge()
-	equal(c, "the epoch once West is back", c.epochOfAWrite(east, "acme"), later["acme"]+epochsPerBump) // it had lost power
+	equal(c, "the epoch once West is back", c.epochOfAWrite(east, "acme"), later["acme"]+generation.Step) // it had lost power
 }
 
 // West's directory goes on as the survivor in a term that its shards have left behind, and the winner dies before it can say so.

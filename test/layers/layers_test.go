@@ -33,6 +33,7 @@ var rows = [][]string{
 	{"core/raft/replica"},
 	{"core/storage/compression", "core/call", "core/raft/admission"},
 	{"core/frontdoor/quota"},
+	{"core/generation"},
 	{"core/shard/ownership", "core/storage", "core/region/placement", "machine", "codec", "frames", "limits", "system/quiet", "system/shm", "system/usage"},
 	{"core/storage/engine", "proto", "release", "system/userfile"},
 	{"core/storage/durable", "system/osfs"},

@@ -589,7 +589,7 @@ var repairMutants = []mutant{
 	},
 	{
 		"repair: replay a rescued creation below its epoch",
-		[]edit{{"shard/creations.go", "max(item.Write.Epoch, item.BaseEpoch)", "item.Write.Epoch"}},
+		[]edit{{"shard/creations.go", "item.BaseEpoch+c.epochsOfTakeovers()", "0"}},
 		catcher{"internal/core", "TestARescuedImportComesBackAboveItsEpoch"},
 	},
 	{

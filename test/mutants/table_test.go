@@ -555,7 +555,7 @@ var mutants = []mutant{
 	},
 	{
 		"take a raise past an import for epoch bumps",
-		[]edit{{"shard/raise.go", "r.epoch-r.firstEpoch-r.importedEpochs", "r.epoch-r.firstEpoch"}},
+		[]edit{{"shard/raise.go", " - r.importedEpochs", ""}},
 		catcher{"internal/core", "TestARaisePastAnImportIsNotTakenForEpochBumps"},
 	},
 	{
@@ -570,17 +570,17 @@ var mutants = []mutant{
 	},
 	{
 		"take no notice of an order's date",
-		[]edit{{"region/lease/skip.go", "return uint64(term) - from", "return 0"}},
+		[]edit{{"generation/terms.go", "return (to-from)*termsPerGeneration + 1", "return 0"}},
 		catcher{"internal/core", "TestTheLaterOfTwoRivalsThatHadBothBeenDownWins"},
 	},
 	{
 		"let a date raise epochs by more than an epoch bump",
-		[]edit{{"region/lease/skip.go", " && term <= lastDatedTerm", ""}},
-		catcher{"internal/core", "TestAnEpochBumpPassesATakeoverOfAnyDate"},
+		[]edit{{"generation/terms.go", "between % termsPerGeneration", "between"}},
+		catcher{"internal/core/shard", "TestTheDateInATermIsWorthNoEpochs"},
 	},
 	{
 		"count a missed term for less than a takeover from old records",
-		[]edit{{"shard/raise.go", "epochsPerTerm = epochsOfOldRecords + 1_000", "epochsPerTerm = 1_000"}},
+		[]edit{{"shard/margins.go", "epochsPerTerm = epochsOfOldRecords + 1_000", "epochsPerTerm = 1_000"}},
 		catcher{"internal/core", "TestARivalThatWasOnlyCutOffPassesATakeoverOnVouchedDisks"},
 	},
 	{
@@ -635,7 +635,7 @@ var mutants = []mutant{
 	},
 	{
 		"excuse a shard by an epoch bump that it had already",
-		[]edit{{"region/lease/epoch_bump.go", "share.proposal.count > used", "share.proposal.count > 0"}},
+		[]edit{{"region/lease/epoch_bump.go", "share.proposal.count >= generation.Next(used)", "share.proposal.count > 0"}},
 		catcher{"internal/core", "TestAnEpochBumpThatIsCountedAgainDoesNotExcuseAShard"},
 	},
 	{
@@ -745,7 +745,7 @@ var mutants = []mutant{
 	},
 	{
 		"leave no more terms out for having been down",
-		[]edit{{"region/lease/takeover.go", "cmp.Or(untilDate, skippedIfAbsent), untilDate > 0", "1, false"}},
+		[]edit{{"region/lease/takeover.go", "cmp.Or(untilDate, skippedIfAbsent)", "cmp.Or(untilDate, 1)"}},
 		catcher{"internal/core/region/lease", "TestOfTwoTrueRivalsTheLaterWins"},
 	},
 	{
@@ -770,7 +770,7 @@ var mutants = []mutant{
 	},
 	{
 		"create a tenant as if no takeover had left out terms",
-		[]edit{{"shard/takeover.go", "termsBetween(last, ownership.Term(t.Term))\n\t\tforgotten += t.ForgottenEpochs", "termsBetween(last, last)"}},
+		[]edit{{"shard/margins.go", "termsBetween(last, ownership.Term(t.Term))\n\t\tforgotten += t.ForgottenEpochs", "termsBetween(last, last)"}},
 		catcher{"internal/core", "TestTheLaterRivalCreatesATenantAboveTheEarliersOfThatName"},
 	},
 	{
@@ -925,12 +925,12 @@ var mutants = []mutant{
 	},
 	{
 		"raise a tenant twice for one epoch bump",
-		[]edit{{"shard/raise.go", "r.firstEpochBumps + (r.epoch-r.firstEpoch-r.importedEpochs)/epochsPerBump", "r.firstEpochBumps"}},
+		[]edit{{"shard/raise.go", " + r.epoch - r.firstEpoch - r.importedEpochs", ""}},
 		catcher{"internal/core", "TestTheLaterOfTwoRivalsHasHigherEpochsThoughARaiseIsOnItsWay"},
 	},
 	{
 		"take a restored tenant's first epoch for a raise",
-		[]edit{{"shard/raise.go", "(r.epoch-r.firstEpoch-r.importedEpochs)/", "r.epoch/"}},
+		[]edit{{"shard/raise.go", "r.epoch - r.firstEpoch - r.importedEpochs", "r.epoch"}},
 		catcher{"internal/core", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
 	},
 	{

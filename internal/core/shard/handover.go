@@ -43,7 +43,7 @@ func (w *handoverWriter) create(c *change, r *shardpb.Create) Result {
 			undone, _ := c.undone(r.Tenant)
 			stranded := max(c.strandedEpoch(r.Tenant), undone)
 			if r.OnOneScale {
-				stranded += c.epochsOfTakeovers() // or a creation that was forgotten would be made again under the same epoch
+				stranded = c.aboveStranded(stranded, c.lastStrandedCreation(r.Tenant))
 			}
 			used = max(used, stranded)
 		}
@@ -170,6 +170,7 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 	}
 	t.home, t.owner, t.epoch = h.Home, h.Owner, h.Epoch
 	if h.Epoch != h.WasEpoch {
+		c.checkRise(t)
 		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.seq, Cause: kindName(e.Kind), UnixMs: e.UnixMs}
 		ef.setHistory(c, h.Tenant, lastOf(append(c.history(h.Tenant), change), epochsRemembered))
 	}

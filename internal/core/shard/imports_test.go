@@ -8,6 +8,9 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
 
+// epochsPerBump is what a count on the wide scale is worth.
+const epochsPerBump = 10_000_000_000_000
+
 const importedAt = 5 * epochsPerBump
 
 // strandedImport returns two shards that have each created newco, East by an import that West's takeover strands.

@@ -21,8 +21,8 @@ import (
 //  2. One of its real disks returns, and the quota is set again. An operator then removes it.
 //  3. The second disk returns. The tenant looks just as it did before step 1, and must stay so.
 //
-// So each setting names the decision that is in force. A replica's decision replaces only one that came before it: one that its
-// own logs had, that its takeover cut off, or that was lost in an earlier term. The replica keeps its file until its leader sees that nothing is left to do, since the owner may change meanwhile.
+// So each setting names the decision that is in force. A replica's decision replaces only one that came before it: one of a lower generation or,
+// within its own, one that its logs had, that its takeover cut off, or that was lost in an earlier term. The replica keeps its file until its leader sees that nothing is left to do, since the owner may change meanwhile.
 //
 // A move is made again only as a change of home. The tenant stays with its owner until a failback.
 //
@@ -181,6 +181,9 @@ func (s *source) isStillToMake(decision *shardpb.Item, t *row, group *ownership.
 	if now = beneathRetries(now, lost); now == nil {
 		return true
 	}
+	if order := compareGenerations(lost, now); order != 0 {
+		return order > 0
+	}
 	had := func(d *shardpb.Decision) bool { return d != nil && known.Log(d.Origin).Has(d.Incarnation, d.Offset) }
 	if now.Term != lost.Term { // Serials say nothing across a takeover or a re-seed, and of two lost decisions the later stands.
 		return now.Term < lost.Term && (had(now) || now.Again != nil || wasCutOff(now, known, group))
@@ -243,7 +246,8 @@ func (s *source) outranksDeferred(setting *shardpb.Item) bool {
 		return true
 	}
 	a, b := decisionOf(setting), decisionOf(kept)
-	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Incarnation, b.Incarnation)) > 0
+	return cmp.Or(compareGenerations(a, b), cmp.Compare(a.Term, b.Term), cmp.Compare(a.Serial, b.Serial),
+		cmp.Compare(a.Offset, b.Offset), cmp.Compare(a.Incarnation, b.Incarnation)) > 0
 }
 
 // keepDeferred is never undone. Nothing deletes what it keeps, since a takeover may undo the creation once more.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 )
@@ -77,8 +78,19 @@ func onlyRetries(d, now *shardpb.Decision) bool {
 	return beneath != d && (beneath == nil || hasDecision(history(now), beneath))
 }
 
+// compareGenerations orders the decisions of rival histories. Whoever goes on after a loss has a generation that nobody
+// has used, so the higher is the later. Those of release 0.1.0 were counted again after a loss, and so compare as equal.
+func compareGenerations(a, b *shardpb.Decision) int {
+	if generation.Wide(max(a.GetEpochBumps(), b.GetEpochBumps())) {
+		return 0
+	}
+	return cmp.Compare(a.GetEpochBumps(), b.GetEpochBumps())
+}
+
+// compareTermsAndBumps puts the generation first, since a term can be forgotten with its takeover.
 func compareTermsAndBumps(a, b *shardpb.Decision) int {
-	return cmp.Or(cmp.Compare(a.GetTerm(), b.GetTerm()), cmp.Compare(a.GetEpochBumps(), b.GetEpochBumps()))
+	terms := cmp.Compare(a.GetTerm(), b.GetTerm())
+	return cmp.Or(compareGenerations(a, b), terms, cmp.Compare(a.GetEpochBumps(), b.GetEpochBumps()))
 }
 
 // missingKeys returns the requests of a history that a tenant has no idempotency record of, unless it had one that has expired.

@@ -262,7 +262,7 @@ func (s *Shard) Report() *pb.ShardStatus {
 		report.State, report.TenantsOwned = "reseeding", 0
 	case a.Phase == ownership.Phase_PHASE_UNDOING || a.CatchingUp():
 		report.State, report.TenantsOwned = "rejoining", 0
-	case a.Waiting || a.NeedsEpochBump:
+	case a.Waiting || a.NeedsEpochBump || a.OutOfEpochs():
 		report.State = "waiting"
 	}
 	return report

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
@@ -189,7 +190,7 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
 		term := ownership.Term(max(a.Term, peerShard.Term)).NextRound(c.here)
-		rc.takeOver(c, term, reasonReseed, nil, rc.missedTerms(c, term)*epochsPerTerm)
+		rc.takeOver(c, term, reasonReseed, nil, rise{margin: c.missedTerms(term) * epochsPerTerm, epochBumps: m.KnownEpochBumps})
 	}
 	c.restated = true
 }
@@ -214,7 +215,7 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 		// tokens of that time are known for lost only under a later one.
 		term = term.NextRound(c.here)
 	}
-	forgotten := rc.missedTerms(c, term) * epochsPerTerm
+	forgotten := c.missedTerms(term) * epochsPerTerm
 	mayLackMoves := t.OldRecords || awaitsBumpForBoth(a) || a.Outbox.EpochBumps < a.MarginUntilBumps
 	a.MarginUntilBumps = 0
 	if t.OnOneScale && (forgotten > 0 || mayLackMoves || a.NeedsEpochBump) {
@@ -226,19 +227,45 @@ func (rc *recovery) takeOverRegion(c *change, t *shardpb.Takeover) {
 	if t.OldRecords {
 		a.PresumedCurrent = false // the operator has given up whatever only the peer shard has
 	}
-	rc.takeOver(c, term, t.Reason, loss, forgotten)
+	rc.takeOver(c, term, t.Reason, loss, rise{forgotten, t.EpochBumps, t.Recovers && !t.MayBeRepeated})
 	// The new term stands in for an epoch bump, unless the shard may have written in this very term, and forgotten that.
 	a.NeedsEpochBump = a.NeedsEpochBump && t.MayBeRepeated && !t.OldRecords
 }
 
+// rise is how far a takeover must raise epochs, to pass those that it cannot see.
+type rise struct {
+	margin uint64
+	// epochBumps is the region's generation, which the shard may not have raised its epochs for yet.
+	epochBumps uint64
+	// unused says that nothing was written in that generation before this takeover.
+	unused bool
+}
+
+// limitRise returns what a takeover adds. In place of a margin that is too large, the shard awaits an unused generation.
+func (c *change) limitRise(r rise) rise {
+	if generation.Wide(r.epochBumps) {
+		r.epochBumps = 0 // Release 0.1.0 left those to the raise, and some replicas may have applied this command under it.
+	}
+	r.epochBumps = max(r.epochBumps, c.shardState.Outbox.EpochBumps)
+	if c.affordsMargin(r.margin, r.epochBumps) {
+		return r
+	}
+	if !r.unused {
+		c.awaitGeneration(generation.Next(r.epochBumps))
+	}
+	r.margin = 0
+	return r
+}
+
 // takeOver claims every tenant of the other region in one entry. The fork offset is wherever the inbox is
 // at this moment; the new term closes the inbox until the other region has marked what lies past it.
-func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow, forgotten uint64) {
+func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss *pb.LossWindow, r rise) {
 	a := c.shardState
 	// A shard that was itself deposed cannot know what the other region did with its tenants
 	// meanwhile, so it takes them over as well, and never resumes an epoch that it had lost.
 	// It goes past all that the takeovers which its records lack may have used, and past as many moves as they may have forgotten.
-	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || forgotten > 0 || a.NeedsEpochBump
+	wasDeposed := a.CatchingUp() || a.Phase != ownership.Phase_PHASE_SOUND || r.margin > 0 || a.NeedsEpochBump
+	r = c.limitRise(r)
 	unguarded := c.doubtKeys(wasDeposed || a.MayBeOld() || a.PresumedCurrent)
 	if !a.ForkOpen() {
 		a.ForkOffset = a.Inbox.End
@@ -248,10 +275,10 @@ func (rc *recovery) takeOver(c *change, term ownership.Term, reason string, loss
 	c.state.OpenAtTakeover = c.state.StrandedOpen > 0
 	rc.confirm(c)
 	e := &shardpb.Entry{Kind: shardpb.Kind_KIND_TAKEOVER, KeysThrough: keysEndedByTakeover(c.state), Reason: reason, ForkOffset: a.ForkOffset, Loss: loss, EpochBumps: a.Outbox.EpochBumps}
-	e.ForgottenEpochs, e.KeysUnguarded = forgotten, unguarded
+	e.ForgottenEpochs, e.KeysUnguarded = r.margin, unguarded
 	for _, t := range c.allTenants() {
 		if name := t.name; t.owner != c.here || wasDeposed {
-			used := t.raisedEpoch(a.Outbox.EpochBumps) + forgotten
+			used := t.raisedEpoch(r.epochBumps) + r.margin
 			undone, base := c.undone(name)
 			h := t.handOver(name, t.home, c.here, ownership.NextEpoch(max(used+t.shortOf(base), undone), c.here))
 			h.ImportedEpochs = t.shortOf(base)
@@ -272,31 +299,4 @@ func (s *Shard) WasReseeded() bool {
 // whose epochs it only raised.
 func countTaken(handovers []*shardpb.Handover) uint64 {
 	return countTenants(slices.DeleteFunc(slices.Clone(handovers), func(h *shardpb.Handover) bool { return h.WasOwner == h.Owner }))
-}
-
-// missedTerms counts the directory's terms between the last takeover that was applied here and a new one.
-func (rc *recovery) missedTerms(c *change, term ownership.Term) uint64 {
-	last := ownership.FirstTerm
-	if n := len(c.state.Takeovers); n > 0 {
-		last = ownership.Term(c.state.Takeovers[n-1].Term)
-	}
-	return termsBetween(last, term)
-}
-
-func termsBetween(last, next ownership.Term) uint64 {
-	return max(next.Number(), last.Number()+1) - last.Number() - 1
-}
-
-// epochsOfTakeovers bounds what takeovers can have added to the epoch of a tenant that is unknown here. It counts
-// the terms that were left out too, since a rival may have created or raised that tenant in one of them, and the
-// epoch bumps, which stand for takeovers that may have been forgotten. Old records may lack the tenant itself, and all its moves.
-func (c *change) epochsOfTakeovers() uint64 {
-	var count, forgotten uint64
-	last := ownership.FirstTerm
-	for _, t := range c.state.Takeovers {
-		count += 1 + termsBetween(last, ownership.Term(t.Term))
-		forgotten += t.ForgottenEpochs
-		last = ownership.Term(t.Term)
-	}
-	return 2*count + forgotten + c.shardState.Outbox.EpochBumps*epochsPerBump
 }

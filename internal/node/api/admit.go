@@ -144,9 +144,6 @@ func (s *Server) admit(caller *pb.Credential, request *pb.Request, encoded int) 
 	p := s.passFor(caller, request, encoded)
 	request.Bearer = "" // It must reach neither the core nor a log.
 	request.Scope = auth.ScopeOf(caller)
-	if order := request.GetFailover(); order != nil && order.UnixMs == 0 {
-		order.UnixMs = time.Now().UnixMilli()
-	}
 	refusal := auth.Authorize(caller, request)
 	switch memory := s.memoryOf(&p); {
 	case refusal != nil:

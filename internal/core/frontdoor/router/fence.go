@@ -99,6 +99,9 @@ type fence struct {
 // admits reports whether the shard may propose a write.
 func (f *fence) admits(s *shard.Shard, standing lease.Standing) bool {
 	a := s.ShardState()
+	if a.OutOfEpochs() {
+		return false
+	}
 	return f.leaseCovers(s, standing) && a.Outbox.EpochBumps >= standing.EpochBumps && !a.NeedsEpochBump
 }
 

@@ -178,6 +178,7 @@ func (r *statusReporter) alarms(standing lease.Standing, status *pb.StatusRespon
 	raise(standing.Skip.WasAbsent && !standing.LinkUp,
 		"%s had been down before it took over; if its disks are older than the last epoch bump, or it missed an earlier takeover by either region "+
 			"and some order had a wrong date, %[1]s may write under lower epochs than were used before, until it meets %[2]s", here, other)
+	raise(standing.Recovery != nil && (standing.Skip.WasAbsent && !standing.LinkUp || status.LossesOpen > 0), "%s", standing.RecoveryAlarm(r.region))
 	raise(standing.Vouched && !standing.RemoteDirectoryUp,
 		"%s goes on because an operator vouched for it; if %s had in fact taken over, both regions write the same tenants until they meet", here, other)
 	raise(standing.Overlapped, "%[1]s still held a lease after %[2]s had taken over, so both may have acknowledged writes to the same tenants; "+

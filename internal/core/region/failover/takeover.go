@@ -73,7 +73,7 @@ func (l *leadership) failover(actor string, r *pb.FailoverRequest, reply func(*p
 			if l.gaveTenantsBack(standing, shards) || word != lease.NoWord && l.mayHaveForgottenItsWrites(standing, shards) || l.vouchIsSpent(standing, word, shards) {
 				l.lease.Miscounted(standing.Term)
 			}
-			l.lease.TakeOver(reason, word, time.UnixMilli(r.GetUnixMs()), func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
+			l.lease.TakeOver(reason, word, lease.DateOf(r.GetUnixMs()), func(err *pb.Error) { l.ordered(actor, reason, err, reply) })
 		})
 	}
 }

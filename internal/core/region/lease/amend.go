@@ -37,7 +37,7 @@ type order struct {
 	reason string
 	word   Word
 	given  machine.Instant
-	// date is when it was given, by its giver's calendar. See firstDate.
+	// date is when it was given, by its giver's calendar, or zero. See recovery.go.
 	date time.Time
 	// rehearsed says that the directory has committed something since. See dropStaleWords.
 	rehearsed bool
@@ -84,6 +84,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return &amendment{leaseRecord: c, rehearses: k.order}
 	case k.vouch:
 		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
+		k.noteDateOfVouch(now, c)
 		k.confirm(c)
 		if k.movedUnseen() {
 			knowSeats(c, k.seats)
@@ -96,7 +97,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case c.GetReservation().Lacks(k.remoteReservation):
 		c.Reservation = c.GetReservation().Hearing(k.remoteReservation)
 		return &amendment{leaseRecord: c, what: "took a step towards agreeing an epoch bump"}
-	case k.mustPropose() && now.Sub(k.awake) >= listen:
+	case k.mustPropose() && now >= k.share.pace.nextAt && now.Sub(k.awake) >= listen:
 		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextEpochBumps()})
 		return &amendment{leaseRecord: c, what: "proposed an epoch bump, since a takeover or a write may have been forgotten", proposes: true}
 	case k.waiting() && k.order != nil && k.disksVouched && k.refusesUnconfirmed(now, k.order.word) == nil:
@@ -122,7 +123,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		c.FailoverTerm.ReplacedFoundings, c.FailoverTerm.Replacements = c.GetReplacedFoundings(), c.GetReplacements()
 		return &amendment{leaseRecord: c, what: "reinstated the other region"}
 	case k.mustRetake(now):
-		k.passShards(c.FailoverTerm)
+		k.retake(c)
 		return &amendment{leaseRecord: c, what: "took over again, in a term above the shards'", takesOver: true}
 	case k.elected() && k.share.present(now) && k.voteRequest(now) != leasepb.VoteRequest_VOTE_REQUEST_NONE:
 		k.decide(now, c)
@@ -151,6 +152,7 @@ func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment
 	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) || k.namesakeWrites(now) || k.blackoutHolds(now) || !k.formerLeaseOver(now) {
 		return nil
 	}
+	k.noteWordOfRecovery(now, c)
 	k.confirm(c)
 	k.countEpochBump(c)
 	c.RestartEpochBumps = c.GetFailoverTerm().GetEpochBumps()

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 )
@@ -48,6 +49,8 @@ type epochBumping struct {
 	remoteReservation *leasepb.Reservation
 	// proposedEpochBumps is the count that this keeper has last proposed, for its region's restart or a shard's, or 0.
 	proposedEpochBumps uint64
+	// vouchUnixMs is the date of the last vouch for the region, or zero.
+	vouchUnixMs int64
 }
 
 // needsEpochBump reports whether the region may have forgotten a takeover or a write, and has heard the other's reservation.
@@ -82,9 +85,9 @@ func (s *share) learnProposal(p epochBumpProposal) {
 // The count is above one that the shard knows to have been used. Directories that forgot it may have proposed it again before the shard had a leader to say so.
 func (s *Service) EpochBumpSince(at machine.Instant, used uint64) (count uint64, proposed bool) {
 	share := &s.view.share
-	count, proposed = share.proposal.count, share.proposal.count > used && share.proposal.at > at
+	count, proposed = share.proposal.count, share.proposal.count >= generation.Next(used) && share.proposal.at > at
 	if !proposed {
-		count = max(count, used, share.failoverTerm.GetEpochBumps()) + 1
+		count = max(generation.Next(count), generation.Next(used), generation.Next(share.failoverTerm.GetEpochBumps()))
 	}
 	s.WantEpochBumps(count)
 	return count, proposed
@@ -119,7 +122,9 @@ func (k *keeper) countEpochBump(c *leasepb.LeaseRecord) {
 
 // nextEpochBumps returns a count above any that a forgotten takeover may have included.
 func (k *keeper) nextEpochBumps() uint64 {
-	return max(k.leaseRecord.GetReservation().GetProposed(), k.knownEpochBumps()) + 1
+	vouched := k.leaseRecord.GetReservation().Max(k.remoteReservation).GetVouched()
+	next := generation.OfRecovery(k.highestEpochBumps(), unixMsOf(k.recovery.Date))
+	return max(next, generation.Next(vouched), k.share.wantedEpochBumps)
 }
 
 // takeoverEpochBumps returns the count under which a takeover writes. It includes every count that is agreed, since

@@ -277,6 +277,7 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		Absent:           !k.share.present(now),
 		LinkCut:          k.linkCut(now),
 		EpochBumpOwed:    k.leaseRecord.GetEpochBumpOwed(),
+		Recovery:         k.leaseRecord.GetRecovery(),
 		AgreedEpochBumps: k.leaseRecord.GetReservation().GetAgreed(),
 		DisksVouchedIn:   k.leaseRecord.GetDisksVouchedIn(),
 		ServedShards:     k.servedShards(),

@@ -183,6 +183,7 @@ func (l *leadership) advance() {
 func (l *leadership) swap() {
 	s, proposed := l.s, l.s.m.Now()
 	l.dropStaleWords(proposed)
+	l.keeper.keepPace(proposed)
 	a := l.keeper.amend(proposed)
 	if a == nil {
 		return

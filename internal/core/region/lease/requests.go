@@ -42,9 +42,6 @@ func (s *Service) TakeOver(reason string, word Word, date time.Time, done func(*
 	case l.ordered != nil:
 		done(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another failover is being decided; try again in a moment"))
 	default:
-		if termsUntil(date, 0) == 0 {
-			date = s.m.Wall() // its giver's calendar is plainly wrong, as after a flat battery
-		}
 		l.ordered = done
 		l.keeper.order = &order{reason: reason, word: word, given: s.m.Now(), date: date}
 		l.beat()

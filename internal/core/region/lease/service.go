@@ -124,6 +124,7 @@ func (s *Service) Standing() Standing {
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
 		DisksVouched: bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
 		HasSuccessor:   bulletin.GetHasSuccessor() && s.m.Now().Sub(v.share.bulletinAsked) < contactTimeout,
+		Recovery:       bulletin.GetRecovery(),
 		DecidedAt:      v.share.decision.in(failoverTerm.GetTerm()),
 		WitnessAnswers: v.link.witnessAnswers(s.m.Now()) || bulletin.GetWitnessAnswers() && s.m.Now().Sub(v.share.bulletinAsked) < contactTimeout,
 	}
@@ -143,6 +144,7 @@ func (s *Service) Lapses() uint64 { return s.lapses }
 
 func (s *Service) publish() {
 	now := s.m.Now()
+	s.view.share.keepPace(now)
 	if now < s.view.share.expires {
 		s.view.share.heldAt = now
 	}

@@ -41,6 +41,7 @@ type share struct {
 	servedShards shardSet
 	// proposal is the last that the region is known to have made.
 	proposal epochBumpProposal
+	pace     pace
 
 	// bulletin is the leader's latest, and bulletinAsked is when it was asked for.
 	bulletin      *leasepb.Bulletin

@@ -1,8 +1,6 @@
 package lease
 
 import (
-	"time"
-
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -24,36 +22,22 @@ type Skip struct {
 	From uint64
 	// WasAbsent says that the survivor had been down. So it may have an earlier rival, and passes that one's epochs only if the dates of both orders were right.
 	WasAbsent bool
+	// Recovers says that this very takeover began the generation. See recovery.go.
+	Recovers bool
 }
 
 // skippedIfAbsent is how many terms a region leaves out if it had been down, and its order has no date to go by. See supposeDeposed.
 // It is far more than one rival can use.
 const skippedIfAbsent = 100
 
-// Two regions that had both been down cannot tell which took over first: each sees the same either way. Only the orders can
-// say, so an order has a date, and such a region takes that for its term, in seconds since firstDate. The later rival then has the
-// higher term, and with it the higher epochs.
-//
-// A date only ever decides how far a term rises. A wrong one can let the earlier rival win, but never lets two regions write at once.
-const (
-	firstDate = 1_735_689_600 // the start of 2025, in Unix seconds
-	// lastDatedTerm is 25 years on. It keeps what all terms add to an epoch below one epoch bump (shard/raise.go).
-	lastDatedTerm = 25 * 365 * 24 * 60 * 60
-)
-
-// termsUntil counts the terms from a term to an order's date. There are none if that date is missing, or too early or too late to be of use.
-func termsUntil(date time.Time, from uint64) uint64 {
-	if term := date.Unix() - firstDate; term > int64(from) && term <= lastDatedTerm {
-		return uint64(term) - from
-	}
-	return 0
-}
-
 func skipOf(r *leasepb.FailoverTerm, region pb.Region) Skip {
 	if !r.IsSurvivor(region) || r.GetSkipped() == 0 {
 		return Skip{}
 	}
-	return Skip{ID: r.GetTakeoverId(), From: r.GetTerm() - r.GetSkipped() - 1, WasAbsent: r.GetDated() || r.GetSkipped() == skippedIfAbsent}
+	return Skip{
+		ID: r.GetTakeoverId(), From: r.GetTerm() - r.GetSkipped() - 1,
+		WasAbsent: r.GetDated() || r.GetSkipped() == skippedIfAbsent, Recovers: r.GetRecoveredIn() == r.GetTerm(),
+	}
 }
 
 // Miscounts reports whether a shard in that term must not carry out the takeover.

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -23,6 +24,8 @@ type Standing struct {
 	RestartEpochBumps uint64
 	// EpochBumpOwed says that one more is to be agreed, when the regions are next in contact.
 	EpochBumpOwed bool
+	// Recovery is the region's last, or nil.
+	Recovery *leasepb.Recovery
 	// Skip is zero unless this region is the survivor by a takeover that left out terms.
 	Skip Skip
 	// Unchecked is the ID of such a takeover that is over, if some shard of this region had no leader to check it. Otherwise it is zero.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -122,21 +123,31 @@ func (k *keeper) mustRetake(now machine.Instant) bool {
 // even if it knows that it is deposed: it may have been reinstated unawares, and deposed again. One that is
 // absent may also have been taken over on a word, by a region whose lease had lapsed and which therefore left
 // a term out itself, perhaps more than once, or by one that was absent too. So it leaves out every term up to
-// the order's date (see firstDate), or failing that many. Of two true rivals the later then wins.
+// the order's date (see generation.TermsUntil), or failing that many. Of two true rivals the later then wins.
 //
 // One that was vouched for after a restart, and has not met the other since, leaves out half as many. If the word was mistaken it passes
 // the takeover that it missed, and if it was true a later rival still passes it.
 func (k *keeper) supposeDeposed(now machine.Instant, c *leasepb.LeaseRecord) {
-	var missed uint64
-	switch untilDate := termsUntil(k.order.date, c.FailoverTerm.Term); {
+	r := c.FailoverTerm
+	switch untilDate := generation.TermsUntil(unixMsOf(k.order.date), r.Term); {
 	case !k.share.present(now):
-		missed, c.FailoverTerm.Dated = cmp.Or(untilDate, skippedIfAbsent), untilDate > 0
+		r.Dated = untilDate > 0
+		leaveOut(r, cmp.Or(untilDate, skippedIfAbsent))
+		k.recoverByOrder(c)
 	case c.GetEpochBumpOwed():
-		missed = min(cmp.Or(untilDate, skippedIfAbsent), skippedIfAbsent/2)
+		leaveOut(r, skippedIfAbsent/2)
+		k.recoverByOrder(c)
 	case now >= k.share.expires || !k.twoSites():
-		missed = 1
+		leaveOut(r, 1)
 	}
-	leaveOut(c.FailoverTerm, missed)
+}
+
+// retake begins a survivor's next term. If that is on an operator's word, some shard may have forgotten its epochs.
+func (k *keeper) retake(c *leasepb.LeaseRecord) {
+	k.passShards(c.FailoverTerm)
+	if k.order != nil && k.order.word != NoWord && !k.order.date.IsZero() {
+		k.recoverByOrder(c)
+	}
 }
 
 // leaveOut raises a failover term's term past that many in which its survivor may have been deposed.

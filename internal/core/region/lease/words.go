@@ -80,6 +80,7 @@ func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 	l.keeper.hear(s.m.Now(), word)
 	switch r.GetFor() {
 	case "region":
+		l.keeper.vouchUnixMs = r.GetUnixMs()
 		s.Vouch(done)
 	case "replaced":
 		s.VouchReplaced(done)

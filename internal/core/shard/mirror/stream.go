@@ -122,7 +122,7 @@ func (s *stream) epochsRaised() bool {
 	if !standing.Deposed.Valid() {
 		raised = min(raised, a.Inbox.EpochBumps)
 	}
-	return standing.Deposed == a.Region || !standing.EpochBumpOwed && !a.NeedsEpochBump && raised >= standing.EpochBumps
+	return standing.Deposed == a.Region || !standing.EpochBumpOwed && !a.NeedsEpochBump && raised >= max(standing.EpochBumps, a.AwaitedEpochBumps)
 }
 
 func (s *stream) applied(appended [][]byte) {
@@ -155,6 +155,7 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	s.feed()
 	s.mirror.lease.ShardAt(ownership.Term(s.shard.ShardState().Term).Number())
 	s.mirror.lease.ShardRaisedFor(s.shard.ShardState().Outbox.EpochBumps)
+	s.mirror.lease.WantEpochBumps(s.shard.ShardState().AwaitedEpochBumps)
 	s.tend(standing)
 	s.reseed()
 	s.restoreStandIns()

@@ -321,6 +321,7 @@ func (s *stream) takeOver(standing lease.Standing, takeover *shardpb.Takeover) {
 	takeover.Term, takeover.Reason = uint64(ownership.TermOf(standing.Term, standing.Survivor)), standing.Reason
 	takeover.Id, takeover.CountedFrom, takeover.OnOneScale = standing.Skip.ID, standing.Skip.From, true
 	takeover.MayBeRepeated = standing.DecidedAt <= s.lagProbes.opened
+	takeover.EpochBumps, takeover.Recovers = standing.EpochBumps, standing.Skip.Recovers
 	s.takingOver = true
 	s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})
 }

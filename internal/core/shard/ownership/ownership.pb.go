@@ -469,6 +469,8 @@ type ShardState struct {
 	StartedAfresh bool `protobuf:"varint,470,opt,name=started_afresh,json=startedAfresh,proto3" json:"started_afresh,omitempty"`
 	// While its outbox allows for fewer epoch bumps than this, a takeover adds the margin of old records. It holds up no write.
 	MarginUntilBumps uint64 `protobuf:"varint,471,opt,name=margin_until_bumps,json=marginUntilBumps,proto3" json:"margin_until_bumps,omitempty"`
+	// It takes no writes while its outbox allows for fewer epoch bumps than this, since a generation's epochs are used up.
+	AwaitedEpochBumps uint64 `protobuf:"varint,540,opt,name=awaited_epoch_bumps,json=awaitedEpochBumps,proto3" json:"awaited_epoch_bumps,omitempty"`
 	// Set only in a summary: the second bank of keys is in use.
 	SecondBank bool `protobuf:"varint,210,opt,name=second_bank,json=secondBank,proto3" json:"second_bank,omitempty"`
 	// It went on from unproved disks on an operator's word that they were current, and has given up nothing of its peer shard's since.
@@ -717,6 +719,13 @@ func (x *ShardState) GetMarginUntilBumps() uint64 {
 	return 0
 }
 
+func (x *ShardState) GetAwaitedEpochBumps() uint64 {
+	if x != nil {
+		return x.AwaitedEpochBumps
+	}
+	return 0
+}
+
 func (x *ShardState) GetSecondBank() bool {
 	if x != nil {
 		return x.SecondBank
@@ -847,7 +856,7 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x04lost\x18Z \x01(\bR\x04lost\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18[ \x01(\bR\n" +
-	"incomplete\"\xb9\t\n" +
+	"incomplete\"\xea\t\n" +
 	"\n" +
 	"ShardState\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x12\n" +
@@ -884,7 +893,8 @@ const file_internal_core_shard_ownership_ownership_proto_rawDesc = "" +
 	"\x10needs_epoch_bump\x18\x8c\x01 \x01(\bR\x0eneedsEpochBump\x12.\n" +
 	"\x13epoch_bumps_at_loss\x18\xb6\x02 \x01(\x04R\x10epochBumpsAtLoss\x12&\n" +
 	"\x0estarted_afresh\x18\xd6\x03 \x01(\bR\rstartedAfresh\x12-\n" +
-	"\x12margin_until_bumps\x18\xd7\x03 \x01(\x04R\x10marginUntilBumps\x12 \n" +
+	"\x12margin_until_bumps\x18\xd7\x03 \x01(\x04R\x10marginUntilBumps\x12/\n" +
+	"\x13awaited_epoch_bumps\x18\x9c\x04 \x01(\x04R\x11awaitedEpochBumps\x12 \n" +
 	"\vsecond_bank\x18\xd2\x01 \x01(\bR\n" +
 	"secondBank\x12*\n" +
 	"\x10presumed_current\x18\xad\x01 \x01(\bR\x0fpresumedCurrent\"\xd1\x01\n" +

@@ -150,6 +150,7 @@ func (m *ShardState) CloneVT() *ShardState {
 	r.EpochBumpsAtLoss = m.EpochBumpsAtLoss
 	r.StartedAfresh = m.StartedAfresh
 	r.MarginUntilBumps = m.MarginUntilBumps
+	r.AwaitedEpochBumps = m.AwaitedEpochBumps
 	r.SecondBank = m.SecondBank
 	r.PresumedCurrent = m.PresumedCurrent
 	if len(m.unknownFields) > 0 {
@@ -479,6 +480,13 @@ func (m *ShardState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitedEpochBumps != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AwaitedEpochBumps))
+		i--
+		dAtA[i] = 0x21
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.MarginUntilBumps != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarginUntilBumps))
@@ -1035,6 +1043,9 @@ func (m *ShardState) SizeVT() (n int) {
 	}
 	if m.MarginUntilBumps != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MarginUntilBumps))
+	}
+	if m.AwaitedEpochBumps != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AwaitedEpochBumps))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2366,6 +2377,25 @@ func (m *ShardState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MarginUntilBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedEpochBumps", wireType)
+			}
+			m.AwaitedEpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedEpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3823,6 +3853,25 @@ func (m *ShardState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MarginUntilBumps |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitedEpochBumps", wireType)
+			}
+			m.AwaitedEpochBumps = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AwaitedEpochBumps |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -46,6 +46,9 @@ func (a *ShardState) MayBeOld() bool {
 // brought it the takeover, since until then its records say that it still owns tenants.
 func (a *ShardState) Writable() bool { return a.Readable() && !a.Halted && !a.CatchingUp() }
 
+// OutOfEpochs reports whether moves and takeovers have added all that they may, so that writes await a new generation.
+func (a *ShardState) OutOfEpochs() bool { return a.Outbox.EpochBumps < a.AwaitedEpochBumps }
+
 // MayTakeOver reports whether its records will do for its region's takeover. They will not once a
 // re-seed has begun: the survivor may have filed their last writes, and replayed them.
 func (a *ShardState) MayTakeOver() bool {

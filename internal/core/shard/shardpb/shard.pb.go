@@ -1796,6 +1796,9 @@ type Takeover struct {
 	OnOneScale bool `protobuf:"varint,210,opt,name=on_one_scale,json=onOneScale,proto3" json:"on_one_scale,omitempty"`
 	// It may have been decided before the shard last restarted, and so have been carried out once already.
 	MayBeRepeated bool `protobuf:"varint,310,opt,name=may_be_repeated,json=mayBeRepeated,proto3" json:"may_be_repeated,omitempty"`
+	// The region's generation, and whether this very takeover began it.
+	EpochBumps    uint64 `protobuf:"varint,540,opt,name=epoch_bumps,json=epochBumps,proto3" json:"epoch_bumps,omitempty"`
+	Recovers      bool   `protobuf:"varint,541,opt,name=recovers,proto3" json:"recovers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1882,6 +1885,20 @@ func (x *Takeover) GetOnOneScale() bool {
 func (x *Takeover) GetMayBeRepeated() bool {
 	if x != nil {
 		return x.MayBeRepeated
+	}
+	return false
+}
+
+func (x *Takeover) GetEpochBumps() uint64 {
+	if x != nil {
+		return x.EpochBumps
+	}
+	return 0
+}
+
+func (x *Takeover) GetRecovers() bool {
+	if x != nil {
+		return x.Recovers
 	}
 	return false
 }
@@ -5815,7 +5832,7 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x05Vouch\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1e\n" +
 	"\n" +
-	"has_served\x18\xd6\x03 \x01(\bR\thasServed\"\x87\x02\n" +
+	"has_served\x18\xd6\x03 \x01(\bR\thasServed\"\xc6\x02\n" +
 	"\bTakeover\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\x12/\n" +
@@ -5826,7 +5843,10 @@ const file_internal_core_shard_shardpb_shard_proto_rawDesc = "" +
 	"oldRecords\x12!\n" +
 	"\fon_one_scale\x18\xd2\x01 \x01(\bR\n" +
 	"onOneScale\x12'\n" +
-	"\x0fmay_be_repeated\x18\xb6\x02 \x01(\bR\rmayBeRepeated\":\n" +
+	"\x0fmay_be_repeated\x18\xb6\x02 \x01(\bR\rmayBeRepeated\x12 \n" +
+	"\vepoch_bumps\x18\x9c\x04 \x01(\x04R\n" +
+	"epochBumps\x12\x1b\n" +
+	"\brecovers\x18\x9d\x04 \x01(\bR\brecovers\":\n" +
 	"\x04Step\x12\x18\n" +
 	"\aballast\x18\x01 \x01(\fR\aballast\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\rR\aentries\"\x96\x02\n" +

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"tidewell.dev/homeport/internal/core/generation"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/node/auth"
 	pb "tidewell.dev/homeport/proto/homeportv1"
@@ -74,7 +75,7 @@ func validOrder(request *pb.Request) *pb.Error {
 	case *pb.Request_Move:
 		return validMove(body.Move)
 	case *pb.Request_Failover:
-		return Region("from", body.Failover.From)
+		return cmp.Or(Region("from", body.Failover.From), generation.CheckDate(body.Failover.UnixMs))
 	case *pb.Request_Failback:
 		return Region("to", body.Failback.To)
 	case *pb.Request_Vouch:

@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 
+	"tidewell.dev/homeport/internal/core/generation"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -20,5 +21,6 @@ func validWord(word *pb.VouchRequest) *pb.Error {
 		That(!slices.ContainsFunc(word.GetHistories(), malformed), "a history is 16 hexadecimal digits, as in the status"),
 		That(!word.GetFormerMachinesOff() || !is("damage", "fork"), `former_machines_off does not go with "damage" or "fork"`),
 		That(word.GetUnixMs() > 0 || word.GetUnixMs() == 0 && !is("recovery"), "unix_ms must be the date of the word"),
+		generation.CheckDate(word.GetUnixMs()),
 	)
 }

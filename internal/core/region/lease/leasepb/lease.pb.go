@@ -104,6 +104,8 @@ type FailoverTerm struct {
 	Replacements      uint64    `protobuf:"varint,52,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	// The survivor had been down, and left out every term up to the date of its order.
 	Dated bool `protobuf:"varint,160,opt,name=dated,proto3" json:"dated,omitempty"`
+	// The term whose takeover took a new generation from the date of its order, if this one or one that it repeats did.
+	RecoveredIn uint64 `protobuf:"varint,540,opt,name=recovered_in,json=recoveredIn,proto3" json:"recovered_in,omitempty"`
 	// Set with reinstated: terms were left out, and some shard of the survivor had no leader to check that. See skip.go.
 	Unchecked     bool `protobuf:"varint,42,opt,name=unchecked,proto3" json:"unchecked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -245,6 +247,13 @@ func (x *FailoverTerm) GetDated() bool {
 	return false
 }
 
+func (x *FailoverTerm) GetRecoveredIn() uint64 {
+	if x != nil {
+		return x.RecoveredIn
+	}
+	return 0
+}
+
 func (x *FailoverTerm) GetUnchecked() bool {
 	if x != nil {
 		return x.Unchecked
@@ -311,6 +320,8 @@ type LeaseRecord struct {
 	WordOverrules *Choice `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	// The count of epoch bumps with which this incarnation was confirmed, or that its vouch owed.
 	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
+	// The last, if there has been one. See recovery.go.
+	Recovery *Recovery `protobuf:"bytes,540,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// A bit for each of this region's shards that has ever served. See served.go.
 	ServedShards  []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -550,6 +561,13 @@ func (x *LeaseRecord) GetRestartEpochBumps() uint64 {
 	return 0
 }
 
+func (x *LeaseRecord) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 func (x *LeaseRecord) GetServedShards() []byte {
 	if x != nil {
 		return x.ServedShards
@@ -781,7 +799,9 @@ type Reservation struct {
 	// The highest that the other region's lease record is known to have as proposed.
 	Shared uint64 `protobuf:"varint,2,opt,name=shared,proto3" json:"shared,omitempty"`
 	// The highest that the other region's lease record is known to have as shared.
-	Agreed        uint64 `protobuf:"varint,3,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	Agreed uint64 `protobuf:"varint,3,opt,name=agreed,proto3" json:"agreed,omitempty"`
+	// The generation of the date of the last vouch that ended a wait. Either region's next proposal passes it.
+	Vouched       uint64 `protobuf:"varint,4,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -837,6 +857,68 @@ func (x *Reservation) GetAgreed() uint64 {
 	return 0
 }
 
+func (x *Reservation) GetVouched() uint64 {
+	if x != nil {
+		return x.Vouched
+	}
+	return 0
+}
+
+// Recovery is a word or an order on which a region went on, though nobody may have remembered its epochs.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its date, or zero if it had none.
+	UnixMs int64 `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The generation was past that date already.
+	Behind        bool `protobuf:"varint,2,opt,name=behind,proto3" json:"behind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Recovery) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetBehind() bool {
+	if x != nil {
+		return x.Behind
+	}
+	return false
+}
+
 // Stamp names a moment in one boot. An answer returns it, which shows that the answer is later.
 type Stamp struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -848,7 +930,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +942,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +955,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stamp) GetBootId() uint64 {
@@ -912,7 +994,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1006,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1019,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -1110,7 +1192,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1204,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1217,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ask) GetStamp() *Stamp {
@@ -1260,7 +1342,7 @@ type RegionAnswer struct {
 
 func (x *RegionAnswer) Reset() {
 	*x = RegionAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1354,7 @@ func (x *RegionAnswer) String() string {
 func (*RegionAnswer) ProtoMessage() {}
 
 func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1367,7 @@ func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionAnswer.ProtoReflect.Descriptor instead.
 func (*RegionAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegionAnswer) GetAsked() *Stamp {
@@ -1457,7 +1539,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1551,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1564,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WitnessAnswer) GetAsked() *Stamp {
@@ -1656,7 +1738,7 @@ type ShareAsk struct {
 
 func (x *ShareAsk) Reset() {
 	*x = ShareAsk{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1750,7 @@ func (x *ShareAsk) String() string {
 func (*ShareAsk) ProtoMessage() {}
 
 func (x *ShareAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1763,7 @@ func (x *ShareAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareAsk.ProtoReflect.Descriptor instead.
 func (*ShareAsk) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShareAsk) GetStamp() *Stamp {
@@ -1785,7 +1867,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1879,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1892,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Share) GetAsked() *Stamp {
@@ -1967,9 +2049,10 @@ type Bulletin struct {
 	AfterBlackout bool `protobuf:"varint,71,opt,name=after_blackout,json=afterBlackout,proto3" json:"after_blackout,omitempty"`
 	HasMoved      bool `protobuf:"varint,72,opt,name=has_moved,json=hasMoved,proto3" json:"has_moved,omitempty"`
 	// From the lease record.
-	DisksVouchedIn   uint64 `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
-	NamesakeMayRun   bool   `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
-	AgreedEpochBumps uint64 `protobuf:"varint,162,opt,name=agreed_epoch_bumps,json=agreedEpochBumps,proto3" json:"agreed_epoch_bumps,omitempty"`
+	DisksVouchedIn   uint64    `protobuf:"varint,210,opt,name=disks_vouched_in,json=disksVouchedIn,proto3" json:"disks_vouched_in,omitempty"`
+	NamesakeMayRun   bool      `protobuf:"varint,80,opt,name=namesake_may_run,json=namesakeMayRun,proto3" json:"namesake_may_run,omitempty"`
+	AgreedEpochBumps uint64    `protobuf:"varint,162,opt,name=agreed_epoch_bumps,json=agreedEpochBumps,proto3" json:"agreed_epoch_bumps,omitempty"`
+	Recovery         *Recovery `protobuf:"bytes,540,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// The witness answers the leader's pings, whether or not it is of use.
 	WitnessAnswers bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
 	// See Standing.
@@ -1981,7 +2064,7 @@ type Bulletin struct {
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2076,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2089,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Bulletin) GetReaddressed() bool {
@@ -2184,6 +2267,13 @@ func (x *Bulletin) GetAgreedEpochBumps() uint64 {
 	return 0
 }
 
+func (x *Bulletin) GetRecovery() *Recovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
 func (x *Bulletin) GetWitnessAnswers() bool {
 	if x != nil {
 		return x.WitnessAnswers
@@ -2218,7 +2308,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2320,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2333,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Parcel) GetAddress() string {
@@ -2264,7 +2354,7 @@ var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescrip
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xc5\x04\n" +
+	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xe9\x04\n" +
 	"\fFailoverTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
 	"\bsurvivor\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\bsurvivor\x12\x16\n" +
@@ -2284,8 +2374,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0fremote_founding\x182 \x01(\v2\x18.homeport.lease.FoundingR\x0eremoteFounding\x12-\n" +
 	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
-	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xdb\t\n" +
+	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
+	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\x92\n" +
+	"\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
@@ -2322,7 +2414,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12+\n" +
 	"\x11disks_vouched_for\x18\xd3\x01 \x01(\x04R\x0fdisksVouchedFor\x12=\n" +
 	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12/\n" +
-	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x12$\n" +
+	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x125\n" +
+	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12$\n" +
 	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\"\xc9\x01\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -2338,11 +2431,15 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\bSettings\x12\x18\n" +
 	"\awitness\x18\x01 \x01(\tR\awitness\x12'\n" +
 	"\x0fmanual_failover\x18\x02 \x01(\bR\x0emanualFailover\x12\x1c\n" +
-	"\tunsettled\x18\x03 \x01(\bR\tunsettled\"Y\n" +
+	"\tunsettled\x18\x03 \x01(\bR\tunsettled\"s\n" +
 	"\vReservation\x12\x1a\n" +
 	"\bproposed\x18\x01 \x01(\x04R\bproposed\x12\x16\n" +
 	"\x06shared\x18\x02 \x01(\x04R\x06shared\x12\x16\n" +
-	"\x06agreed\x18\x03 \x01(\x04R\x06agreed\":\n" +
+	"\x06agreed\x18\x03 \x01(\x04R\x06agreed\x12\x18\n" +
+	"\avouched\x18\x04 \x01(\x04R\avouched\";\n" +
+	"\bRecovery\x12\x17\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12\x16\n" +
+	"\x06behind\x18\x02 \x01(\bR\x06behind\":\n" +
 	"\x05Stamp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x18\n" +
 	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xda\x03\n" +
@@ -2456,7 +2553,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\rplaced_shards\x18\xbe\x01 \x03(\rR\fplacedShards\x12\x19\n" +
 	"\amembers\x18\xc0\x01 \x01(\x06R\amembersB\f\n" +
 	"\n" +
-	"_vouch_age\"\xa6\b\n" +
+	"_vouch_age\"\xdd\b\n" +
 	"\bBulletin\x12!\n" +
 	"\vreaddressed\x18\xc0\x01 \x01(\bR\vreaddressed\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
@@ -2487,7 +2584,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\thas_moved\x18H \x01(\bR\bhasMoved\x12)\n" +
 	"\x10disks_vouched_in\x18\xd2\x01 \x01(\x04R\x0edisksVouchedIn\x12(\n" +
 	"\x10namesake_may_run\x18P \x01(\bR\x0enamesakeMayRun\x12-\n" +
-	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x12(\n" +
+	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x125\n" +
+	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12(\n" +
 	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x12#\n" +
 	"\rhas_successor\x18~ \x01(\bR\fhasSuccessor\x12$\n" +
 	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\":\n" +
@@ -2513,7 +2611,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(VoteRequest)(0),       // 0: homeport.lease.VoteRequest
 	(*FailoverTerm)(nil),   // 1: homeport.lease.FailoverTerm
@@ -2522,19 +2620,20 @@ var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(*Choice)(nil),         // 4: homeport.lease.Choice
 	(*Settings)(nil),       // 5: homeport.lease.Settings
 	(*Reservation)(nil),    // 6: homeport.lease.Reservation
-	(*Stamp)(nil),          // 7: homeport.lease.Stamp
-	(*Envelope)(nil),       // 8: homeport.lease.Envelope
-	(*Ask)(nil),            // 9: homeport.lease.Ask
-	(*RegionAnswer)(nil),   // 10: homeport.lease.RegionAnswer
-	(*WitnessAnswer)(nil),  // 11: homeport.lease.WitnessAnswer
-	(*ShareAsk)(nil),       // 12: homeport.lease.ShareAsk
-	(*Share)(nil),          // 13: homeport.lease.Share
-	(*Bulletin)(nil),       // 14: homeport.lease.Bulletin
-	(*Parcel)(nil),         // 15: homeport.lease.Parcel
-	(homeportv1.Region)(0), // 16: homeport.v1.Region
+	(*Recovery)(nil),       // 7: homeport.lease.Recovery
+	(*Stamp)(nil),          // 8: homeport.lease.Stamp
+	(*Envelope)(nil),       // 9: homeport.lease.Envelope
+	(*Ask)(nil),            // 10: homeport.lease.Ask
+	(*RegionAnswer)(nil),   // 11: homeport.lease.RegionAnswer
+	(*WitnessAnswer)(nil),  // 12: homeport.lease.WitnessAnswer
+	(*ShareAsk)(nil),       // 13: homeport.lease.ShareAsk
+	(*Share)(nil),          // 14: homeport.lease.Share
+	(*Bulletin)(nil),       // 15: homeport.lease.Bulletin
+	(*Parcel)(nil),         // 16: homeport.lease.Parcel
+	(homeportv1.Region)(0), // 17: homeport.v1.Region
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
-	16, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
+	17, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
 	3,  // 1: homeport.lease.FailoverTerm.remote_founding:type_name -> homeport.lease.Founding
 	1,  // 2: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
 	6,  // 3: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
@@ -2542,45 +2641,47 @@ var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
 	3,  // 5: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
 	3,  // 6: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
 	4,  // 7: homeport.lease.LeaseRecord.word_overrules:type_name -> homeport.lease.Choice
-	4,  // 8: homeport.lease.Founding.word_overrules:type_name -> homeport.lease.Choice
-	9,  // 9: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	10, // 10: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	11, // 11: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	12, // 12: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	13, // 13: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	7,  // 14: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	7,  // 15: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	7,  // 16: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	7,  // 17: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 18: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 19: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	7,  // 20: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	3,  // 21: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
-	7,  // 22: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
-	7,  // 23: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 24: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	6,  // 25: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	3,  // 26: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
-	7,  // 27: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
-	5,  // 28: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
-	7,  // 29: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 30: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	7,  // 31: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	4,  // 32: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
-	7,  // 33: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 34: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	5,  // 35: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
-	7,  // 36: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 37: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	14, // 38: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	5,  // 39: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
-	3,  // 40: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
-	3,  // 41: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	7,  // 8: homeport.lease.LeaseRecord.recovery:type_name -> homeport.lease.Recovery
+	4,  // 9: homeport.lease.Founding.word_overrules:type_name -> homeport.lease.Choice
+	10, // 10: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	11, // 11: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	12, // 12: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	13, // 13: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	14, // 14: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	8,  // 15: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	8,  // 16: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	8,  // 17: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	8,  // 18: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 19: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 20: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	8,  // 21: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	3,  // 22: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
+	8,  // 23: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
+	8,  // 24: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 25: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	6,  // 26: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	3,  // 27: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
+	8,  // 28: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
+	5,  // 29: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	8,  // 30: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 31: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	8,  // 32: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	4,  // 33: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
+	8,  // 34: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 35: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	5,  // 36: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	8,  // 37: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 38: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	15, // 39: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	5,  // 40: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	3,  // 41: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
+	3,  // 42: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
+	7,  // 43: homeport.lease.Bulletin.recovery:type_name -> homeport.lease.Recovery
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }
@@ -2588,7 +2689,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 	if File_internal_core_region_lease_leasepb_lease_proto != nil {
 		return
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8].OneofWrappers = []any{
 		(*Envelope_Ask)(nil),
 		(*Envelope_RegionAnswer)(nil),
 		(*Envelope_WitnessAnswer)(nil),
@@ -2598,17 +2699,17 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		(*Envelope_Ping)(nil),
 		(*Envelope_Pong)(nil),
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_lease_proto_rawDesc), len(file_internal_core_region_lease_leasepb_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,7 @@ func (r *Reservation) Max(other *Reservation) *Reservation {
 	return &Reservation{
 		Proposed: max(r.GetProposed(), other.GetProposed()),
 		Shared:   max(r.GetShared(), other.GetShared()),
+		Vouched:  max(r.GetVouched(), other.GetVouched()),
 		Agreed:   max(r.GetAgreed(), other.GetAgreed()),
 	}
 }

@@ -88,7 +88,7 @@ export function failover({ there }) {
         needed().map(word => h('label.check', h('input', { type: 'checkbox', checked: given[word] === true, onchange: give(word) }), words[word])),
       ],
       ready: () => Boolean(plan.fresh) && needed().every(word => given[word]),
-      act: () => follow('failovers', { from: there, ...Object.fromEntries(needed().map(word => [word, given[word] === true])) }, open),
+      act: () => follow('failovers', { from: there, unix_ms: Date.now(), ...Object.fromEntries(needed().map(word => [word, given[word] === true])) }, open),
     };
   });
 }

@@ -1,0 +1,89 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/generation"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+// highestGenerationInUse returns the highest for which any shard has raised its epochs.
+func (c *cluster) highestGenerationInUse() (highest uint64) {
+	for _, region := range []pb.Region{east, west} {
+		for _, n := range c.nodes[region] {
+			if n.machine.Dead() || n.core == nil {
+				continue
+			}
+			for s := range n.core.Replicas {
+				highest = max(highest, s.ShardState().Outbox.EpochBumps)
+			}
+		}
+	}
+	return highest
+}
+
+// After a recovery, a shard loses power again and again, as soon as the last epoch bump is in use.
+func TestEpochBumpsDoNotOutrunTheCalendar(t *testing.T) {
+	c := newClusterOf(t, 6, twoSites)
+	tenant, machines := c.tenantApartFromTheDirectory(east)
+	c.create(tenant, east)
+	c.freeze(west)
+	c.stall(east)
+	c.Run(3 * time.Second)
+	c.must(east, c.dated(confirmDown(west)))
+	c.epochOfAWrite(east, tenant)
+	c.thaw(west)
+	c.converge()
+
+	used, usedAt := c.highestGenerationInUse(), time.Duration(0)
+	for range 12 {
+		c.copyDisksOf(east, machines)()
+		raised := c.RunUntil(time.Minute, func() bool { return c.highestGenerationInUse() > used })
+		equal(c, "that there was an epoch bump", raised, true)
+		equal(c, "the generation", c.highestGenerationInUse(), used+1)
+		used++
+		if reached := generation.OfDate(c.today().UnixMilli()); used > reached {
+			t.Fatalf("generation %d is in use %v after the last, and the calendar has reached %d", used, c.Now()-usedAt, reached)
+		}
+		usedAt = c.Now()
+	}
+	c.epochOfAWrite(east, tenant)
+	c.converge()
+}
+
+// Orders with no date leave out a hundred terms each, until their margins would come near the next generation.
+func TestAShardThatIsOutOfEpochsWaitsForANewGeneration(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*cluster){
+		"by a recovery":    func(c *cluster) { c.recover() },
+		"by an epoch bump": func(c *cluster) { c.thaw(west) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := twoSitesWithATenantEach(t)
+			c.freeze(west)
+			epochs := c.takeOverOnADate(east, rightCalendar, nil)
+			next := epochs["acme"] + generation.Step
+			for !c.waitsFor(east, pb.WaitShardUnconfirmed) {
+				epochs = c.demandHigherEpochs(east, nil)
+				equal(c, "that the epoch is still in its generation", epochs["acme"] < next, true)
+				c.stall(east)
+				c.Run(3 * time.Second)
+				c.must(east, c.dated(onDate(noDate, confirmDown(west))))
+				c.Run(10 * time.Second)
+			}
+			c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "1", ""))
+			end(c)
+			c.demandHigherEpochs(east, epochs)
+		})
+	}
+}
+
+func TestARecoverySaysThatAnEarlierDateWasAhead(t *testing.T) {
+	c := twoSitesWithATenantEach(t)
+	c.freeze(west)
+	ahead := c.takeOverOnADate(east, newYear(2040), nil)
+	equal(c, "that the first is said to be behind", c.hasAlarm(east, "already past that date"), false)
+	c.takeOverOnADate(east, rightCalendar, ahead)
+	equal(c, "that the second is", c.hasAlarm(east, "already past that date"), true)
+}

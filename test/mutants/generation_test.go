@@ -1,0 +1,57 @@
+package mutants
+
+// generationMutants each let an epoch fall, or an older decision stand, after every disk that knew better was lost.
+var generationMutants = []mutant{
+	{
+		"generation: recover without the date",
+		[]edit{{"generation/generation.go", "max(Next(highest), Next(OfDate(unixMs)))", "Next(highest)"}},
+		catcher{"internal/core", "TestARegionPassesItsOwnForgottenTakeover"},
+	},
+	{
+		"generation: take any date",
+		[]edit{{"generation/generation.go", " && unixMs <= lastUnixMs", ""}},
+		catcher{"internal/node/api/validate", "TestAnAbsurdDateIsRefused"},
+	},
+	{
+		"generation: raise epochs faster than the calendar",
+		[]edit{{"region/lease/pace.go", "reachedBy.Add(generation.Period)", "0"}},
+		catcher{"internal/core", "TestEpochBumpsDoNotOutrunTheCalendar"},
+	},
+	{
+		"generation: say nothing of a recovery that had no date",
+		[]edit{{"region/lease/recovery.go", "k.noteRecovery(c, unixMs)\n", "\n"}},
+		catcher{"internal/core", "TestARecoveryOnAWrongDateOrNoneSaysThatEpochsMayFall"},
+	},
+	{
+		"generation: leave the wide scale by one step",
+		[]edit{{"generation/generation.go", "(generation + 1) * firstNarrow", "generation*firstNarrow + 1"}},
+		catcher{"internal/core/shard", "TestEpochsOfTheFirstReleaseRiseByOneStepForEachGeneration"},
+	},
+	{
+		"generation: apply an old raise on the new scale",
+		[]edit{{"shard/raise.go", "has%generation.Epochs(1)", "has%mostRise"}},
+		catcher{"internal/core/shard", "TestCommandsOfTheFirstReleaseGiveTheEpochsThatTheyDid"},
+	},
+	{
+		"generation: add any margin",
+		[]edit{{"shard/margins.go", "margin <= mostMargins", "true"}},
+		catcher{"internal/core/shard", "TestTakeoversCannotPassTheNextGeneration"},
+	},
+	{
+		"generation: move a tenant into the next one",
+		[]edit{{"shard/raise.go", "has%generation.Step >= mostRise", "false"}},
+		catcher{"internal/core/shard", "TestMovesCannotPassTheNextGeneration"},
+	},
+	{
+		"generation: write though a margin was left out",
+		[]edit{{"shard/ownership/shard_state.go", "a.Outbox.EpochBumps < a.AwaitedEpochBumps", "false"}},
+		catcher{"internal/core/shard", "TestMovesCannotPassTheNextGeneration"},
+	},
+	{
+		"generation: count that of a stranded creation twice",
+		[]edit{{"shard/raise.go", "counted = generation.Epochs(creation.Write.EpochBumps)", "counted = 0"}},
+		catcher{"internal/core/shard", "TestAStrandedCreationIsMadeAgainWithoutCountingItsGenerationTwice"},
+	},
+}
+
+func init() { mutants = append(mutants, generationMutants...) }
