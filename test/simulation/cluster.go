@@ -267,6 +267,15 @@ func (r *run) noneLeftBehind() error {
 	return nil
 }
 
+// logReplicas shows whoever replays a failed run where each group had got to.
+func (r *run) logReplicas() {
+	for _, p := range up(r.processes) {
+		for _, report := range p.core.Vitals().Replicas {
+			r.log.Debug("REPLICA", "node", p.label, "report", report)
+		}
+	}
+}
+
 func (r *run) shutDown() {
 	for _, p := range r.processes {
 		if p.machine != nil {

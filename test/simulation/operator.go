@@ -30,7 +30,7 @@ const (
 // standBy has the operator look in at random moments, for as long as the clients work, and take one step each time.
 // Unlike the command, it does not wait to see whether a step stays needed: a true word must be safe at any moment.
 func (r *run) standBy(plan *rand.Rand, t temper) {
-	longestGap := pick(plan, time.Second, 3*time.Second, 15*time.Second)
+	longestGap := pick(plan, time.Second, 3*time.Second, 15*time.Second, time.Minute)
 	// A takeover counts as a fault, so the clients would work for as long as the operator found one to order.
 	leaves := r.world.Now() + r.duration + 20*time.Second
 	var lookIn func()

@@ -136,6 +136,7 @@ func (r *run) through(ordeals ...func()) (result Result) {
 		if p := recover(); p != nil {
 			r.failf("panic: %v\n%s", p, debug.Stack())
 		} else {
+			r.logReplicas()
 			r.shutDown()
 		}
 		result.Trace, result.Mixed, result.Err = r.trace.sum, r.mixed, errors.Join(r.errs...)
