@@ -20,6 +20,7 @@ type contact struct {
 	down     bool
 	hailing  cooldown
 
+	bootID   uint64
 	ticket   uint64
 	open     bool // a barrier has passed since the ticket arrived
 	sequence uint64
@@ -129,6 +130,7 @@ func (st *controller) hello(from machine.Sender, h *directorypb.Hello) {
 	if st.outrun(from, h.Version) {
 		return
 	}
+	st.noteProcess(c, from.BootID)
 	c.peer, c.editions = from.Peer, &directorypb.Editions{Near: h.Editions.GetNear(), Remote: h.Editions.GetRemote()}
 	c.instant = machine.Instant(h.Instant)
 	if c.ticket != h.Ticket {

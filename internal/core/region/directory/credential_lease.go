@@ -41,6 +41,8 @@ type grantor struct {
 	spreading      []spreading
 	// forgotten is when the last credential lease ends among the nodes that are not members and have stopped calling.
 	forgotten machine.Instant
+	// replaced is the same among the processes whose name another has since taken.
+	replaced machine.Instant
 	// recording says that the document caughtUpName is being written.
 	recording bool
 }
@@ -199,6 +201,18 @@ func (st *controller) grant(c *contact) int64 {
 	return int64(c.instant.Add(left))
 }
 
+// noteProcess records which process speaks for a node. The one before it may still run:
+//
+//  1. c is cut off, and is started again on another machine.
+//  2. A secret is revoked, and the new c reports that it knows.
+//  3. The former c honours the secret for the rest of its credential lease.
+func (st *controller) noteProcess(c *contact, bootID uint64) {
+	if c.bootID != bootID {
+		st.grantor.replaced = max(st.grantor.replaced, c.credentialLeaseEnd)
+	}
+	c.bootID = bootID
+}
+
 // publishedAll reports whether the near feed has every committed change.
 func (st *controller) publishedAll() bool {
 	return st.published && st.near.clusterMap.Version == st.clusterMap().Version
@@ -236,7 +250,7 @@ func (st *controller) finishSpreading() {
 		ends := st.credentialLeaseEndsBefore(s.version)
 		if slices.ContainsFunc(s.entries, (*credential).GetRevoked) {
 			// An earlier controller may have granted to a node that is no member, and that this one has never heard.
-			ends = max(ends, st.began.Add(withDrift(credentialLeaseLength(len(st.roll())))))
+			ends = max(ends, st.grantor.replaced, st.began.Add(withDrift(credentialLeaseLength(len(st.roll())))))
 		}
 		if now < min(s.expires, ends) {
 			return false
