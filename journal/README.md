@@ -22,6 +22,7 @@ sketch that we began from, and *the peak* is [benchmarks/workloads/peak.json](..
 - [A directory behind its shards](decisions/a-directory-behind-its-shards.md): a takeover that no shard carried out, an epoch that fell, and why the shards cannot mend it alone (*partly superseded*)
 - [A shard checks the count](decisions/a-shard-checks-the-count.md): an epoch that fell on a true word, and why a takeover has an ID
 - [Epochs that still fell](decisions/epochs-that-still-fell.md): why a doubt is agreed before it is used, and why a raise adds a million
+- [Generations from a date](decisions/generations-from-a-date.md): epochs that pass what nobody remembers, with no migration, and why terms still have a date
 - [A quicker takeover](decisions/a-quicker-takeover.md): a shorter lease, and more patience with a region in which some machine still runs
 - [A survivor needs no human](decisions/a-survivor-needs-no-human.md): why a grant from the witness now proves that there was no takeover, and why the witness still has no disk
 - [The length of a lease](decisions/the-length-of-a-lease.md): a setting in which nodes may differ, and both ends of its trade (*partly superseded*)

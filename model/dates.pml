@@ -1,56 +1,68 @@
-// Two regions take over from each other in turn, and neither hears of the other's takeovers. One may do so from old records.
-// They then meet after a loss of disks, and agree an epoch bump.
+// One tenant's epoch, while either region or both forget it, take over in turn, and agree epoch bumps. The calendar
+// counts generations. No region reads it; an operator does, and is right.
 //
-// Promise: each write of a tenant is under a higher epoch than the last.
+// Promise: after each raise, takeover or move, the tenant is written under a higher epoch than ever before.
 //
-// The orders' dates are right. Disks that are older than an epoch bump are left out: no design keeps the promise for them
-// (bug 33 in journal/bugs). The code is in internal/core/region/lease/skip.go and internal/core/shard/raise.go.
+// agreement.pml has the steps of a bump, and numbers.pml the margins within a generation. The code is in
+// internal/core/generation, internal/core/region/lease/recovery.go and pace.go, and internal/core/shard/raise.go.
 
 #include "rules.h"
 
-#define TAKEOVERS 4
-#define OLD       4    // epochsOfOldRecords
-#define TERM      7    // epochsPerTerm
-#define APART     3    // how far the date goes on between two takeovers, at least
-#define BUMP      1000
+#define DAYS 6
+#define STEP 3
 
 mtype:rule = {
-	dated,      // a region that has been down leaves out every term up to its order's date, and not a fixed number
-	lapsed,     // one that was only cut off leaves out one
-	every_term, // each term that is left out is worth more than a takeover from old records
-	wide_bump   // an epoch bump is worth more than all the terms
+	remembered, // an epoch bump needs no date only while some region remembers the generation
+	dated,      // a recovery goes past the generation of its date
+	held,       // and is not used until the calendar has reached that
+	paced,      // an epoch bump comes a period after the raise before it
+	agreed,     // a vouch sets no generation while the other region may be running
+	bounded     // moves and takeovers stop short of the next generation
 }
 
-int term[2], epoch[2], last, today = 2 * APART;
-byte takeovers, writer;
-bool bumped;
+byte today, generation[2], rise, last;
+bool remembers[2] = true, periodOver;
 
-inline takeOver(r, skipped, old) {
-	epoch[r] = epoch[r] + skipped * (Keeps(every_term) -> TERM : 1) + old * OLD + 1;
-	term[r] = term[r] + skipped + 1;
-	printf("%d takes over in term %d, and writes under epoch %d\n", r, term[r], epoch[r]);
-	assert(epoch[r] > last);
-	last = epoch[r]; writer = r; takeovers++; today = today + APART
+#define Highest        Max(generation[EAST], generation[WEST])
+#define Recovered(had) (Max(had, Keeps(dated) * today) + 1)
+
+inline write(r) {
+	printf("%d writes in generation %d, at %d\n", r, generation[r], rise);
+	assert(generation[r] * STEP + rise > last);
+	last = generation[r] * STEP + rise
 }
 
-#define UntilDate(r) (Keeps(dated) -> today - term[r] - 1 : 2)
-#define Width        (Keeps(wide_bump) -> BUMP : 2 * TERM)
+#define begin(r, raised) generation[r] = raised; remembers[r] = true; rise = 0; periodOver = false
 
-active proctype regions() {
-	byte r; bool old; int leftOut;
+inline hold() { today = today + Keeps(held) }
+
+inline meet() { begin(WEST, generation[EAST]); write(EAST) }
+
+active [2] proctype region() {
 	do
-	:: !bumped && takeovers < TAKEOVERS ->
-		if :: r = EAST :: r = WEST fi;
-		if :: old = false :: old = true fi;
-		if
-		:: d_step { takeovers == 0 -> printf("%d has the witness's vote\n", r); takeOver(r, 0, old) }
-		:: d_step { takeovers == 1 && term[writer] == 1 && r != writer -> printf("%d was cut off\n", r); takeOver(r, Keeps(lapsed), old) }
-		:: d_step { printf("%d has been down\n", r); leftOut = UntilDate(r); takeOver(r, leftOut, old) }
-		fi
+	:: d_step { today < DAYS -> today++; periodOver = true; printf("a period passes\n") }
+	:: d_step { generation[_pid] > 0 -> generation[_pid]--; remembers[_pid] = false; printf("%d's disks go back\n", _pid) }
 	:: d_step {
-		!bumped ->
-		bumped = true; printf("%d loses its disks, and the other raises the tenant\n", writer);
-		assert(epoch[1 - writer] + (epoch[1 - writer] < Width -> Width : 0) > last)
+		remembers[_pid] && rise < STEP && Needs(bounded, rise + 1 < STEP) ->
+		rise++; printf("a move, or a takeover by a region that remembers\n"); write(_pid)
+	}
+	:: d_step {
+		Highest <= DAYS && Needs(remembered, remembers[_pid]) && Needs(paced, periodOver) ->
+		printf("the regions agree an epoch bump\n"); begin(EAST, Highest + 1); meet()
+	}
+	:: d_step {
+		today < DAYS ->
+		printf("both go on by a recovery\n"); begin(EAST, Recovered(Highest)); hold(); meet()
+	}
+	:: d_step {
+		today < DAYS ->
+		remembers[1 - _pid] = false; printf("%d is down, and %d takes over on an order\n", 1 - _pid, _pid);
+		begin(_pid, Recovered(generation[_pid])); hold(); write(_pid)
+	}
+	:: d_step {
+		today < DAYS && !Keeps(agreed) && remembers[_pid] ->
+		printf("%d is vouched for in a cut\n", _pid); begin(_pid, Recovered(generation[_pid])); hold(); write(_pid);
+		generation[_pid] = 0; remembers[_pid] = false; printf("and loses its disks\n")
 	}
 	od
 }

@@ -1,5 +1,6 @@
 // One tenant, and a West whose disks go back and forth between two states, so that it forgets a
-// takeover, a move, an epoch bump or a raise. Every word of an operator's is true.
+// takeover, a move, an epoch bump or a raise. Every word of an operator's is true. No takeover is a recovery,
+// so all stay within their generation; dates.pml has those that do not.
 //
 // Promise: no write is acknowledged under a lower epoch than an earlier one.
 //

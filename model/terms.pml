@@ -7,6 +7,7 @@
 // And when one region stays down, the other comes to own the tenant.
 //
 // words.pml shows that a region has no lease while the other rules on a word or has a later failover term, which is taken for granted here.
+// The date in the term of a recovery is worth no epochs, and is left out.
 // Shards forget nothing, since one that does is re-seeded; epoch_bumps.pml has the takeover that no shard remembers. The code is in internal/core/region/lease/takeover.go,
 // internal/core/region/lease/skip.go, internal/core/region/failover/takeover.go and internal/core/frontdoor/router/fence.go.
 

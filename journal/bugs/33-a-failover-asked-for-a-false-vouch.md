@@ -1,6 +1,6 @@
 # 33. A failover asked for a false vouch
 
-Still open in part.
+Fixed if the date of a recovery is right. With a wrong date or none epochs can still fall, which is a limit.
 
 **How it showed.** East lost power, and West took over, wrote and died. A failover to East was refused with "vouch for the region first". That word says that West has not taken over, so it was false, and East then wrote under lower epochs than West had.
 
@@ -20,28 +20,13 @@ begins another term when such a shard waits (`failover/takeover.go`), and the sh
 A shard's leader now passes its count on (`ShardRaisedFor` in `lease/epoch_bump.go`). `TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain` shows it.
 A slow shard could still get its leader after the directory had proposed an old count, and took that for its bump. It now records its count at each possible loss, and only a higher one will do (`TestAnEpochBumpThatIsCountedAgainDoesNotExcuseAShard`).
 
-**What is still open.** Disks that are older than an epoch bump, with no witness or node that remembers it, take over below that bump. `TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump` shows it, and is expected to fail.
-Nothing that is left bounds the number of bumps, so no margin would be a proof. It needs no takeover: if both regions return on such disks, they count the same bumps again.
-And a region that has lost its own takeover with its disks passes it only if the next order's date is later, [which no design avoids either](32-a-reseed-was-given-up-under-old-epochs.md)
-(`TestARegionPassesItsOwnForgottenTakeoverThoughTheOrdersDateIsEarlier`, also expected to fail).
+**Disks that were older than a bump.** If no witness or node remembered the bump, they took over below it. Nothing that is left bounds the number of bumps, so no margin would be a proof.
+We had argued that no design closes this. A date could lift the takeover above every earlier bump, but if that takeover were lost in turn, the next bump would have to pass the date without knowing it, "or wait for an operator".
+That wait is now the rule: two regions that may both have forgotten go on only by a recovery, which [takes the generation from its date](../decisions/generations-from-a-date.md).
+`TestNoEpochFallsThoughTheDisksThatAreLeftAreOlderThanAnEpochBump` and `TestARegionPassesItsOwnForgottenTakeover` show it.
 
-**The operator is told.** A directory that has forgotten a bump has restarted, with every node that knew of it. If it takes over, it has been down, and its alarm says that epochs may be lower before any write is taken.
-If it goes on with the other region, a lower epoch needs a shard on old or empty disks. That lists a possible loss, whose alarm says the same and lasts until it is cleared.
-`TestATakeoverFromBeforeAnEpochBumpSaysThatEpochsMayHaveFallen` and `TestTheAlarmOfALossSaysThatEpochsMayHaveBeenUsed` show both.
-
-**No design closes this** without opening its mirror image. Take two runs between two sites, which begin from the same disks:
-
-1. Both regions lose power, return, and agree a bump. West dies. East goes back to the first disks, and takes over.
-2. Both lose power, and only East returns, and takes over. East goes back to the first disks, West returns, and the regions agree a bump.
-
-The takeover has the same disks and the same words in both. So has the bump, which nobody orders. Yet the takeover must be the higher in the first run, and the bump in the second. Only calendars differ, so only they could order the two.
-
-Nor can calendars be used only where they are right. Say that a design passes the first run with right calendars: a bump at noon, and a higher takeover at one. Give the second run those readings, so that its takeover is at one
-and the calendars then go back to noon. Every machine sees what it saw in the first run, picks the same epochs, and the bump is the lower. Today that run holds whatever the clocks say.
-So any such fix is worse than today for some wrong calendar, and just after a power loss is when calendars are wrong. It would also put a date in every bump, each of which must outweigh all dated takeovers before it. We keep the second run.
-
-A date from the operator does not help. It could lift the takeover above every earlier bump, but the bump of the second run must then pass that date without knowing it, or wait for an operator after every power loss.
-An *epoch* from the operator would tell the runs apart, if somebody outside has kept the highest that any tenant reached. Nothing can check that word, and one that is too high is the failed attempt below. There is no such option.
+**The limit.** A recovery whose date is too early, or that has none, can still give lower epochs. Nothing that is left can show that. An alarm gives the date before any write, and until the loss is cleared
+(`TestARecoveryOnAWrongDateOrNoneSaysThatEpochsMayFall`). It is worse than before in one way: the other region's return no longer lifts the epochs past a dated takeover that nobody remembers.
 
 An attempt had such a takeover count one more bump by itself. That passed this test, but would not pass two forgotten bumps, and it made a worse hole: the other region had never agreed to that bump, so when it returned and took over in turn,
 epoch 1,032,103 was followed by 22,102.
