@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/core/generation"
+	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -86,4 +87,28 @@ func TestARecoverySaysThatAnEarlierDateWasAhead(t *testing.T) {
 	equal(c, "that the first is said to be behind", c.hasAlarm(east, "already past that date"), false)
 	c.takeOverOnADate(east, rightCalendar, ahead)
 	equal(c, "that the second is", c.hasAlarm(east, "already past that date"), true)
+}
+
+// Nothing that is left says how many epoch bumps there were.
+func TestARecoveryPassesAnyNumberOfForgottenEpochBumps(t *testing.T) {
+	t.Parallel()
+	for name, returning := range map[string][]pb.Region{"by a takeover": {east}} {
+		t.Run(name, func(t *testing.T) {
+			c := twoSitesWithATenantEach(t)
+			old := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}
+			for range 3 {
+				c.restartWith(west, c.disks(west))
+				c.recover()
+			}
+			forgotten := c.demandHigherEpochs(east, nil)
+			c.kill(east)
+			c.kill(west)
+			for _, region := range returning {
+				c.restartWith(region, old[region])
+			}
+			c.recover()
+			c.demandHigherEpochs(east, forgotten)
+			equal(c, "that the status gives the date", c.hasAlarm(east, "last recovered on a word dated 2027-01-01"), true)
+		})
+	}
 }

@@ -5,7 +5,7 @@ var generationMutants = []mutant{
 	{
 		"generation: recover without the date",
 		[]edit{{"generation/generation.go", "max(Next(highest), Next(OfDate(unixMs)))", "Next(highest)"}},
-		catcher{"internal/core", "TestARegionPassesItsOwnForgottenTakeover"},
+		catcher{"internal/core", "TestARecoveryPassesAnyNumberOfForgottenEpochBumps"},
 	},
 	{
 		"generation: take any date",
