@@ -74,7 +74,8 @@ func TestTheLaterOfTwoRivalsThatHadBothBeenDownWins(t *testing.T) {
 	}
 }
 
-// However far ahead the date, an epoch bump still raises the tenants of its takeover, and a double still holds their epochs.
+// However far ahead the date, an epoch bump still raises the tenants of its takeover, and a double still holds their
+// epochs.
 func TestAnEpochBumpPassesATakeoverOfAnyDate(t *testing.T) {
 	t.Parallel()
 	for _, year := range []int{1970, 2049, 9999} {

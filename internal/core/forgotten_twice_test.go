@@ -49,7 +49,8 @@ func TestNoEpochIsUsedAgainThoughAShardForgetsATakeoverTwice(t *testing.T) {
 	forgetATakeoverTwice(t, false)
 }
 
-// takeOverTwiceFromTheSameDisks has West take over, lose that with its disks, and take over again on an order of another date.
+// takeOverTwiceFromTheSameDisks has West take over, lose that with its disks, and take over again on an order of
+// another date.
 func takeOverTwiceFromTheSameDisks(t *testing.T, date func(c *cluster) int64) (c *cluster, forgotten map[string]uint64) {
 	c = twoSitesWithATenantEach(t)
 	old := c.disks(west)

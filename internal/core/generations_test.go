@@ -45,7 +45,8 @@ func TestEpochBumpsDoNotOutrunTheCalendar(t *testing.T) {
 		equal(c, "the generation", c.highestGenerationInUse(), used+1)
 		used++
 		if reached := generation.OfDate(c.today().UnixMilli()); used > reached {
-			t.Fatalf("generation %d is in use %v after the last, and the calendar has reached %d", used, c.Now()-usedAt, reached)
+			t.Fatalf("generation %d is in use %v after the last, and the calendar has reached %d",
+				used, c.Now()-usedAt, reached)
 		}
 		usedAt = c.Now()
 	}

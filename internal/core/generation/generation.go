@@ -63,8 +63,8 @@ func CheckDate(unixMs int64) *pb.Error {
 	if unixMs == 0 || firstUnixMs <= unixMs && unixMs <= lastUnixMs {
 		return nil
 	}
-	return pb.Errorf(pb.Code_CODE_INVALID, "unix_ms must be the present time in milliseconds, in the years 2025 to 2049, "+
-		"but it says %s; set the clock of the machine that sent it", FormatDate(unixMs))
+	return pb.Errorf(pb.Code_CODE_INVALID, "unix_ms must be the present time in milliseconds, "+
+		"in the years 2025 to 2049, but it says %s; set the clock of the machine that sent it", FormatDate(unixMs))
 }
 
 // FormatDate puts a date in words.

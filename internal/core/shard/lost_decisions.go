@@ -21,8 +21,10 @@ import (
 //  2. One of its real disks returns, and the quota is set again. An operator then removes it.
 //  3. The second disk returns. The tenant looks just as it did before step 1, and must stay so.
 //
-// So each setting names the decision that is in force. A replica's decision replaces only one that came before it: one of a lower generation or,
-// within its own, one that its logs had, that its takeover cut off, or that was lost in an earlier term. The replica keeps its file until its leader sees that nothing is left to do, since the owner may change meanwhile.
+// So each setting names the decision that is in force. A replica's decision replaces only one that came before it: one
+// of a lower generation or, within its own, one that its logs had, that its takeover cut off, or that was lost in an
+// earlier term. The replica keeps its file until its leader sees that nothing is left to do, since the owner may change
+// meanwhile.
 //
 // A move is made again only as a change of home. The tenant stays with its owner until a failback.
 //

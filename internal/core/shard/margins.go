@@ -41,7 +41,7 @@ func (c *change) missedTerms(term ownership.Term) uint64 {
 //
 //  1. The takeovers of terms 2 and 3 miss nothing, and add 1 each.
 //  2. West takes over in term 4 from records of term 1. It cannot know that, and adds epochsPerTerm for each.
-//  3. East was only cut off, and takes over in term 5. Its records lack one term, and West added more than that is worth.
+//  3. East was only cut off, and takes over in term 5. Its records lack one term, which is less than West added.
 //
 // So it makes up what the earlier takeovers did not add. All margins together then depend on the term alone.
 func (c *change) marginToLevel(term ownership.Term) uint64 {
@@ -72,9 +72,10 @@ func (c *change) affordsMargin(margin, epochBumps uint64) bool {
 	return margin <= mostMargins
 }
 
-// epochsOfTakeovers bounds what takeovers can have added to the epoch of a tenant that is unknown here. It counts
-// the terms that were left out too, since a rival may have created or raised that tenant in one of them, and the
-// epoch bumps, which stand for takeovers that may have been forgotten. Old records may lack the tenant itself, and all its moves.
+// epochsOfTakeovers bounds what takeovers can have added to the epoch of a tenant that is unknown here. It counts the
+// terms that were left out too, since a rival may have created or raised that tenant in one of them, and the epoch
+// bumps, which stand for takeovers that may have been forgotten. Old records may lack the tenant itself, and all its
+// moves.
 func (c *change) epochsOfTakeovers() uint64 {
 	var count, forgotten uint64
 	last := ownership.FirstTerm

@@ -79,7 +79,8 @@ func onlyRetries(d, now *shardpb.Decision) bool {
 }
 
 // compareGenerations orders the decisions of rival histories. Whoever goes on after a loss has a generation that nobody
-// has used, so the higher is the later. Those of release 0.1.0 were counted again after a loss, and so compare as equal.
+// has used, so the higher is the later. Those of release 0.1.0 were counted again after a loss, and so compare as
+// equal.
 func compareGenerations(a, b *shardpb.Decision) int {
 	if generation.Wide(max(a.GetEpochBumps(), b.GetEpochBumps())) {
 		return 0

@@ -78,9 +78,10 @@ func (c *change) lastStrandedCreation(tenant string) (last *shardpb.Item) {
 	return last
 }
 
-// shortOf returns what the tenant must gain to pass a stranded creation with that base. It is added to the epoch whenever that creation is met, so
-// that it swallows no epoch bump and no takeover's margin. The handover marks it as imported: say the creation came from a cluster with five
-// epoch bumps. Its namesake would then seem to allow for five, and the next five would leave it as it is.
+// shortOf returns what the tenant must gain to pass a stranded creation with that base. It is added to the epoch
+// whenever that creation is met, so that it swallows no epoch bump and no takeover's margin. The handover marks it as
+// imported: say the creation came from a cluster with five epoch bumps. Its namesake would then seem to allow for five,
+// and the next five would leave it as it is.
 func (r *row) shortOf(base uint64) uint64 {
 	return base - min(base, baseEpoch(r.firstEpoch, r.firstEpochBumps)+r.importedEpochs)
 }

@@ -190,7 +190,8 @@ func (rc *recovery) reconcile(c *change, m *shardpb.Reconcile) {
 		a.Phase, a.SurrenderedTo = ownership.Phase_PHASE_SURRENDERED, peerShard.Term
 	case ownership.TakeOver:
 		term := ownership.Term(max(a.Term, peerShard.Term)).NextRound(c.here)
-		rc.takeOver(c, term, reasonReseed, nil, rise{margin: c.missedTerms(term) * epochsPerTerm, epochBumps: m.KnownEpochBumps})
+		margin := c.missedTerms(term) * epochsPerTerm
+		rc.takeOver(c, term, reasonReseed, nil, rise{margin: margin, epochBumps: m.KnownEpochBumps})
 	}
 	c.restated = true
 }
@@ -241,10 +242,12 @@ type rise struct {
 	unused bool
 }
 
-// limitRise returns what a takeover adds. In place of a margin that is too large, the shard awaits an unused generation.
+// limitRise returns what a takeover adds. In place of a margin that is too large, the shard awaits an unused
+// generation.
 func (c *change) limitRise(r rise) rise {
 	if generation.Wide(r.epochBumps) {
-		r.epochBumps = 0 // Release 0.1.0 left those to the raise, and some replicas may have applied this command under it.
+		// Release 0.1.0 left those to the raise, and some replicas may have applied this command under it.
+		r.epochBumps = 0
 	}
 	r.epochBumps = max(r.epochBumps, c.shardState.Outbox.EpochBumps)
 	if c.affordsMargin(r.margin, r.epochBumps) {

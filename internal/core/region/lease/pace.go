@@ -31,7 +31,8 @@ func (p *pace) see(count uint64, reachedBy machine.Instant) {
 	}
 }
 
-// keepPace shows the pace the failover term. A recovery's takeover commits its count first, and then waits out the Period.
+// keepPace shows the pace the failover term. A recovery's takeover commits its count first, and then waits out the
+// Period.
 func (s *share) keepPace(now machine.Instant) {
 	r := s.failoverTerm
 	if r.GetRecoveredIn() != 0 && !r.GetReinstated() && s.pace.recoveredIn != r.GetRecoveredIn() {

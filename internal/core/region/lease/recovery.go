@@ -18,7 +18,8 @@ import (
 //  3. Nothing that is left says how many bumps there were, so no margin is sure to pass them. The date is.
 //
 // The word "recovery" leaves that to an epoch bump, which both regions agree. An order to take over says that the other
-// region is down, and so sets the generation at once. Nothing else may, since a region that runs on believes that it remembers:
+// region is down, and so sets the generation at once. Nothing else may, since a region that runs on believes that it
+// remembers:
 //
 //  1. East loses power in a cut, is vouched for, and writes in the generation of that date.
 //  2. East loses its disks. West, which has its lease, confirms it with the generation after its own.
@@ -26,7 +27,8 @@ import (
 // So the date of a vouch for the region, which says that the disks are current, counts only for the next epoch bump.
 // An order with no date sets no generation. To add one would put it above a later rival that has no date either.
 
-// dateSlack is how many generations a true date may be behind: those of a word that waits, and of calendars that differ.
+// dateSlack is how many generations a true date may be behind: those of a word that waits, and of calendars that
+// differ.
 const dateSlack = uint64(2 * time.Minute / generation.Period)
 
 // RecoverAt asks the directory for a generation above any that was used by an operator's date, unless that is zero.
@@ -99,7 +101,8 @@ func (s Standing) RecoveryAlarm(region pb.Region) string {
 	case r == nil:
 		return ""
 	case r.UnixMs == 0:
-		return fmt.Sprintf("%s last recovered on a word that had no date; if its disks were old, %s", region.Name(), risk)
+		return fmt.Sprintf("%s last recovered on a word that had no date; if its disks were old, %s",
+			region.Name(), risk)
 	case r.Behind:
 		return fmt.Sprintf("%s last recovered on a word dated %s, and its epochs were already past that date; "+
 			"if its disks were old, %s", region.Name(), generation.FormatDate(r.UnixMs), risk)

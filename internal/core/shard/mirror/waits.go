@@ -43,8 +43,8 @@ func (s *stream) waits() []*pb.Wait {
 		return one(pb.WaitShardUnconfirmed,
 			"some shards restarted, and take no writes until OTHER has agreed to raise their epochs. Mend the link")
 	case a.Writable() && a.OutOfEpochs() && !standing.RemoteDirectoryUp:
-		return one(pb.WaitShardUnconfirmed,
-			"some shards have used up their epochs, and take no writes until OTHER has agreed to raise them. Mend the link")
+		return one(pb.WaitShardUnconfirmed, "some shards have used up their epochs, "+
+			"and take no writes until OTHER has agreed to raise them. Mend the link")
 	case s.awaitsFounding(standing) && !s.heardWithin(limits.PeerShardLostAfter):
 		return one(pb.WaitShardUnconfirmed, "a directory restarted, and some shards take no writes "+
 			"until they have met their peer shards in OTHER. Start those, or mend the link")
