@@ -27,6 +27,7 @@ var agreementSteps = map[string]agreementStep{
 // and vouches for West. The word is true: West was not taken over, and has its own disks.
 func vouchAmidAgreement(t *testing.T, step agreementStep) *cluster {
 	c := newCluster(t)
+	c.attend()
 	c.create("acme", east)
 	c.create("bolt", west)
 	c.witness.Kill()

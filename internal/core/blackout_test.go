@@ -72,6 +72,7 @@ func TestAPowerLossWithAMachineMissingEndsByItselfOnAStandingWord(t *testing.T) 
 // East's other disks may be old, and the missing machine then has the only copy of its last write.
 func TestAPowerLossWithAMachineMissingWaitsForAWordAndAsksForIt(t *testing.T) {
 	c := newCluster(t)
+	c.attend()
 	reads := c.blackout((*node).kill)
 	c.Run(10 * time.Minute)
 	equal(c, "that East answers", c.do(east, reads[0]).GetError() == nil, false)
@@ -85,6 +86,7 @@ func TestAPowerLossWithAMachineMissingWaitsForAWordAndAsksForIt(t *testing.T) {
 // when those were taken. If West went on, on the strength of what East's two hold, it would undo a write that both regions had.
 func TestWestWaitsForTheMachineThatMayHaveItsLastWrites(t *testing.T) {
 	c := newCluster(t)
+	c.attend()
 	c.create("zenith", west)
 	replicas := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}
 	write := put("zenith", "a", "1", "")
@@ -128,6 +130,7 @@ func TestAVouchForWestEndsItsWaitThoughEastsOtherMachinesAreUp(t *testing.T) {
 // East's directory runs, so nothing is taken over, and only the shards that the missing machine had wait.
 func TestAVouchForWestEndsTheWaitOfShardsWhosePeersHaveNoLeader(t *testing.T) {
 	c := newClusterOf(t, 6, func(config *core.Config) { config.Shards = 4 })
+	c.attend()
 	for i := range 16 {
 		c.create(fmt.Sprint("shop-", i), west)
 		c.create(fmt.Sprint("store-", i), east)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +31,9 @@ type cluster struct {
 	turn    int
 	// calendar, if set, is the date at which the story began, by every machine that starts from then on.
 	calendar time.Time
+	// started has the machine of every node that may be running, and attended says that an operator is. See attend.
+	started  []*sim.Machine
+	attended bool
 }
 
 type node struct {
@@ -103,6 +107,7 @@ func (c *cluster) startNode(region pb.Region, n *node, disk *memfs.FS) {
 	config.Watermark = n.watermark[:]
 	var err error
 	n.disk, config.FS, n.machine = disk, disk, c.Start(n.name, n.peer, 0)
+	c.started = append(slices.DeleteFunc(c.started, (*sim.Machine).Dead), n.machine)
 	if !c.calendar.IsZero() {
 		n.machine.WallError = c.calendar.Add(c.Now()).Sub(n.machine.Wall())
 	}

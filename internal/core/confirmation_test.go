@@ -153,6 +153,7 @@ func (c *cluster) dieBeforeSendingAgain() (token string) {
 
 func TestAShardThatIsBehindDoesNotStrandAWriteThatBothRegionsHad(t *testing.T) {
 	c := newCluster(t)
+	c.attend()
 	token := c.dieBeforeSendingAgain()
 	equal(c, "that West has taken the tenant", c.do(west, put("acme", "b", "1", "")).GetError() == nil, false)
 	c.bringBack(east)

@@ -9,7 +9,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 func isAt(nodes []*node, p machine.Peer) bool {
@@ -56,6 +55,7 @@ func TestASecondClusterWaitsWhileTheWitnessHearsTheFirstEast(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, manualFailover)
+			c.attend()
 			c.create("acme", east)
 			c.Run(5 * time.Second)
 			oldEast, oldWest := c.disks(east), c.disks(west)
@@ -87,7 +87,6 @@ func TestASecondClusterWaitsWhileTheWitnessHearsTheFirstEast(t *testing.T) {
 
 // With no witness, the second cluster sees just what it would after a power loss in both regions.
 func TestASecondClusterOnOldDisksMakesNoSecondWriterBetweenTwoSites(t *testing.T) {
-	knownissue.Expect(t, 26, "acknowledged a write under epoch 1, after one under")
 	c := newCluster(t, twoSites)
 	c.create("acme", east)
 	c.Run(5 * time.Second)
@@ -98,6 +97,8 @@ func TestASecondClusterOnOldDisksMakesNoSecondWriterBetweenTwoSites(t *testing.T
 	c.restartWith(west, oldWest)
 	var epoch uint64
 	c.writeThrough(30*time.Second, &epoch, later[0], founders[0])
+	equal(c, "that the second East says why it waits", c.waitsFor(east, pb.WaitBothForgot), true)
+	c.recoverWithout(later, epoch)
 }
 
 // West re-seeds a second East, and so takes the tenant. Its directory alone then goes back to before that, and meets the first East's.

@@ -84,7 +84,10 @@ func Start(m machine.Machine, c Config) (*Core, error) {
 		Shards: c.Shards, Founders: c.Founders, Remote: c.Remote, Zone: c.Zone, GRPC: c.GRPC, HTTP: c.HTTP,
 		ReplaceAfter: c.ReplaceAfter, Version: c.Version, NewestLevel: c.NewestLevel, FS: c.FS, Dir: c.Dir,
 	})
-	l := lease.New(m, d, lease.Config{Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover, NameIsNew: c.NameIsNew})
+	l := lease.New(m, d, lease.Config{
+		Length: c.Lease, Witness: c.Witness, ManualFailover: c.ManualFailover, NameIsNew: c.NameIsNew,
+		DisksNeverRestored: c.VouchAfter > 0,
+	})
 	var host *replica.Host
 	control := admission.New(m, func() admission.Conditions {
 		return admission.Conditions{Strained: host.Pressure().Strained, Cut: !l.Standing().LinkUp, Applying: host.Applying()}

@@ -88,6 +88,7 @@ func (c *cluster) checkpoint() { c.Run(65 * time.Second) }
 // stocked returns a cluster with some records on its disks, whose log entries have been trimmed.
 func stocked(t *testing.T) *cluster {
 	c := newCluster(t, func(c *core.Config) { c.Shards, c.LogRetention = 1, time.Second })
+	c.attend()
 	c.create("acme", east)
 	for _, key := range stock {
 		c.must(east, put("acme", key, scrambled(key), ""))

@@ -102,6 +102,7 @@ func TestARepeatWithinTheHourIsAnsweredAcrossRestartsOfMachinesAndAnOrderedTakeo
 // loseTheSecondUseOfAKey has East use a key again in a cut, and come back on disks from between the two uses.
 func loseTheSecondUseOfAKey(t *testing.T, meanwhile func(*cluster)) *cluster {
 	c := newCluster(t, func(config *core.Config) { config.Shards, config.LogRetention = 1, 3*time.Hour })
+	c.attend()
 	c.create("acme", east)
 	c.cut()
 	c.must(east, hourlyJob())
@@ -151,6 +152,7 @@ func TestAPowerLossRefusesRepeatsOnlyAfterALongSilenceAndUntilItsLossIsCleared(t
 
 func TestARepeatIsAnsweredAfterAShortBlackout(t *testing.T) {
 	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.attend()
 	c.create("acme", east)
 	first := c.must(east, hourlyJob()).GetCommit()
 	c.converge()

@@ -30,6 +30,7 @@ func newShardApart(t *testing.T, configure ...func(*core.Config)) shardApart {
 
 func newShardApartAmong(t *testing.T, nodes int, configure ...func(*core.Config)) shardApart {
 	c := shardApart{cluster: newClusterOf(t, nodes, configure...), machines: map[pb.Region][]*node{}}
+	c.attend()
 	c.name = tenantApartFrom(c.cluster, east, nodesHolding(c.cluster, east, replica.DirectoryGroup))
 	c.shard = pb.ShardOf(c.name, c.config.Shards)
 	for _, region := range []pb.Region{east, west} {

@@ -324,6 +324,7 @@ func TestAnItemThatWasSetAsideComesBackWithItsLastCopy(t *testing.T) {
 // East dies before it hears of that. It returns the write's document.
 func haltedWhileBehind(t *testing.T) (*cluster, string) {
 	c := newCluster(t, func(config *core.Config) { config.Shards = 1 })
+	c.attend()
 	c.create("acme", east)
 	c.converge()
 	old, document := c.disks(west), skus(10929)

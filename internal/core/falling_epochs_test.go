@@ -124,6 +124,7 @@ func TestARegionThatLostPowerTakesOverFromADeadSurvivorOnTrueWords(t *testing.T)
 			refusedWith("vouch for the disks")
 			c.must(east, vouch("disks"))
 			if c.witness != nil {
+				c.witness.Pause() // or it would record the order
 				refusedWith("witness_stopped")
 				c.witness.Kill()
 			}

@@ -40,6 +40,7 @@ func TestAWriteThatIsRescuedAndThenStrandedIsMadeOnce(t *testing.T) {
 // rescueAWrite has both regions lose a write with no key, and one disk bring it back. strand has a takeover file it too, and returns both items.
 func rescueAWrite(t *testing.T) (c *cluster, strand func() []*pb.StrandedWrite) {
 	c = newCluster(t, withOneLog)
+	c.attend()
 	c.create("acme", east)
 	c.must(east, put("acme", "order", `"draft"`, ""))
 	c.converge()

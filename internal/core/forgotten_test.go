@@ -17,6 +17,7 @@ import (
 // twoSitesWithATenantEach has no witness. East is the home of acme, and West of bolt.
 func twoSitesWithATenantEach(t *testing.T) *cluster {
 	c := newCluster(t, twoSites)
+	c.attend()
 	c.create("acme", east)
 	c.create("bolt", west)
 	return c
@@ -310,6 +311,7 @@ func TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot(t *testing.T) {
 	for name, after := range map[string]uint64{"new tenants": 0, "tenants that began at a high epoch": 5 * epochsPerBump} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, twoSites)
+			c.attend()
 			for tenant, home := range map[string]pb.Region{"acme": east, "bolt": west} {
 				create := &pb.CreateTenantRequest{Tenant: tenant, Home: home, AfterEpoch: after}
 				c.must(home, &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: create}})

@@ -177,6 +177,7 @@ func TestAnItemWithHugeDocumentsBlocksNothing(t *testing.T) {
 // East takes over on disks that are older than the tenant, so the tenant's creation is stranded after an epoch bump has raised it.
 func TestAReplayedCreationPassesEpochsThatWereRaised(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.attend()
 	old := c.disks(east)
 	c.create("acme", west)
 	c.kill(east)

@@ -35,6 +35,7 @@ func (c *cluster) returnBesideAWitness(theyReachTheWitness bool) {
 	}
 	c.restartWith(east, oldEast)
 	c.bootWitnessAgain() // or it would hold out for West's former addresses
+	c.answerFalsely()
 	c.converge()
 	c.insist(west, put("zenith", "x", "1", ""), "")
 	c.shareAWriteOfEast()

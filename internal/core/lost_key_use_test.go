@@ -23,6 +23,7 @@ func (c *cluster) correctCalendars() {
 
 func newClusterForKeys(t *testing.T, configure ...func(*core.Config)) *cluster {
 	c := newCluster(t, append(configure, func(config *core.Config) { config.Shards, config.LogRetention = 1, 3*time.Hour })...)
+	c.attend()
 	c.create("acme", east)
 	return c
 }

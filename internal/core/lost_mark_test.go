@@ -71,6 +71,7 @@ func TestAMarkOfAnIncarnationThatIsYetToArriveIsNotCalledLost(t *testing.T) {
 // The mark is of a term that no disk remembers.
 func TestAReaderIsToldThatASurvivorsEntriesWereLostWithItsTakeover(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.attend()
 	c.create("acme", east)
 	c.converge()
 	old := c.disks(west)

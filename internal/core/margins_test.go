@@ -69,6 +69,7 @@ func TestCreatingAboveAnImportAgainDoesNotSwallowAnEpochBump(t *testing.T) {
 // Both directories go back to before three epoch bumps. The shards have them, so the next must be the fourth.
 func TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain(t *testing.T) {
 	c := newClusterOf(t, 6, twoSites)
+	c.attend()
 	tenant, machines := c.tenantApartFromTheDirectory(east)
 	_, peers := c.tenantApartFromTheDirectory(west)
 	c.create(tenant, east)

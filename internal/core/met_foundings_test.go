@@ -13,7 +13,11 @@ import (
 // the first meets West. The first never stopped.
 func TestARegionThatMeetsItsSecondFoundingNeedsNoOperator(t *testing.T) {
 	t.Run("empty disks", func(t *testing.T) { meetSecondFounding(newClusterOf(t, 6), false) })
-	t.Run("empty disks and two sites", func(t *testing.T) { meetSecondFounding(newClusterOf(t, 6, twoSites), false) })
+	t.Run("empty disks and two sites", func(t *testing.T) {
+		c := newClusterOf(t, 6, twoSites)
+		c.attend() // for West's loss of power
+		meetSecondFounding(c, false)
+	})
 	t.Run("old disks", func(t *testing.T) { meetSecondFounding(newClusterOf(t, 6), true) })
 }
 
@@ -52,6 +56,7 @@ func meetSecondFounding(c *cluster, copies bool) {
 // from the first's directory. Their shards, which are empty, must not pass for the first East's, or West would re-seed that.
 func TestTheEmptyShardsOfASecondFoundingDoNotSurrenderForTheFirst(t *testing.T) {
 	c := newClusterOf(t, 6, twoSites, func(config *core.Config) { config.Shards = 6 })
+	c.attend()
 	c.create("acme", east)
 	c.Run(5 * time.Second)
 	old := c.disks(west)

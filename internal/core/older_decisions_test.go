@@ -227,6 +227,7 @@ func TestALostQuotaReplacesOneThatItsTakeoverHadCutOff(t *testing.T) {
 			var c *cluster
 			if story.twoSites {
 				c = newCluster(t, withOneLog, twoSites)
+				c.attend()
 				c.create("acme", east)
 			} else {
 				c = stocked(t)

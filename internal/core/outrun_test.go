@@ -106,6 +106,7 @@ type tokenLoad struct {
 
 func newTokenLoad(t *testing.T, size int) *tokenLoad {
 	c := newCluster(t)
+	c.attend()
 	c.create("acme", west)
 	token := c.must(west, put("acme", "a", noise(0, size), "")).GetCommit().Token
 	c.converge()

@@ -301,6 +301,7 @@ func TestAnOperatorIsToldThatAProvisionalStrandedMayBeInForceAgain(t *testing.T)
 	for _, disks := range []string{"old", "empty"} {
 		t.Run(disks, func(t *testing.T) {
 			c := newCluster(t)
+			c.attend()
 			c.create("acme", east)
 			c.cut()
 			old := c.disks(west)

@@ -33,6 +33,9 @@ func (c *cluster) goOnFromOldDisks(of pb.Region, alsoLost func(*cluster)) (forme
 	former = c.disks(of)
 	c.restartWith(east, oldEast)
 	c.restartWith(west, oldWest)
+	if c.formerMachineRuns(of) {
+		c.answerFalsely()
+	}
 	c.converge()
 	c.insist(west, put("zenith", "x", "1", ""), "")
 	c.converge()
@@ -71,6 +74,7 @@ func TestDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince(t *testing.T) {
 		for _, returning := range []pb.Region{east, west} {
 			t.Run(name+"/"+returning.Name(), func(t *testing.T) {
 				c := newCluster(t, story.configure)
+				c.attend()
 				c.restartWith(returning, c.goOnFromOldDisks(returning, story.alsoLost))
 				if other := returning.Other(); story.otherRestarts {
 					c.restartWith(other, c.disks(other))
@@ -89,6 +93,7 @@ func TestTrimmedDisksThatArePutBackUndoNoWriteThatBothRegionsHadSince(t *testing
 		for _, takenOver := range []bool{false, true} {
 			t.Run(fmt.Sprint(returning.Name(), "/taken over: ", takenOver), func(t *testing.T) {
 				c := newCluster(t, longRetention)
+				c.attend()
 				former := c.goOnFromOldDisks(returning, trimLogs)
 				if c.kill(returning); takenOver {
 					c.awaitOwner("acme", returning.Other())
@@ -109,6 +114,7 @@ func trimLogs(c *cluster) { c.Run(3 * time.Minute) }
 // The former disks are a survivor's, whose takeover is still open. They have trimmed what West wrote before that.
 func TestATrimmedSurvivorThatIsPutBackUndoesNoWriteThatBothRegionsHadSince(t *testing.T) {
 	c := newCluster(t, longRetention)
+	c.attend()
 	c.restartWith(east, c.goOnFromOldDisks(east, func(c *cluster) {
 		c.kill(west)
 		c.awaitOwner("zenith", east)
@@ -147,6 +153,7 @@ func TestDisksThatArePutBackUndoNoLaterWriteThoughAnEpochBumpWasLostWithThem(t *
 		for _, returning := range []pb.Region{east, west} {
 			t.Run(name+"/"+returning.Name(), func(t *testing.T) {
 				c, other := newCluster(t, twoSites, longRetention), returning.Other()
+				c.attend()
 				c.calendar = rightCalendar
 				c.restartWith(returning, c.goOnFromOldDisks(returning, func(c *cluster) {
 					if bumpEpochs(c); story.takeover {
@@ -175,6 +182,7 @@ func TestDisksThatArePutBackUndoNoLaterWriteThoughAnEpochBumpWasLostWithThem(t *
 // putBackDisksWithMoreEpochBumps has both regions restart, so neither is known to be current. The calendars jump as the first history is lost.
 func putBackDisksWithMoreEpochBumps(t *testing.T, jump time.Duration) *cluster {
 	c := newCluster(t, twoSites, func(config *core.Config) { config.LogRetention = time.Second })
+	c.attend()
 	c.calendar = rightCalendar
 	former := c.goOnFromOldDisks(east, func(c *cluster) {
 		for range 3 {
@@ -215,6 +223,7 @@ func TestATrimmedWriteThatFormerDisksUndoReachesTheLedger(t *testing.T) {
 // The lost history has no epoch bump of its own, so the counts tell, whatever the dates.
 func TestCalendarsThatWentBackDoNotFavourDisksThatHadNoEpochBumpOfTheirOwn(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.attend()
 	c.calendar = rightCalendar
 	bumpEpochs(c)
 	former := c.goOnFromOldDisks(east, func(c *cluster) { c.calendar = c.calendar.Add(-time.Hour) })
@@ -227,6 +236,7 @@ func TestCalendarsThatWentBackDoNotFavourDisksThatHadNoEpochBumpOfTheirOwn(t *te
 // putBackTrimmedDisks returns East's former disks, which have trimmed a put, a delete and a new tenant, and have the entries of a later put and delete.
 func putBackTrimmedDisks(t *testing.T, meanwhile func(*cluster)) *cluster {
 	c := newCluster(t, longRetention, func(config *core.Config) { config.Shards = 1 })
+	c.attend()
 	c.create("acme", east)
 	for _, key := range stock {
 		c.must(east, put("acme", key, "0", ""))
@@ -274,6 +284,7 @@ func TestAReseedFilesThePutsDeletesAndCreationsThatItsShardHasTrimmed(t *testing
 // The creation has been trimmed and the write has not, so the write alone would pass for one of the name's new tenant.
 func TestAReseedShowsNoWriteOfATrimmedTenantToAnotherOfItsName(t *testing.T) {
 	c := newCluster(t, longRetention)
+	c.attend()
 	former := c.goOnFromOldDisks(east, func(c *cluster) {
 		c.must(east, creationUnder("alice", "shop", east))
 		trimLogs(c)
@@ -313,6 +324,7 @@ func TestAReseedWaitsUntilItsShardCanSetItsTrimmedWritesAside(t *testing.T) {
 func TestTheTrimmedWritesOfAReseedTakeNoRoomThatTheDiskLacks(t *testing.T) {
 	const records = 30
 	c := newCluster(t, longRetention)
+	c.attend()
 	former := c.goOnFromOldDisks(east, func(c *cluster) {
 		for i := range records {
 			c.must(east, put("acme", fmt.Sprint(i), c.noise(100_000), ""))
@@ -360,6 +372,7 @@ func TestTrimmedDisksThatArePutBackDestroyNoTrimmedWrite(t *testing.T) {
 	for _, returning := range []pb.Region{east, west} {
 		t.Run(returning.Name(), func(t *testing.T) {
 			c := newCluster(t, func(config *core.Config) { config.LogRetention = time.Second })
+			c.attend()
 			former := c.goOnFromOldDisks(returning, func(c *cluster) { c.Run(30 * time.Second) })
 			c.Run(30 * time.Second)
 			c.restartWith(returning, former)
@@ -379,6 +392,7 @@ func TestASurvivorThatAbandonedItsLogAndIsPutBackUndoesNoLaterWrite(t *testing.T
 	for _, witnessRestarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("the witness restarts: ", witnessRestarts), func(t *testing.T) {
 			c := newCluster(t, smallBudget)
+			c.attend()
 			c.create("zenith", west)
 			for _, n := range c.nodes[east] {
 				n.crash()
@@ -438,6 +452,7 @@ func TestTrimmedDisksThatArePutBackUndoNoLaterTenantOrQuota(t *testing.T) {
 // East took West over in the lost history, and does so again, in the same term, while West's disks are swapped.
 func TestDisksThatHadRejoinedALostTakeoverGiveWayToAnotherOfTheSameTerm(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.attend()
 	takeOver := func(c *cluster) {
 		c.kill(west)
 		c.Run(2 * time.Second)
@@ -479,6 +494,7 @@ func returnToMachinesThatNeverRebooted(t *testing.T, prepare func(*cluster), los
 		for _, returning := range []pb.Region{east, west} {
 			t.Run(name+"/"+returning.Name(), func(t *testing.T) {
 				c := newCluster(t, twoSites)
+				c.attend()
 				prepare(c)
 				var putBack []func()
 				c.goOnFromOldDisks(returning, func(c *cluster) {
@@ -516,6 +532,7 @@ func returnToMachinesThatNeverRebooted(t *testing.T, prepare func(*cluster), los
 func TestTheLedgerIsNotCalledCompleteWhileFiledWritesAreCrossingTheLink(t *testing.T) {
 	const records = 30
 	c := newCluster(t, longRetention)
+	c.attend()
 	former := c.goOnFromOldDisks(east, func(c *cluster) {
 		for i := range records {
 			c.must(east, put("acme", fmt.Sprint(i), c.noise(100_000), ""))
@@ -599,6 +616,7 @@ func (c *cluster) elsewhere(old map[pb.Region][]*memfs.FS) *cluster {
 	}
 	later.start(east)
 	later.start(west)
+	later.attend() // The operator of this network knows of no other machines.
 	later.converge()
 	return later
 }
@@ -677,6 +695,7 @@ func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteThoughMoreEpochBumpsWe
 	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t, twoSites)
 	c.calendar = rightCalendar
+	c.attend()
 	c.returnToTheNetworkOfMachinesThatWereLeftRunning(func(c *cluster) {
 		for range 3 {
 			bumpEpochs(c)
@@ -687,6 +706,7 @@ func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteThoughMoreEpochBumpsWe
 // West's machines are not former ones, though by the calendars the lost epoch bump came after all that they have had from East.
 func TestCalendarsThatWentBackDoNotMakeFormerMachinesOfARegionWhoseWitnessRemembers(t *testing.T) {
 	c := newCluster(t)
+	c.attend()
 	c.calendar = rightCalendar
 	c.restartWith(east, c.goOnFromOldDisks(east, func(c *cluster) {
 		bumpEpochs(c)
@@ -702,6 +722,7 @@ func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisks(t *testing.T
 
 func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisksByTheirDates(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.attend()
 	c.useRightCalendar()
 	c.putBackDisksBesideAVouchedSurvivor(0)
 }
@@ -709,11 +730,13 @@ func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayToFormerDisksByTheirDates(
 func TestASurvivorThatWasTrulyVouchedForDoesNotGiveWayThoughTheCalendarsWentBack(t *testing.T) {
 	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t, twoSites)
+	c.attend()
 	c.useRightCalendar()
 	c.putBackDisksBesideAVouchedSurvivor(-time.Hour)
 }
 
 func (c *cluster) putBackDisksBesideAVouchedSurvivor(jump time.Duration) {
+	c.attend()
 	former := c.goOnFromOldDisks(west, func(c *cluster) {
 		c.must(east, put("acme", "also", "1", ""))
 		c.converge()
@@ -764,6 +787,7 @@ func (c *cluster) goOnWithFormerMachines(of pb.Region) (left []*memfs.FS) {
 
 func TestFormerMachinesThatBothRegionsWentOnWithDoNotGiveWay(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.attend()
 	c.restartWith(east, c.goOnWithFormerMachines(east))
 	c.Run(30 * time.Second)
 	c.must(east, vouch("disks"))
@@ -776,6 +800,7 @@ func TestFalselyVouchedFormerDisksGiveWayThoughOnlyTheyHaveAnEpochBump(t *testin
 	for _, powerLoss := range []bool{false, true} {
 		t.Run(fmt.Sprint("the later history loses power: ", powerLoss), func(t *testing.T) {
 			c := newCluster(t, twoSites)
+			c.attend()
 			left := c.goOnWithFormerMachines(west)
 			if powerLoss {
 				c.kill(east)
@@ -891,6 +916,7 @@ func TestTheDisksOfARehearsalUndoNoWriteThoughLeadersChangeBeforeAMeetingIsRecor
 func TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBackBesideAWitness(t *testing.T) {
 	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t)
+	c.attend()
 	c.calendar = rightCalendar
 	former := c.goOnFromOldDisks(east, func(c *cluster) {
 		bumpEpochs(c)
@@ -905,6 +931,7 @@ func TestDisksThatArePutBackUndoNoLaterWriteThoughTheCalendarsWentBackBesideAWit
 // West has stayed up since the later write, though by the calendars the lost epoch bump came after that.
 func TestDisksThatArePutBackUndoNoWriteOfARegionThatStayedUpThoughTheCalendarsWentBack(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.attend()
 	c.calendar = rightCalendar
 	c.restartWith(east, c.goOnFromOldDisks(east, func(c *cluster) {
 		bumpEpochs(c)

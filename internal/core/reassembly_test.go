@@ -362,6 +362,7 @@ func TestAShardThatCannotBeLoadedDoesNotGiveWayToARegionThatWasLongAway(t *testi
 
 func survivorOfALongAbsence(t *testing.T) *cluster {
 	c := newCluster(t, func(c *core.Config) { c.Shards, c.MemoryBytes, c.LogRetention = 1, 64<<20, time.Second }, tinyBudget)
+	c.attend()
 	c.create("acme", east)
 	c.create("zeta", west)
 	c.must(east, put("acme", "gone", "1", ""))

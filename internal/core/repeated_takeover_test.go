@@ -158,6 +158,7 @@ func TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm(t *testing.
 // Both directories go back to before five epoch bumps, and propose the first again before the slow shards can tell them better.
 func TestAnEpochBumpThatIsCountedAgainDoesNotExcuseAShard(t *testing.T) {
 	c := newClusterOf(t, 6, twoSites)
+	c.attend()
 	tenant, machines := c.tenantApartFromTheDirectory(east)
 	_, peers := c.tenantApartFromTheDirectory(west)
 	c.create(tenant, east)

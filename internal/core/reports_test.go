@@ -10,8 +10,10 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
+// vouch returns a word. One for a region or its disks also says that no former machine runs, or they would not be current.
 func vouch(what string) *pb.Request {
-	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: what, AcceptRisk: true}}}
+	word := &pb.VouchRequest{For: what, AcceptRisk: true, FormerMachinesOff: what == "region" || what == "disks"}
+	return &pb.Request{Body: &pb.Request_Vouch{Vouch: word}}
 }
 
 func TestAVouchThatCannotBeRecordedNamesAWayOut(t *testing.T) {

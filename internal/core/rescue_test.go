@@ -42,6 +42,7 @@ func (c *cluster) wantLedger(want string) []*pb.StrandedWrite {
 
 func oneShard(t *testing.T) *cluster {
 	c := newCluster(t, func(c *core.Config) { c.Shards, c.MemoryBytes = 1, 64<<20 }) // so that no checkpoint comes between
+	c.attend()
 	c.create("acme", east)
 	c.checkpoint()
 	return c
@@ -240,6 +241,7 @@ func TestTheWriteOfARuinedReplicaThatWasRebuiltElsewhereGoesToTheLedger(t *testi
 	c := newClusterOf(t, 4, func(c *core.Config) {
 		c.Shards, c.MemoryBytes, c.VouchAfter, c.ReplaceAfter, c.Witness = 1, 64<<20, time.Second, 5*time.Second, ""
 	})
+	c.attend()
 	c.create("acme", east)
 	dictionary, document := c.adoptDictionary(east, "orders"), alike("a", 1)
 	c.checkpoint()

@@ -52,7 +52,7 @@ func (c *cluster) orphanReseed(after time.Duration) (early, late string) {
 }
 
 func (c *cluster) vouchForDisks(region pb.Region) {
-	c.must(region, &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{For: "disks", AcceptRisk: true}}})
+	c.must(region, vouch("disks"))
 	c.Run(time.Second)
 	if !slices.ContainsFunc(c.takeovers(region), func(t *pb.Takeover) bool { return len(t.LossWindows) > 0 }) {
 		c.Fatalf("%s reports no loss window", region.Name())

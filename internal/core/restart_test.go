@@ -86,6 +86,7 @@ func TestANodeWithNoReplicaShowsNoLessAfterARestart(t *testing.T) {
 // Only East knows whether the shards' logs are whole.
 func TestASurvivorOnDisksFromBeforeItsTakeoverWaitsForTheOtherRegion(t *testing.T) {
 	c := newCluster(t)
+	c.attend()
 	c.create("acme", west)
 	c.must(west, failover(east))
 	old := c.disks(west)

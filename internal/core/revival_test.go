@@ -7,6 +7,7 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/machine"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // West is cut off from everyone, and does not know that East has taken over. East's former machines then start on disks from
@@ -42,6 +43,7 @@ func TestOldDisksKeepToTheEastThatStillWrites(t *testing.T) {
 		for _, late := range []time.Duration{0, 4 * time.Second} {
 			t.Run(fmt.Sprint(name, ", reached after ", late), func(t *testing.T) {
 				c := prepareSecondCluster(newCluster(t, configure), false)
+				c.attend()
 				c.must(east, put("acme", "x", "1", ""))
 				c.start()
 				c.demandOneLease(late)
@@ -65,7 +67,7 @@ func TestOldDisksKeepToTheEastThatStillWrites(t *testing.T) {
 }
 
 // West cannot tell this from TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced.
-func TestAPowerLossWithoutTheWitnessEndsOnItsReturnOrAWord(t *testing.T) {
+func TestAPowerLossWithoutTheWitnessEndsWithOrWithoutItsReturn(t *testing.T) {
 	for name, end := range map[string]func(*cluster){
 		"its return":      (*cluster).bootWitnessAgain,
 		"a word for West": func(c *cluster) { c.must(west, vouch("region")) },
@@ -80,8 +82,9 @@ func TestAPowerLossWithoutTheWitnessEndsOnItsReturnOrAWord(t *testing.T) {
 			c.Run(5 * time.Second) // East's lease runs out
 			c.restartWith(west, disks)
 			c.Run(15 * time.Second)
-			equal(c, "that West says why it waits", c.hasAlarm(west, "wait for the witness"), true)
+			equal(c, "that West says why it waits", c.waitsFor(west, pb.WaitBothForgot), true)
 			end(c)
+			c.attend()
 			c.converge()
 			c.must(east, put("acme", "x", "1", ""))
 		})
@@ -112,8 +115,9 @@ func TestAWordThatWasGivenBeforeTheOtherRegionStartedIsGivenAgain(t *testing.T) 
 	c.Run(10 * time.Second)
 	c.restartWith(west, disks)
 	c.Run(15 * time.Second)
-	equal(c, "that West says why it waits", c.hasAlarm(west, "wait for the witness"), true)
+	equal(c, "that West says why it waits", c.waitsFor(west, pb.WaitBothForgot), true)
 	c.must(east, vouch("region"))
+	c.must(west, formerMachinesOff())
 	c.converge()
 	c.must(east, put("acme", "x", "1", ""))
 }

@@ -11,6 +11,7 @@ import (
 // that founding, no later one could have had its seats, and after West's own power loss each region would wait for the other.
 func TestAFoundingIsNotRecordedWithoutItsSeats(t *testing.T) {
 	c := newCluster(t)
+	c.attend()
 	c.create("acme", east)
 	c.kill(east)
 	c.awaitOwner("acme", west)

@@ -60,6 +60,15 @@ func (c secondCluster) demandOneLease(d time.Duration) {
 	}
 }
 
+// recoverFalsely tells the second cluster that it is all that is left, and that no former machine runs.
+func (c secondCluster) recoverFalsely() {
+	for _, region := range []pb.Region{east, west} {
+		word := formerMachinesOff()
+		word.GetVouch().For = "recovery"
+		c.must(region, word)
+	}
+}
+
 func onOldAndEmptyDisks(t *testing.T, story func(t *testing.T, empty bool)) {
 	t.Run("old disks", func(t *testing.T) { story(t, false) })
 	t.Run("empty disks", func(t *testing.T) { story(t, true) })
@@ -90,7 +99,7 @@ func TestASecondClusterWaitsForASurvivorThatTheWitnessNoLongerHears(t *testing.T
 	})
 }
 
-// The witness has not heard of the move, so the second cluster goes on. The first East reaches the witness only then.
+// The witness has not heard of the move, and the second cluster goes on by a false word. The first East reaches the witness only then.
 func TestTheWitnessServesNoEastThatWestHasForgotten(t *testing.T) {
 	onOldAndEmptyDisks(t, func(t *testing.T, empty bool) {
 		first := newCluster(t, manualFailover)
@@ -98,6 +107,7 @@ func TestTheWitnessServesNoEastThatWestHasForgotten(t *testing.T) {
 		c := prepareSecondCluster(first, empty)
 		c.start()
 		c.isolate(c.isFirst)
+		c.answerFalsely()
 		c.eventually("the second East has a lease", func() bool { return holdsLease(c.founders) })
 		c.Run(2 * time.Second)
 		c.isolate(func(machine.Peer) bool { return false })
@@ -114,6 +124,7 @@ func TestTheWitnessServesNoMoveThatItFirstHearsOfWhileWestWaits(t *testing.T) {
 	c.isolate(c.isFirst)
 	c.Run(4 * time.Second)
 	c.isolate(c.isSecond)
+	c.recoverFalsely()
 	c.demandOneLease(20 * time.Second)
 	equal(c.cluster, "that the second East holds a lease", holdsLease(c.founders), true)
 }
@@ -127,6 +138,8 @@ func TestASecondClusterWaitsOutTheLeasesOfAWitnessThatHasRestarted(t *testing.T)
 	equal(c.cluster, "that the first East holds a lease", holdsLease(c.later), true)
 	c.bootWitnessAgain()
 	c.isolate(c.isFirst)
+	c.demandOneLease(time.Second)
+	c.recoverFalsely()
 	c.demandOneLease(15 * time.Second)
 	equal(c.cluster, "that the second East holds a lease", holdsLease(c.founders), true)
 }
@@ -151,7 +164,7 @@ func TestCopiesWaitForAsLongAsTheWitnessServesTheFirstEast(t *testing.T) {
 	equal(c.cluster, "the last writer", c.writeThrough(30*time.Second, &epoch, later[0], founders[0]), later[0])
 }
 
-func TestABlackoutWithoutTheWitnessEndsOnItsReturnOrAWord(t *testing.T) {
+func TestABlackoutWithoutTheWitnessEndsWithOrWithoutItsReturn(t *testing.T) {
 	for name, end := range map[string]func(*cluster){
 		"its return": (*cluster).bootWitnessAgain,
 		"a word":     func(c *cluster) { c.must(west, vouch("region")) },
@@ -165,19 +178,21 @@ func TestABlackoutWithoutTheWitnessEndsOnItsReturnOrAWord(t *testing.T) {
 			c.Run(15 * time.Second)
 			equal(c, "that East says why it waits", c.hasAlarm(east, "wait for the witness"), true)
 			end(c)
+			c.attend()
 			c.converge()
 			c.must(east, put("acme", "x", "1", ""))
 		})
 	}
 }
 
-// Between two sites both clusters write, and each says that this may be so. Once the first East has reached West it stops, also if the link fails again.
+// Between two sites both clusters write after a false word, and each says that this may be so. Once the first East has reached West it stops, also if the link fails again.
 func TestBetweenTwoSitesTheFirstEastStopsOnceItHasMetWest(t *testing.T) {
 	onOldAndEmptyDisks(t, func(t *testing.T, empty bool) {
 		for name, secondAnswers := range map[string]bool{"the second answers": true, "the second is cut off": false} {
 			t.Run(name, func(t *testing.T) {
 				c := prepareSecondCluster(newCluster(t, twoSites), empty)
 				c.start()
+				c.answerFalsely()
 				c.Run(20 * time.Second)
 				equal(c.cluster, "that the first East warns", c.later[0].hasAlarm(c.cluster, "once ran on other machines"), true)
 				equal(c.cluster, "that the second warns", c.hasAlarm(east, "restarted together"), !empty)
@@ -268,6 +283,9 @@ func startAsEastMoves(c secondCluster, empty bool, meanwhile func()) {
 	}
 	meanwhile()
 	for end := c.Now() + 15*time.Second; c.Now() < end; c.Run(20 * time.Millisecond) {
+		if c.witness == nil && c.founders[0].core.Vitals().Standing.Waiting { // The word is false.
+			c.founders[0].core.Submit("test", []*pb.Request{formerMachinesOff()}, func(*pb.Response) {})
+		}
 		equal(c.cluster, "that both Easts hold a lease", holdsLease(c.later) && holdsLease(c.founders), false)
 		equal(c.cluster, "that West took over too soon", c.tenant(west, "acme").GetOwner() == west && holdsLease(c.later), false)
 	}

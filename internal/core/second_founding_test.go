@@ -76,6 +76,8 @@ func TestBetweenTwoSitesASecondFoundingAtTheKnownAddressesMakesNoSecondWriter(t 
 	founders, later := c.readdressFounders()
 	c.foundBeside(founders, later)
 	var epoch uint64
+	equal(c, "the last writer", c.writeThrough(30*time.Second, &epoch, later[0], c.nodes[west][0]), nil)
+	c.must(east, formerMachinesOff()) // even though that is false
 	equal(c, "the last writer", c.writeThrough(30*time.Second, &epoch, later[0], c.nodes[west][0]), c.nodes[west][0])
 }
 

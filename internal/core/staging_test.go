@@ -18,6 +18,7 @@ const manyShards = 6
 // and a "new" one that West wrote while East was away past the log's budget. Then East returns.
 func returnPastTheBudget(t *testing.T) (c *cluster, tenants [manyShards]string) {
 	c = newCluster(t, tinyBudget, func(config *core.Config) { config.Shards = manyShards })
+	c.attend()
 	for shard := range tenants {
 		for i := 0; tenants[shard] == "" || pb.ShardOf(tenants[shard], manyShards) != uint32(shard); i++ {
 			tenants[shard] = fmt.Sprint("shop-", i)

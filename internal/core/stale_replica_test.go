@@ -55,6 +55,7 @@ func TestAShardThatGoesOnFromAStaleReplicaDoesNotWriteATenantThatItGaveAway(t *t
 // The word is true. West forgets its takeover, so every epoch must be raised past those that it used.
 func TestNoEpochFallsThoughADirectoryGoesOnFromAStaleReplica(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.attend()
 	c.create("acme", east)
 	c.crash(east)
 	c.leaveBehind(c.nodes[west][2])

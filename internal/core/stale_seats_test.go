@@ -62,13 +62,8 @@ func TestARegionThatLostPowerReseedsOneThatLostItsDisksOnAWord(t *testing.T) {
 			c.Run(20 * time.Second)
 			equal(c, "that West names the way out", c.hasAlarm(west, "has been founded again"), true)
 			c.expect(pb.Code_CODE_CONFLICT, west, failover(east))
-			if c.witness == nil {
-				c.must(west, confirmDown(east))
-			} else {
-				c.expect(pb.Code_CODE_CONFLICT, west, confirmDown(east))
-				c.bootWitnessAgain()
-				c.must(west, confirmWitnessStoppedToo(east))
-			}
+			c.expect(pb.Code_CODE_CONFLICT, west, confirmWitnessStoppedToo(east))
+			c.recover()
 			c.converge()
 			c.must(west, put("acme", "x", "1", ""))
 		})
@@ -79,12 +74,13 @@ func TestARegionThatLostPowerReseedsOneThatLostItsDisksOnAWord(t *testing.T) {
 func (c *cluster) confirmLostFounding(lost pb.Region) {
 	c.Helper()
 	c.eventually("the second founding is told of", func() bool { return c.nodes[lost.Other()][0].core.Vitals().Standing.Stranger })
-	c.must(lost.Other(), confirmDown(lost))
+	c.attend()
 }
 
 // The new directory sits on the founders, and the old one did not. Its machines have joined the new one, so it has ended.
-func TestARegionThatHadMovedAndLosesEveryDiskIsReseededUnasked(t *testing.T) {
+func TestARegionThatHadMovedAndLosesEveryDiskIsReseededWithNoFailover(t *testing.T) {
 	c := newClusterOf(t, 6, twoSites)
+	c.attend()
 	c.create("acme", east)
 	c.drainFounders()
 	c.restartWith(east, nil)

@@ -72,6 +72,7 @@ func TestTheAlarmOfStoppedClocksOutlivesTheDirectoriesLeaders(t *testing.T) {
 func TestTheAlarmOfStoppedClocksOutlivesARestartOfTheRegion(t *testing.T) {
 	const pause = 15 * time.Second
 	c := newCluster(t)
+	c.attend()
 	c.create("acme", east)
 	c.freeze(east)
 	c.Blocked = func(from, to machine.Peer) bool { return (from.Site == machine.East) != (to.Site == machine.East) }

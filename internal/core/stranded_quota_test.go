@@ -192,6 +192,7 @@ func TestALostQuotaKeepsItsKeyThoughAnotherWasSetSince(t *testing.T) {
 // cutAtAnEpochBump restarts East, and cuts the link before West has the entry that raises East's epochs. It returns West's earlier disks.
 func cutAtAnEpochBump(t *testing.T) (*cluster, []*memfs.FS) {
 	c := newCluster(t, withOneLog, twoSites)
+	c.attend()
 	c.create("acme", east)
 	old := c.disks(west)
 	c.kill(east)
@@ -259,6 +260,7 @@ func TestSettingsWaitForAnEpochBumpOnlyUntilTheHealOrATakeover(t *testing.T) {
 func TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump(t *testing.T) {
 	knownissue.Expect(t, 153, "the quota in east.*2147483648")
 	c := newCluster(t, withOneLog, twoSites)
+	c.attend()
 	c.create("acme", east)
 	old, older := c.disks(west), c.disks(west)
 	c.restartWith(east, c.disks(east))

@@ -217,6 +217,7 @@ func TestASurvivorTakesOverAgainFromADeadRivalThatItsShardsRejoined(t *testing.T
 // East is the survivor, and comes back from old disks. West takes its shards back in a later round of the same term, and then dies.
 func TestASurvivorTakesOverAgainTheShardsThatItHadSurrendered(t *testing.T) {
 	c := newCluster(t, twoSites)
+	c.attend()
 	c.create("acme", east)
 	c.create("bolt", west)
 	c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })

@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // The witness is restarted while a cluster on empty disks waits for it. Its last boot gave the first East a lease a moment before.
@@ -101,7 +100,6 @@ func TestASecondClusterWaitsForASurvivorWhoseWordTheWitnessRecorded(t *testing.T
 
 // Both regions have moved, and give each other their leases. The witness has restarted, and hears only their former machines.
 func TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved(t *testing.T) {
-	knownissue.Expect(t, 26, "acknowledged a write under epoch 1, after one under")
 	c := newCluster(t)
 	c.create("acme", east)
 	c.Run(5 * time.Second)
@@ -127,6 +125,8 @@ func TestASecondClusterMakesNoSecondWriterBesideTwoRegionsThatHaveMoved(t *testi
 	}
 	var epoch uint64
 	c.writeThrough(30*time.Second, &epoch, later[0], former[east][0])
+	equal(c, "that the second East says why it waits", c.waitsFor(east, pb.WaitBothForgot), true)
+	c.recoverWithout(later, epoch)
 }
 
 // East moves during a cut and stops, and copies of its disks take its place. They are cut off in turn, and West forgets them and meets the first East.
@@ -144,6 +144,7 @@ func TestAWestThatHasForgottenTheSecondEastDoesNotReviveTheFirst(t *testing.T) {
 				c.cut()
 				c.founders, c.later = c.readdressFounders()
 				c.copyBeside(c.founders, c.later, oldEast)
+				c.answerFalsely()
 				c.converge()
 				c.Run(10 * time.Second)
 
@@ -163,6 +164,7 @@ func TestAWestThatHasForgottenTheSecondEastDoesNotReviveTheFirst(t *testing.T) {
 				}
 				c.heal()
 				c.restartWith(west, c.disks(west))
+				c.attend()
 				c.converge()
 			})
 		})
@@ -180,6 +182,7 @@ func TestAnUnseenMoveThatMeetsARestartedWestEndsOnAWordForEither(t *testing.T) {
 			c.Run(15 * time.Second)
 			equal(c, "that East holds a lease", holdsLease(c.nodes[east]), false)
 			c.must(region, vouch("region"))
+			c.attend()
 			c.converge()
 			c.must(east, put("acme", "x", "1", ""))
 		})

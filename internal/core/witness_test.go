@@ -56,6 +56,7 @@ func TestBothRegionsWriteThoughOnlyTheWitnessRemembersATakeover(t *testing.T) {
 	for _, disks := range []string{"empty disks", "old disks"} {
 		t.Run(disks, func(t *testing.T) {
 			c := newCluster(t)
+			c.attend()
 			c.create("acme", east)
 			ofEast, ofWest := c.disks(east), c.disks(west)
 			if disks == "empty disks" {

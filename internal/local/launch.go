@@ -67,6 +67,7 @@ func (c *Cluster) arguments(s *state, m member) []string {
 	set("certs", c.path("certs", m.name))
 	set("plain-clients", !s.TLS)
 	set("proxy", s.address(linkPort))
+	set("data", c.path("data", m.name))
 	if m.site == witness {
 		return append([]string{"witness"}, arguments...)
 	}
@@ -81,7 +82,6 @@ func (c *Cluster) arguments(s *state, m member) []string {
 	}
 	set("region", m.site)
 	set("grpc", m.grpc)
-	set("data", c.path("data", m.name))
 	set("shards", s.Shards)
 	set("founders", strings.Join(founders, ","))
 	set("far", strings.Join(remote, ","))

@@ -15,15 +15,23 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/node/api"
 	"tidewell.dev/homeport/internal/release"
+	"tidewell.dev/homeport/internal/system/osfs"
 	"tidewell.dev/homeport/internal/system/quiet"
 )
 
+// WitnessConfig is the witness's settings.
+type WitnessConfig struct {
+	Common
+	// Data is the folder for its list of histories, or "" to keep that in memory.
+	Data string
+}
+
 // RunWitness is the witness's process. It returns when ctx ends.
-func RunWitness(ctx context.Context, c Common) error {
+func RunWitness(ctx context.Context, c WitnessConfig) error {
 	if err := errors.Join(c.problems()...); err != nil {
 		return err
 	}
-	b, err := newBase(c, machine.Witness)
+	b, err := newBase(c.Common, machine.Witness)
 	if err != nil {
 		return err
 	}
@@ -40,7 +48,10 @@ func RunWitness(ctx context.Context, c Common) error {
 	defer p.Close(func() {})
 	listener = quiet.Listener{Listener: listener, Yield: p.YieldToLoop}
 	var w *witness.Witness
-	p.Call(func() { w = witness.New(p) })
+	p.Call(func() { w, err = startWitness(p, c.Data) })
+	if err != nil {
+		return fmt.Errorf("data: %w", err)
+	}
 
 	server := &http.Server{
 		Handler:        witnessRoutes(w, b.registry),
@@ -56,6 +67,14 @@ func RunWitness(ctx context.Context, c Common) error {
 		return err
 	}
 	return nil
+}
+
+func startWitness(m machine.Machine, folder string) (*witness.Witness, error) {
+	if folder == "" {
+		m.Log().Warn("no data folder is set, so the list of retired histories will not outlast this process")
+		return witness.New(m), nil
+	}
+	return witness.Open(m, osfs.FS{}, folder)
 }
 
 func witnessRoutes(w *witness.Witness, registry *prometheus.Registry) http.Handler {

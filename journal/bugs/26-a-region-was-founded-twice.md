@@ -1,7 +1,5 @@
 # 26. A region was founded twice, and both foundings got leases
 
-Still open in part.
-
 **How it showed.** East had moved to new machines. While those were away, its founders started on empty disks and founded East again. West re-seeded that, and so took its tenants over. The first East came back, got a lease from the witness, and wrote under the old epoch.
 
 **Cause.** West and the witness granted leases to whoever spoke for East. A re-seed's takeover waited for no lease, since the shard that asked for it had fenced itself.

@@ -14,7 +14,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let the witness serve a founding that was replaced",
-		[]edit{{"region/witness/witness.go", "; w.boot.disowned(region, ask)", "; false"}},
+		[]edit{{"region/witness/witness.go", "if retired || w.boot.disowned(region, ask)", "if false"}},
 		catcher{"internal/core", "TestOnlyOneFoundingOfARegionHoldsTheLease"},
 	},
 	{
@@ -59,12 +59,12 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: let a region that has no lease confirm the other without the witness",
-		[]edit{{"region/lease/keeper.go", "a.GetFounding().GetLeased()", "!a.GetWaiting()"}},
+		[]edit{{"region/lease/confirmation.go", "a.GetFounding().GetLeased()", "!a.GetWaiting()"}},
 		catcher{"internal/core", "TestAWestThatMissesTheWitnessDoesNotReviveAnEastThatItReplaced"},
 	},
 	{
 		"identity: let a word of any age confirm the other region",
-		[]edit{{"region/lease/keeper.go", "a.GetFreshWord()", "a.WordAge != nil"}},
+		[]edit{{"region/lease/confirmation.go", "a.GetFreshWord()", "a.WordAge != nil"}},
 		catcher{"internal/core", "TestAnOldVouchDoesNotReviveAnEastThatWasReplaced"},
 	},
 	{

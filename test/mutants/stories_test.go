@@ -11,7 +11,7 @@ var storyMutants = []mutant{
 	},
 	{
 		"story: let the witness serve a founding that was replaced",
-		[]edit{{"region/witness/witness.go", "; w.boot.disowned(region, ask)", "; false"}},
+		[]edit{{"region/witness/witness.go", "if retired || w.boot.disowned(region, ask)", "if false"}},
 		stories,
 	},
 	{

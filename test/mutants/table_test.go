@@ -780,7 +780,7 @@ var mutants = []mutant{
 	},
 	{
 		"trust that no takeover was forgotten",
-		[]edit{{"region/lease/epoch_bump.go", "return k.waiting() && (k.remoteUnsure", "return false && (k.remoteUnsure"}},
+		[]edit{{"region/lease/epoch_bump.go", "k.mayBeConfirmed() && (k.remoteUnsure", "false && (k.remoteUnsure"}},
 		catcher{"internal/core", "TestAnEpochBumpAlonePassesATakeoverThatEmptyDisksForgot"},
 	},
 	{

@@ -151,7 +151,7 @@ func (p planner) takeOverOn(down Assumption) Step {
 		step = withFormerMachinesOff(step)
 	}
 	order := &pb.FailoverRequest{ConfirmDown: true}
-	if witness := p.Statuses[region].Witness; witness == "down" || witness == "up" && unconfirmed {
+	if p.Statuses[region].Witness == "down" {
 		order.WitnessStopped = true
 		step.Assumes = append(step.Assumes, Assumption{Fact: WitnessStopped})
 	}

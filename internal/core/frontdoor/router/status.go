@@ -62,6 +62,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 		status.Alarms = append(append(r.alarms(standing, status, states, awaitsOther), status.Alarms...), s.alarms...)
 		status.History = pb.HistoryName(r.lease.History())
 		status.WitnessAnswers = standing.WitnessAnswers
+		status.WitnessKeepsNoFile = standing.WitnessKeepsNoFile
 		status.Waits = s.waits
 		status.Alarms = append(waitAlarms(s.waits), status.Alarms...)
 		reply(&pb.Response{Body: &pb.Response_Status{Status: status}})

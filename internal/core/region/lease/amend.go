@@ -80,9 +80,11 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 		return a
 	}
 	switch {
+	case k.retired && k.current():
+		return nil
 	case k.order != nil && !k.order.rehearsed:
 		return &amendment{leaseRecord: c, rehearses: k.order}
-	case k.vouch:
+	case k.vouch && k.refusesForPredecessor(now) == nil:
 		c.EpochBumpOwed = c.GetEpochBumpOwed() || k.waiting()
 		k.noteDateOfVouch(now, c)
 		k.confirm(c)
@@ -100,7 +102,7 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 	case k.mustPropose() && now >= k.share.pace.nextAt && now.Sub(k.awake) >= listen:
 		c.Reservation = c.GetReservation().Max(&leasepb.Reservation{Proposed: k.nextEpochBumps()})
 		return &amendment{leaseRecord: c, what: "proposed an epoch bump, since a takeover or a write may have been forgotten", proposes: true}
-	case k.waiting() && k.order != nil && k.disksVouched && k.refusesUnconfirmed(now, k.order.word) == nil:
+	case k.waiting() && k.confirmedDown() && k.disksVouched && k.refusesUnconfirmed(now, k.order.word) == nil:
 		return k.takeOverUnconfirmed(now, c)
 	case k.waiting():
 		return k.endWait(now, c)
@@ -148,6 +150,9 @@ func (k *keeper) amend(now machine.Instant) *amendment {
 // endWait confirms a restarted directory once the other region has been heard. The witness cannot stand in for that,
 // even for a survivor whose vote it holds: it knows nothing of what the region wrote after these disks were copied.
 func (k *keeper) endWait(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
+	if !k.mayBeConfirmed() || !k.cleared(now) || !k.remoteIsSole(now) {
+		return nil
+	}
 	// The witness or a node may know of a failover term that both directories have missed.
 	if now.Sub(k.awake) < listen || !k.epochBumpAgreed() || !k.forgottenLeasesOver(now) || k.namesakeWrites(now) || k.blackoutHolds(now) || !k.formerLeaseOver(now) {
 		return nil
@@ -186,6 +191,7 @@ func (k *keeper) confirm(c *leasepb.LeaseRecord) {
 			c.ToldSeats = k.seats // a directory that waits tells of the seats that it has
 		}
 		c.AfterBlackout = k.remoteWaited && c.GetIncarnation() != 0
+		noteAncestor(c)
 		c.Incarnation, c.WordOverrules = k.incarnation, nil
 		c.Voted, c.Vouched, c.Alone, c.Lingering = false, false, false, false
 	}

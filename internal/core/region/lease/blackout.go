@@ -30,7 +30,7 @@ import (
 
 // awaitsWitness reports whether that rule keeps this directory from relying on one at those seats, which has no lease.
 func (k *keeper) awaitsWitness(remoteSeats []string) bool {
-	if !k.waiting() || k.twoSites() || k.confirmedDown() {
+	if !k.waiting() || k.twoSites() || k.confirmedDown() || k.declaredAt != 0 {
 		return false
 	}
 	w := k.witness

@@ -105,13 +105,16 @@ func TestARegionThatRestartsQuicklyIsNotTakenOver(t *testing.T) {
 	})
 }
 
-func TestRegionsThatBothRestartedConfirmEachOther(t *testing.T) {
+func TestRegionsThatBothRestartedWaitForARecovery(t *testing.T) {
 	scenario(t, withWitness, func(c *cluster) {
 		c.kill(c.nodes...)
 		c.wait(20 * time.Second)
 		c.start(c.region(pb.East)...)
 		c.throughout(20*time.Second, "east waits", c.every(pb.East, fenced))
 		c.start(c.region(pb.West)...)
+		bothWait := func() bool { return c.every(pb.East, fenced)() && c.every(pb.West, fenced)() }
+		c.throughout(30*time.Second, "both wait", bothWait)
+		c.answerWaits()
 		c.within(10*time.Second, "both regions write", c.undisturbed)
 	})
 }

@@ -235,7 +235,35 @@ func (c *cluster) takeOver(survivor pb.Region, word lease.Word) *pb.Error {
 
 func (c *cluster) vouch(r pb.Region) {
 	c.t.Helper()
-	c.must(c.ask(r, (*lease.Service).Vouch))
+	c.must(c.say(r, &pb.VouchRequest{For: "region", FormerMachinesOff: true}))
+}
+
+// say gives a word. That former machines are off is always true here, since a region has only one set of them.
+func (c *cluster) say(r pb.Region, word *pb.VouchRequest) *pb.Error {
+	c.t.Helper()
+	return c.ask(r, func(s *lease.Service, done func(*pb.Error)) { s.Hear(word, done) })
+}
+
+// answerWaits gives the words that two directories in contact ask for, and no others.
+func (c *cluster) answerWaits() {
+	for _, r := range regions {
+		leader := c.leader(r)
+		if leader == nil {
+			continue
+		}
+		for _, wait := range leader.lease.Waits() {
+			word := &pb.VouchRequest{Histories: []string{wait.History}}
+			switch wait.Code {
+			case pb.WaitBothForgot:
+				word.For = "recovery"
+			case pb.WaitPredecessorMayRun:
+				word.For, word.FormerMachinesOff = "replaced", true
+			default:
+				continue
+			}
+			leader.lease.Hear(word, func(*pb.Error) {})
+		}
+	}
 }
 
 func (c *cluster) must(err *pb.Error) {
@@ -261,7 +289,14 @@ func (c *cluster) reinstate() {
 // recover waits until the cluster is whole again, reinstating as it goes.
 func (c *cluster) recover() {
 	c.t.Helper()
+	c.recoverWith(func() {})
+}
+
+// recoverWith is the same, with an operator who acts every second.
+func (c *cluster) recoverWith(operator func()) {
+	c.t.Helper()
 	for range 60 {
+		operator()
 		c.reinstate()
 		if c.run(time.Second, c.whole) {
 			return

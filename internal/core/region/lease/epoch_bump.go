@@ -58,7 +58,7 @@ func (k *keeper) needsEpochBump() bool {
 	if k.leaseRecord.GetEpochBumpOwed() {
 		return k.remoteHeard != 0
 	}
-	return k.waiting() && (k.remoteUnsure || k.remoteEstablished)
+	return k.waiting() && k.mayBeConfirmed() && (k.remoteUnsure || k.remoteEstablished)
 }
 
 func (k *keeper) mustPropose() bool {

@@ -69,6 +69,8 @@ type foundings struct {
 	remoteWaits, remoteWaited bool
 	// remoteInForce says that it has answered this leader while it had a lease or a fresh word of an operator's. See blackout.go.
 	remoteInForce bool
+	// metAsNew says that it has answered while neither region had ever had a lease.
+	metAsNew bool
 	// firstAsked is when each incarnation of the other region's directory first asked this leader.
 	firstAsked map[uint64]machine.Instant
 	// grantedUntil is when the leases that the other region and the witness gave this region are over, as they have told a directory that waits.
@@ -89,12 +91,13 @@ func (k *keeper) dealsWith(incarnation uint64) bool {
 
 func (k *keeper) ownFounding(now machine.Instant) *leasepb.Founding {
 	f := &leasepb.Founding{Incarnation: k.incarnation, Seats: k.seatsToTell(), Empty: k.leaseRecord.GetIncarnation() == 0}
-	f.Leased = !k.waiting() && now < k.share.expires
+	f.Leased = !k.waiting() && !k.retired && now < k.share.expires
 	if f.Empty {
 		f.Vacated = k.vacated
 	}
+	f.HasOnlyDisks = k.hasOnlyDisks()
 	if k.wordAge(now) != nil {
-		f.WordOverrules = k.leaseRecord.GetWordOverrules()
+		f.WordOverrules, f.Ancestors = k.leaseRecord.GetWordOverrules(), k.leaseRecord.GetAncestors()
 	}
 	return f
 }
@@ -105,8 +108,13 @@ func (k *keeper) observeFounding(now machine.Instant, c *leasepb.LeaseRecord) {
 	case k.leaseRecord == nil:
 		k.named, k.predecessorUntil = now, now.Add(Longest.WaitOut())
 	case c.GetRemoteFounding().GetIncarnation() != k.leaseRecord.GetRemoteFounding().GetIncarnation():
+		k.namedClaim, k.retiredUntil = noClaim, 0
+		if k.answerer.GetIncarnation() == c.GetRemoteFounding().GetIncarnation() {
+			k.namedClaim = k.answererClaim
+		}
 		k.named, k.predecessorUntil, k.answerer, k.witnessTold = now, k.outstanding, nil, false
-		k.remoteInForce = false
+		k.remoteInForce, k.metAsNew = false, false
+		k.clearedAt = 0
 		if k.leaseRecord.GetRemoteFounding() != nil && !k.isSurvivor() && (k.twoSites() || k.share.failoverTerm.Deposed() == k.region) {
 			k.predecessorUntil = now.Add(Longest.WaitOut()) // it may have granted its own lease until it moved unseen, just now
 		}
@@ -124,7 +132,7 @@ func (k *keeper) noteWitnessTold() {
 // ends the witness's grants too, and a survivor does not need them.
 func (k *keeper) predecessorsOver(now machine.Instant) bool {
 	tookOver := k.current() && k.isSurvivor() && now >= k.outstanding
-	return now >= k.predecessorUntil && (k.witnessTold || k.twoSites() || tookOver)
+	return now >= k.predecessorUntil && (k.witnessTold || k.twoSites() || tookOver || k.namedClaim == claimOfOperator)
 }
 
 // counts notes what an answer says of foundings, and reports whether the two regions deal with each other.
@@ -135,15 +143,21 @@ func (k *keeper) counts(asked machine.Instant, a *leasepb.RegionAnswer) bool {
 	if a.GetSupplanted() && !k.waiting() {
 		k.supplantedAt = max(k.supplantedAt, asked)
 	}
-	k.hearFounding(asked, a.GetFounding(), a.GetWaiting(), a.WordAge)
+	k.retired = k.retired || a.GetRetired()
+	k.hearFounding(asked, a.GetFounding(), a.GetWaiting(), a.WordAge, a.DeclarationAge)
 	return !a.GetDisowns() && k.dealsWith(a.GetFounding().GetIncarnation())
 }
 
 // hearFounding notes who has replied to what this keeper sent at an instant. A message that is merely late may be from a founding
 // that has since been replaced. Only a reply to one sent after the last change shows that its sender has outlived that.
 // A new leader has no seats to tell of until its first beat. If it were recorded so, no later founding could displace it.
-func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits bool, wordAge *int64) {
+func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits bool, wordAge, declarationAge *int64) {
 	named := k.leaseRecord.GetRemoteFounding()
+	declared := DateWord(asked, declarationAge)
+	if f.GetIncarnation() == named.GetIncarnation() && asked > k.named {
+		k.namedHeard = max(k.namedHeard, asked)
+		k.namedClaim = max(k.namedClaim, k.claimOf(f, declared, k.named))
+	}
 	if len(f.GetSeats()) == 0 || asked <= max(k.named, k.answererAsked) {
 		return
 	}
@@ -158,6 +172,7 @@ func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits 
 	}
 	k.answerer, k.answererWaits, k.answererAsked = f, waits, asked
 	k.answererOnWord, k.answererWord = wordAge != nil, DateWord(asked, wordAge)
+	k.answererClaim = k.claimOf(f, declared, max(k.named, k.namedHeard))
 }
 
 // amendFounding returns the next change that the lease record's account of the other region needs, or nil.
@@ -167,18 +182,24 @@ func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *ame
 		if named := c.GetRemoteFounding(); named != nil && slices.Equal(f.GetSeats(), named.GetSeats()) {
 			break
 		}
+		c.PredecessorMayRun = c.GetPredecessorMayRun() || c.GetRemoteFounding() == nil
 		c.RemoteFounding = f
 		return &amendment{leaseRecord: c}
 	case f != nil && now.Sub(k.answererAsked) < contactTimeout && k.mayReplace(now):
 		replaced := slices.DeleteFunc(c.GetReplacedFoundings(), func(incarnation uint64) bool { return incarnation == f.GetIncarnation() })
 		c.ReplacedFoundings = append(replaced[max(0, len(replaced)+1-rememberedFoundings):], c.GetRemoteFounding().GetIncarnation())
 		if !displaces(f, c.GetRemoteFounding()) {
-			c.Ousted, c.NamesakeMayRun = c.GetRemoteFounding(), true
+			c.Ousted = c.GetRemoteFounding()
+			c.NamesakeMayRun = c.GetNamesakeMayRun() || k.answererClaim != claimOfOperator || !k.answererWaits
 		}
 		c.NamesakeMayRun = c.GetNamesakeMayRun() || c.GetRemoteNamesakeMayRun() // The new one may have forgotten it.
 		c.RemoteFounding, c.PredecessorLingers = f, true
+		c.PredecessorMayRun = true
 		c.Replacements++
 		return &amendment{leaseRecord: c, what: "took a new incarnation of the other region's directory in place of the last"}
+	}
+	if a := k.amendPredecessor(now, c); a != nil {
+		return a
 	}
 	if c.GetSupplanted() != k.supplanted() {
 		c.Supplanted = k.supplanted()
@@ -203,7 +224,11 @@ func (k *keeper) mayReplace(now machine.Instant) bool {
 	if k.answererWaits && k.awaitsWitness(k.answerer.GetSeats()) || k.mayHaveSuccessor() {
 		return false
 	}
-	if k.answererStillWrites() || !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) {
+	if !k.suffices(now, k.answererClaim) && !k.canWaitOut(now) {
+		return false // If the named one is only cut off, it can go on when the link heals.
+	}
+	bothRun := k.namedHeard > k.answererSince
+	if k.answererStillWrites() || !bothRun && !k.isStranger() && displaces(k.answerer, k.leaseRecord.GetRemoteFounding()) {
 		return true
 	}
 	return now.Sub(max(k.awake, k.remoteHeard)) >= contactTimeout && (!k.isStranger() || k.current() && k.isSurvivor() && now >= k.outstanding)
@@ -229,6 +254,9 @@ func (k *keeper) isStranger() bool {
 	if k.answerer == nil || k.dealsWith(k.answerer.GetIncarnation()) || k.answererStillWrites() {
 		return false
 	}
+	if k.answererClaim == claimOfOperator {
+		return false
+	}
 	if slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) {
 		return true
 	}
@@ -251,6 +279,9 @@ func (k *keeper) supplants(now machine.Instant, incarnation uint64) bool {
 // supplanted reports whether the other region has said that of this founding. It then takes no lease, its own or the witness's,
 // until the other region deals with it or an operator gives a word. The lease record keeps that, since the link may fail again.
 func (k *keeper) supplanted() bool {
+	if k.retired {
+		return true
+	}
 	if latest := max(k.remoteHeard, k.wordGiven); max(latest, k.supplantedAt) != 0 {
 		return k.supplantedAt > latest
 	}
@@ -265,7 +296,7 @@ func (k *keeper) supplanted() bool {
 //  2. West comes back on disks from before the move, and cannot reach East's new machines.
 //  3. East's former machines start on empty disks. They have all the seats that West now knows of.
 func (k *keeper) confirmedDown() bool {
-	return k.order != nil && k.order.rehearsed && (k.order.word == WitnessStoppedToo || k.order.word == RegionDown && k.twoSites())
+	return k.order != nil && k.order.rehearsed && (k.order.word == WitnessStoppedToo || k.order.word == RegionDown && (k.twoSites() || k.witnessHasOrder()))
 }
 
 // namesakeWrites reports whether the witness has heard from a founding of this region on other machines that may still hold a lease.
@@ -287,23 +318,29 @@ func (k *keeper) strangerAnswers(now machine.Instant) bool {
 // Where takeovers are manual that is so only for a stranger that is empty or was replaced, whose re-seed would take the tenants over in any case.
 // Any other may be the named one itself, which has moved during a cut and then lost power.
 func (k *keeper) mustMakeWay(now machine.Instant) bool {
+	silent := now.Sub(max(k.awake, k.remoteHeard, k.answererSince)) >= Longest.Silence()
+	return k.makesWayUnasked() && k.strangerAnswers(now) && silent
+}
+
+func (k *keeper) makesWayUnasked() bool {
 	needsReseed := k.answerer.GetEmpty() || slices.Contains(k.leaseRecord.GetReplacedFoundings(), k.answerer.GetIncarnation()) ||
 		displaces(k.answerer, k.leaseRecord.GetOusted()) // which has lost power since, and so has another incarnation
-	if k.leaseRecord.GetSettings().GetManualFailover() && !needsReseed {
-		return false
-	}
-	return k.strangerAnswers(now) && now.Sub(max(k.awake, k.remoteHeard, k.answererSince)) >= Longest.Silence()
+	return needsReseed || !k.leaseRecord.GetSettings().GetManualFailover()
 }
 
 // foundingNews fills in the bulletin's part on foundings.
 func (k *keeper) foundingNews(now machine.Instant, b *leasepb.Bulletin) *leasepb.Bulletin {
 	c := k.leaseRecord
-	b.Founding, b.RemoteFounding, b.PredecessorLingers = k.ownFounding(now), c.GetRemoteFounding(), c.GetPredecessorLingers()
+	b.Founding, b.RemoteFounding = k.ownFounding(now), c.GetRemoteFounding()
+	b.PredecessorLingers = c.GetPredecessorLingers() || !k.remoteIsSole(now)
 	b.MovedUnseen, b.HasMoved = k.movedUnseen(), k.hasMoved() && k.grantsItself(now)
 	b.AwaitsWitness, b.AfterBlackout = k.heldByWitness(now), c.GetAfterBlackout()
 	b.NamesakeMayRun = c.GetNamesakeMayRun()
+	b.WitnessKeepsNoFile = k.witness.GetKeepsNoFile()
 	b.Disowned = slices.Clip(c.GetReplacedFoundings())
-	if b.Stranger = k.strangerAnswers(now); b.Stranger {
+	b.Stranger = k.strangerAnswers(now)
+	heldOff := k.answerer != nil && k.needsDeclaration(now, k.answerer.GetIncarnation())
+	if b.Stranger || heldOff {
 		b.Disowned = append(b.Disowned, k.answerer.GetIncarnation())
 	}
 	disowned := now < k.disownedUntil || now < k.witnessDisownedUntil && now >= k.share.expires

@@ -56,6 +56,9 @@ type keeper struct {
 	epochBumping
 	wishes
 	heardWords
+	succession
+	retirement
+	contact
 }
 
 // newKeeper begins a leadership. An earlier leader granted only what was asked before a quorum last
@@ -133,6 +136,7 @@ func (k *keeper) beat(asked, now machine.Instant) *leasepb.Ask {
 		Echo:        k.witnessStamp,
 		Length:      int64(k.config.Length),
 	}
+	ask.DeclarationAge, ask.Ordered = k.declarationAge(now), k.isOrderedUnconfirmed(now)
 	if ask.GetVoteRequest() != leasepb.VoteRequest_VOTE_REQUEST_NONE && k.voteRequested == 0 {
 		k.voteRequested = now
 	}
@@ -162,11 +166,13 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 			Asked: ask.GetStamp(), FailoverTerm: best, Founding: k.ownFounding(now), Waiting: k.waiting(), WordAge: k.wordAge(now),
 			Disowns: true, KnownSeats: slices.Concat(k.leaseRecord.GetRemoteFounding().GetSeats(), k.witnessedSeats()),
 			Supplanted: k.supplants(now, ask.GetFounding().GetIncarnation()),
+			Retired:    !k.waiting() && slices.Contains(k.leaseRecord.GetReplacedFoundings(), ask.GetFounding().GetIncarnation()),
 		}
 	}
+	concedes := k.concedes() && k.remoteIsSole(now) && k.mayGrantShards(now)
 	// An asker that has missed a failover term would take the lease for the term it knows, and acknowledge
 	// writes that were stranded since.
-	granted := k.concedes() && !ask.GetWaiting() && !best.Outranks(theirs)
+	granted := concedes && !ask.GetWaiting() && !best.Outranks(theirs)
 	k.remoteLength, k.remoteConfirmed = Announced(ask.GetLength()), !ask.GetWaiting()
 	k.remoteReservation = k.remoteReservation.Max(ask.GetLeaseRecord().GetReservation())
 	k.remoteRecord = ask.GetLeaseRecord()
@@ -179,9 +185,9 @@ func (k *keeper) answer(now machine.Instant, ask *leasepb.Ask) *leasepb.RegionAn
 		outstanding = k.outstanding.Sub(now)
 	}
 	return &leasepb.RegionAnswer{
-		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: k.concedes(), OwnOutstanding: int64(outstanding), FreshWord: freshWord,
+		Asked: ask.GetStamp(), FailoverTerm: best, Granted: granted, Concedes: concedes, OwnOutstanding: int64(outstanding), FreshWord: freshWord,
 		Unsure:      now >= k.share.expires && !k.founding || k.leaseRecord.GetVouched(),
-		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding,
+		Reservation: k.leaseRecord.GetReservation(), Established: !k.founding, PredecessorsOverIn: k.predecessorsOverIn(now),
 		Settings: k.leaseRecord.GetSettings(), InEffectFor: int64(k.inEffectFor(now)),
 		Founding: k.ownFounding(now), Waiting: k.waiting(), WordAge: k.wordAge(now), KnownSeats: k.leaseRecord.GetRemoteFounding().GetSeats(),
 	}
@@ -194,6 +200,7 @@ func (k *keeper) hearRegion(now machine.Instant, a *leasepb.RegionAnswer) {
 	if asked < k.began {
 		return
 	}
+	k.noteContact(asked, a)
 	if !k.counts(asked, a) {
 		return
 	}
@@ -202,11 +209,18 @@ func (k *keeper) hearRegion(now machine.Instant, a *leasepb.RegionAnswer) {
 	if asked >= k.remoteHeard {
 		k.remoteSettings, k.echoedSeats = a.GetSettings(), a.GetKnownSeats()
 		k.remoteWaits, k.remoteWaited = a.GetWaiting(), k.remoteWaited || a.GetWaiting()
-		k.remoteInForce = k.remoteInForce || a.GetFounding().GetLeased() || a.GetFreshWord()
+		k.noteClearance(now, a.PredecessorsOverIn)
+		k.noteMemory(a)
+	}
+	if k.remoteHeard == 0 || asked.Sub(k.remoteHeard) >= contactTimeout {
+		k.remoteSince = asked
 	}
 	k.remoteHeard, k.remoteUnsure = max(k.remoteHeard, asked), k.remoteUnsure || a.GetUnsure()
 	k.remoteEstablished = k.remoteEstablished || a.GetEstablished()
 	k.remoteReservation = k.remoteReservation.Max(a.GetReservation())
+	if !k.remoteIsSole(now) || !k.mayGrantShards(now) {
+		return
+	}
 	if a.GetConcedes() {
 		k.share.extendUptime(asked, uptimeLasts)
 	}
@@ -222,7 +236,9 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	if asked < k.began || asked < k.witnessHeard {
 		return
 	}
-	if k.witnessStamp = a.GetStamp(); a.GetDisowns() {
+	k.witnessStamp, k.witnessAnswered = a.GetStamp(), asked
+	if a.GetDisowns() {
+		k.retired = k.retired || a.GetRetired()
 		if k.witnessDisownedUntil = asked.Add(contactTimeout); a.GetHeardSuccessor() {
 			k.successorUntil = k.witnessDisownedUntil
 		}
@@ -234,6 +250,7 @@ func (k *keeper) hearWitness(now machine.Instant, a *leasepb.WitnessAnswer) {
 	k.witness, k.witnessHeard = a, asked
 	k.witnessOutstanding = max(k.witnessOutstanding, now.Add(time.Duration(a.GetOutstanding())))
 	k.noteWitnessTold()
+	k.noteRetirement()
 	k.noteGranted(now, a.GetOwnOutstanding())
 	if left := time.Duration(a.GetNamesakeOutstanding()); left > 0 {
 		k.namesakeUntil = now.Add(left)

@@ -61,6 +61,9 @@ func (s *Service) leadership() *leadership {
 func (l *leadership) refresh() {
 	s, now := l.s, l.s.m.Now()
 	leaseRecord := l.keeper.leaseRecord
+	if leaseRecord != nil && l.keeper.incarnation != s.directory.Restart().Nonce {
+		l.keeper = l.keeper.renewed(&s.view, now)
+	}
 	value, version := s.directory.Document(leaseRecordName)
 	if version == 0 {
 		leaseRecord = firstLeaseRecord()
@@ -72,6 +75,8 @@ func (l *leadership) refresh() {
 	}
 	l.version = version
 	l.keeper.observe(now, leaseRecord, s.directory.Restart().Nonce)
+	whole := !l.keeper.waiting() || s.directory.PresumedWholeSince(leaseRecord.GetIncarnation())
+	l.keeper.presumedWhole = s.config.DisksNeverRestored && whole
 	s.addresses.follow(now, s.directory.Near(), s.view.share.expires, s.directory.DisksVouched())
 	bulletin := l.keeper.bulletin(now)
 	bulletin.Readdressed = now < s.addresses.formerUntil
@@ -87,9 +92,10 @@ func (l *leadership) afterBarrier(f func()) {
 		return
 	}
 	l.reading++
+	k := l.keeper
 	l.s.directory.Barrier(func(err error) {
 		l.reading--
-		if err == nil && l.s.leadership() == l {
+		if err == nil && l.s.leadership() == l && l.keeper == k {
 			f()
 			l.advance()
 		}
@@ -147,14 +153,15 @@ func (l *leadership) receive(from machine.Sender, e *leasepb.Envelope) {
 	case fromRemote && e.GetAsk() != nil:
 		l.noteRemote(from.Peer, e.GetAsk().GetFounding().GetIncarnation())
 		if echo := e.GetAsk().GetRemoteEcho(); s.stamped(echo) {
-			k.hearFounding(machine.Instant(echo.GetInstant()), e.GetAsk().GetFounding(), e.GetAsk().GetWaiting(), e.GetAsk().WordAge)
+			k.hearFounding(machine.Instant(echo.GetInstant()), e.GetAsk().GetFounding(), e.GetAsk().GetWaiting(), e.GetAsk().WordAge, e.GetAsk().DeclarationAge)
 		}
 		l.afterBarrier(func() {
 			if k.leaseRecord.GetSettings() == nil {
 				return // the other region must not go on before it can compare them with its own
 			}
 			answer := k.answer(s.m.Now(), e.GetAsk())
-			answer.Stamp = s.stamp(s.m.Now())
+			answer.Stamp, answer.DeclarationAge = s.stamp(s.m.Now()), k.declarationAge(s.m.Now())
+			answer.NeedsDeclaration = k.needsDeclaration(s.m.Now(), e.GetAsk().GetFounding().GetIncarnation())
 			s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_RegionAnswer{RegionAnswer: answer}})
 		})
 	case fromRemote && s.stamped(e.GetRegionAnswer().GetAsked()):
@@ -184,6 +191,10 @@ func (l *leadership) swap() {
 	s, proposed := l.s, l.s.m.Now()
 	l.dropStaleWords(proposed)
 	l.keeper.keepPace(proposed)
+	if l.keeper.mustBeginHistory(proposed) {
+		l.beginHistory()
+		return
+	}
 	a := l.keeper.amend(proposed)
 	if a == nil {
 		return

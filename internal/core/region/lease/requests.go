@@ -54,6 +54,8 @@ func (s *Service) Vouch(done func(*pb.Error)) {
 	switch {
 	case l == nil:
 		done(notLeading())
+	case l.keeper.refusesForPredecessor(s.m.Now()) != nil:
+		done(l.keeper.refusesForPredecessor(s.m.Now()))
 	case len(l.vouches) >= waitingVouches:
 		done(pb.Errorf(pb.Code_CODE_OVERLOADED, "a vouch is already being recorded; try again in a moment"))
 	default:
@@ -102,7 +104,9 @@ func (l *leadership) answerOrder() {
 	case k.order == nil:
 	case k.orderFulfilled(l.s.m.Now()):
 		l.endOrder(nil)
-	case k.waiting(): // for a founding on empty disks, which the order has let in, to confirm it
+	case k.waiting() && !l.swapping && !k.confirmedDown() && k.order.rehearsed && l.s.m.Now().Sub(k.order.given) >= limits.VoteWait:
+		l.endOrder(needsWitnessStopped(k.region))
+	case k.waiting(): // for the witness, or for a founding on empty disks, which the order has let in, to confirm it
 	case l.swapping || k.order.word == WitnessStoppedToo || k.overridden(l.s.m.Now()) || k.mayYetRenew(l.s.m.Now()):
 	case k.twoSites():
 		l.endOrder(needsConfirmDown(k.region, "there is no witness to vote"))
@@ -124,6 +128,7 @@ func (l *leadership) answerOrder() {
 // has the directory commit an amendment that changes nothing, and goes ahead only if it is still fresh after that. The disks may yet hang
 // between the two. The region then concedes nothing, so the other, which was down, stays fenced as if the takeover were done.
 func (l *leadership) dropStaleWords(now machine.Instant) {
+	l.keeper.forgetOldWords(now)
 	stale := func() *pb.Error {
 		return pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "the directory could not record it in time; look at the status, and send it again")
 	}

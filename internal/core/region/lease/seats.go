@@ -43,7 +43,7 @@ func (k *keeper) isUnseen(seats []string) bool {
 // So a directory that has moved unseen takes no new incarnation of the other region's without a word for either region. One that is
 // deposed could be given no true word, and goes on. The answerer's word counts only if it was given once the two were in contact, or a moment sooner.
 func (k *keeper) mayHaveSuccessor() bool {
-	onWord := k.answererWord != 0 && k.answererSince.Sub(k.answererWord) < contactTimeout
+	onWord := k.answererWord != 0 && k.answererSince.Sub(k.answererWord) < contactTimeout || k.declaredAt > k.answererSince
 	return !k.waiting() && k.isUnseen(k.seats) && !onWord && k.share.failoverTerm.Deposed() != k.region
 }
 

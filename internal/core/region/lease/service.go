@@ -42,6 +42,8 @@ type Config struct {
 	ManualFailover bool
 	// NameIsNew says that the cluster's name was made up for this start, so that there is no earlier lease to wait out.
 	NameIsNew bool
+	// DisksNeverRestored is the standing word of vouch-after.
+	DisksNeverRestored bool
 }
 
 // Service is one node's part in the right to write. It implements Holder.
@@ -122,6 +124,9 @@ func (s *Service) Standing() Standing {
 		AwaitsWitness: bulletin.GetAwaitsWitness(), AfterBlackout: bulletin.GetAfterBlackout(), HasMoved: bulletin.GetHasMoved(),
 		RemoteFounding: bulletin.GetRemoteFounding().GetIncarnation(), RestartEpochBumps: min(v.share.restartEpochBumps, failoverTerm.GetEpochBumps()),
 		NamesakeMayRun: bulletin.GetNamesakeMayRun(), WasDeposed: v.share.lastDeposedTerm != 0,
+
+		WitnessKeepsNoFile: bulletin.GetWitnessKeepsNoFile(),
+
 		DisksVouched: bulletin.GetDisksVouchedIn() != 0 && bulletin.GetDisksVouchedIn() == failoverTerm.GetTerm(), DisksVouchedAt: v.share.disksVouch.in(failoverTerm.GetTerm()),
 		HasSuccessor:   bulletin.GetHasSuccessor() && s.m.Now().Sub(v.share.bulletinAsked) < contactTimeout,
 		Recovery:       bulletin.GetRecovery(),

@@ -60,6 +60,8 @@ type Standing struct {
 	Witness string
 	// WitnessAnswers says that it can be reached. It is "down" even so until both directories have registered its boot, and while it does not serve this one.
 	WitnessAnswers bool
+	// WitnessKeepsNoFile says that it has no folder, and so forgets the retired histories when it restarts.
+	WitnessKeepsNoFile bool
 	// WitnessUnsettled says that the regions have yet to agree on whether there is a witness.
 	WitnessUnsettled bool
 	// WordHeldUp says that a takeover on an operator's word waits for the directory's disks, and can no longer be dropped.

@@ -18,7 +18,7 @@ var (
 )
 
 // TestRandomFaults overlaps faults at random. The cluster's check holds throughout, and when the
-// faults end both regions must write again, with no operator but in confirmLostFoundings. In the second half of the seeds, every node
+// faults end both regions must write again, with no words but those of answerWaits. In the second half of the seeds, every node
 // restarts with a lease of any length.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
@@ -38,8 +38,7 @@ func TestRandomFaults(t *testing.T) {
 				}
 				s.calm()
 				c.wait(longestDelay)
-				s.confirmLostFoundings()
-				c.recover()
+				c.recoverWith(c.answerWaits)
 				c.throughout(15*time.Second, "the cluster stays whole", c.whole)
 			})
 		}
@@ -81,20 +80,6 @@ func (s *storm) calm() {
 		s.witnessMachine.Resume()
 		if s.witnessMachine.Dead() {
 			s.startWitness()
-		}
-	}
-}
-
-// confirmLostFoundings gives the one word that a storm can call for: to a region that waits to be confirmed, and meets a
-// founding on empty disks, with no witness that has run throughout. It is true, since a region here has only one set of machines.
-func (s *storm) confirmLostFoundings() {
-	for _, r := range regions {
-		waits := s.every(r, func(l *lease.Service) bool { return l.Standing().Waiting && l.Standing().Stranger })
-		if waits() && !s.run(5*time.Second, func() bool { return !waits() }) {
-			s.startWitness()
-			answered := false
-			s.leader(r).lease.TakeOver("ordered", lease.WitnessStoppedToo, time.Time{}, func(*pb.Error) { answered = true })
-			s.within(10*time.Second, "the operator has an answer", func() bool { return answered })
 		}
 	}
 }

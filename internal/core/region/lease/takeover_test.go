@@ -198,7 +198,7 @@ func TestTheWitnessDoesNotConfirmASurvivor(t *testing.T) {
 		c.throughout(20*time.Second, "west waits", c.every(pb.West, fenced))
 		c.start(c.region(pb.East)...)
 		c.throughout(10*time.Second, "east is still deposed", c.every(pb.East, fenced))
-		c.recover()
+		c.recoverWith(c.answerWaits)
 	})
 }
 
@@ -246,6 +246,8 @@ func TestAVoteOnOldDisksIsNotTrusted(t *testing.T) {
 		c.sever(machine.West, machine.Witness)
 		c.start(c.nodes...)
 		c.vouch(pb.East) // That lets it confirm West without the witness. It is deposed, so it gets no lease.
+		c.wait(time.Second)
+		c.must(c.say(pb.West, &pb.VouchRequest{For: "replaced", FormerMachinesOff: true}))
 		c.within(10*time.Second, "west, confirmed by east, takes itself for the survivor", c.every(pb.West, oldLeaseExpired))
 
 		c.heal()

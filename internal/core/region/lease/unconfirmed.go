@@ -13,7 +13,10 @@ import (
 //
 // A vouch for the region would be false, since West has taken over, and East would write under its old epochs. So East goes
 // from the wait straight to a takeover, on two words that can be true: that its disks are current or are all that is left, and
-// that West is down. The witness believes nothing that a waiting directory says, so it cannot record the order, and must be stopped.
+// that West is down. It also needs the word that its own former machines are off (predecessor.go).
+//
+// The witness reads no lease record of a directory that waits, so it casts no vote. But it records the order, and grants West nothing
+// until it has read what came of that. A witness that is not active may not be the boot that West has, and so must be declared stopped.
 
 // refusesUnconfirmed returns why a directory that waits cannot take over on that word, or nil. If the other region has been founded
 // again on empty disks, the word lets that confirm this directory (see confirmedDown), so nobody need vouch for the disks.
@@ -21,18 +24,32 @@ func (k *keeper) refusesUnconfirmed(now machine.Instant, word Word) *pb.Error {
 	here, there := k.region.Name(), k.region.Other().Name()
 	switch {
 	case !k.waiting():
-		return nil
+		return k.refusesForPredecessor(now)
 	case !k.disksVouched && !(k.answerer.GetEmpty() && k.strangerAnswers(now)):
 		return pb.Errorf(pb.Code_CODE_CONFLICT, "%s restarted and nobody has confirmed its disks; start %s if you can. "+
 			"If these disks are current, or are all that is left, vouch for the disks first", here, there)
 	case word == NoWord:
 		return needsConfirmDown(k.region, here+" restarted and cannot ask for a vote")
-	case word == RegionDown && !k.twoSites():
-		return pb.Errorf(pb.Code_CODE_CONFLICT, "%s restarted, so the witness cannot record its order; "+
-			"stop or restart the witness, then repeat with witness_stopped", here)
+	case word == RegionDown && !k.twoSites() && !k.witness.GetActive():
+		return needsWitnessStopped(k.region)
 	default:
-		return nil
+		return k.refusesForPredecessor(now)
 	}
+}
+
+func needsWitnessStopped(region pb.Region) *pb.Error {
+	return pb.Errorf(pb.Code_CODE_CONFLICT, "%s restarted, and the witness cannot record its order; "+
+		"stop or restart the witness, then repeat with witness_stopped", region.Name())
+}
+
+// isOrderedUnconfirmed reports whether the witness is to record such an order.
+func (k *keeper) isOrderedUnconfirmed(now machine.Instant) bool {
+	return k.waiting() && k.order != nil && k.order.rehearsed && k.refusesUnconfirmed(now, k.order.word) == nil
+}
+
+// witnessHasOrder reports whether it has.
+func (k *keeper) witnessHasOrder() bool {
+	return k.witness.GetOrderRecorded() && k.witnessHeard > k.order.given
 }
 
 // takeOverUnconfirmed ends the wait and begins a failover term, in one amendment, so that nothing is written in between.

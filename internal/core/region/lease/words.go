@@ -61,6 +61,16 @@ func (k *keeper) hear(now machine.Instant, w OperatorWord) {
 	}
 }
 
+// forgetOldWords runs before each amendment.
+func (k *keeper) forgetOldWords(now machine.Instant) {
+	if !k.hasRecoveryWord(now) {
+		k.recoveryAt = 0
+	}
+	if now.Sub(k.declaredAt) >= recoveryLasts {
+		k.declaredAt = 0
+	}
+}
+
 func (k *keeper) hasRecoveryWord(now machine.Instant) bool {
 	return k.recoveryAt != 0 && now.Sub(k.recoveryAt) < recoveryLasts
 }

@@ -31,6 +31,9 @@ type side struct {
 	// attempt never falls. voted says that a vote is held for it.
 	attempt uint64
 	voted   bool
+	// ordered is when a directory that waits last told of an order to take over, or zero once its outcome has been read.
+	// It fences the other region as a vote does. See lease/unconfirmed.go.
+	ordered machine.Instant
 
 	// heard is when the region last showed that it both speaks and hears, as it has done without a
 	// Gap from since. asked is when it last asked for a lease.
@@ -55,6 +58,8 @@ type side struct {
 	// choice stands for that too, but is another after any restart or replacement. This boot has known it since chosen.
 	choice *leasepb.Choice
 	chosen machine.Instant
+	// pair is the choice in the latest ask of any confirmed directory of the region, believed or not.
+	pair *leasepb.Choice
 	// word is no later than an operator's word for the incarnation wordFor of this region's directory, or zero.
 	word    machine.Instant
 	wordFor uint64
@@ -94,6 +99,22 @@ func (l *boot) noteWord(r pb.Region, ask *leasepb.Ask) {
 		s.word, s.wordFor = 0, incarnation
 	}
 	s.word = max(s.word, lease.DateWord(machine.Instant(echo.GetInstant()).Add(-lease.WordLasts), ask.WordAge))
+}
+
+// notePair runs for every ask. After a recovery each directory may be a stranger to the last record that was read of
+// the other region, and then neither's would ever be read again. So two that deal with each other are no longer
+// judged by those records, once the directories that wrote them have no lease of this boot's left.
+func (l *boot) notePair(now machine.Instant, r pb.Region, ask *leasepb.Ask) {
+	if ask.GetWaiting() {
+		return
+	}
+	s, other, c := l.side(r), l.side(r.Other()), ask.GetLeaseRecord()
+	s.pair = &leasepb.Choice{Chooser: c.GetIncarnation(), Chosen: c.GetRemoteFounding().GetIncarnation()}
+	mutual := other.pair.GetChosen() == s.pair.Chooser && other.pair.GetChooser() == s.pair.Chosen
+	unread := s.pair.Chooser != s.incarnation && s.pair.Chosen != other.incarnation
+	if mutual && unread && now >= max(s.outstanding, other.outstanding) {
+		other.names = nil
+	}
 }
 
 // hasWordSince reports whether the asker goes on by a word that was given after an instant. See lease/word.go.
@@ -162,8 +183,13 @@ func (l *boot) heardSuccessor(r pb.Region, ask *leasepb.Ask) bool {
 }
 
 // namesAnother reports whether this region deals with a founding that may be running beside the confirmed one that asks.
+// The same addresses do not rule that out, unless the asker came after it.
 func (s *side) namesAnother(ask *leasepb.Ask) bool {
-	return !ask.GetWaiting() && ask.GetFounding().GetIncarnation() != s.names.GetIncarnation() && lease.HasQuorumBeyond(ask.GetSeats(), s.names.GetSeats())
+	if ask.GetWaiting() || s.names == nil || ask.GetFounding().GetIncarnation() == s.names.GetIncarnation() {
+		return false
+	}
+	follows := slices.Contains(ask.GetLeaseRecord().GetAncestors(), s.names.GetIncarnation())
+	return !follows || lease.HasQuorumBeyond(ask.GetSeats(), s.names.GetSeats())
 }
 
 // hearMove notes an ask's seats, and returns them if it has. It notes no new ones while the other region waits, since that acts on
@@ -212,6 +238,9 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 		if machine.Instant(ask.GetEcho().GetInstant()) >= s.waited {
 			s.waited = 0
 		}
+		if machine.Instant(ask.GetEcho().GetInstant()) >= s.ordered {
+			s.ordered = 0
+		}
 		noted, mayHold := l.hearMove(r, ask)
 		switch {
 		case leaseRecord.GetWitness() == l.id:
@@ -229,22 +258,32 @@ func (l *boot) answer(now machine.Instant, r pb.Region, ask *leasepb.Ask) *lease
 	if a.Granted {
 		s.noteWriter(now, ask)
 	}
-	if ask.GetWaiting() && now < s.writerUntil && lease.HasQuorumBeyond(s.writerSeats, ask.GetSeats()) {
-		a.NamesakeOutstanding = int64(s.writerUntil.Sub(now))
-	}
 	if ask.GetWaiting() {
-		if s.waited == 0 {
-			s.waitingSince = now
-		}
-		s.waited, a.WriterSeats, a.OtherWriterSeats = now, s.writerSeats, other.writerSeats
-	}
-	if ask.GetWaiting() && l.active() {
-		a.OtherSeats, a.OwnOutstanding = other.seats, int64(s.outstanding.Sub(now))
+		l.answerWaiting(now, r, ask, a)
 	}
 	s.backlog, a.OtherBacklog = ask.Backlog, other.backlog
 	a.FailoverTerm, a.Active, a.Attempt = l.failoverTerm, l.active(), s.attempt
 	a.Quiet, a.Outstanding = int64(now.Sub(other.asked)), int64(other.outstanding.Sub(now))
 	return a
+}
+
+// answerWaiting adds what only a directory that waits is told.
+func (l *boot) answerWaiting(now machine.Instant, r pb.Region, ask *leasepb.Ask, a *leasepb.WitnessAnswer) {
+	s, other := l.side(r), l.side(r.Other())
+	if now < s.writerUntil && lease.HasQuorumBeyond(s.writerSeats, ask.GetSeats()) {
+		a.NamesakeOutstanding = int64(s.writerUntil.Sub(now))
+	}
+	if s.waited == 0 {
+		s.waitingSince = now
+	}
+	s.waited, a.WriterSeats, a.OtherWriterSeats = now, s.writerSeats, other.writerSeats
+	if !l.active() {
+		return
+	}
+	a.OtherSeats, a.OwnOutstanding = other.seats, int64(s.outstanding.Sub(now))
+	if ask.GetOrdered() {
+		s.ordered, a.OrderRecorded = now, true
+	}
 }
 
 // releaseVote ends a survivor's vote once the other region tells of its reinstatement, since the survivor may no longer
@@ -308,7 +347,7 @@ func (l *boot) judge(now machine.Instant, r pb.Region, ask *leasepb.Ask) (grante
 	if !l.active() || l.failoverTerm.Outranks(leaseRecord.GetFailoverTerm()) {
 		return false
 	}
-	granted = !other.voted && now >= other.lingers && l.failoverTerm.Deposed() != r
+	granted = !other.voted && other.ordered == 0 && now >= other.lingers && l.failoverTerm.Deposed() != r
 	var agreed bool
 	switch ask.GetVoteRequest() {
 	case leasepb.VoteRequest_VOTE_REQUEST_NONE:

@@ -1,5 +1,5 @@
-// Package witness is the third opinion that tells a cut from a death. It holds no data, needs no
-// disk, and only answers or passes on: each directory's leader asks it for a lease a few times a second.
+// Package witness is the third opinion that tells a cut from a death. It holds no tenant's data,
+// and only answers or passes on: each directory's leader asks it for a lease a few times a second.
 //
 // Invariants:
 //
@@ -8,6 +8,7 @@
 //   - A vote is released only when the region that asked for it has committed a later attempt.
 //   - It serves no founding of a region that the other region has replaced, and gives up no vote without reading which those are.
 //   - What it tells a region that waits of the other's seats stays true until that region is confirmed, but for an operator's word that is given meanwhile.
+//   - It serves no history that it has retired, and answers no ask until its list of those is durable.
 //   - A boot grants and votes only after both directories have registered it, and so after it has
 //     read every decision that an earlier boot's vote allowed.
 package witness
@@ -20,6 +21,7 @@ import (
 	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
+	"tidewell.dev/homeport/internal/vfs"
 )
 
 // Witness is the shell around the current boot's rules.
@@ -27,6 +29,8 @@ type Witness struct {
 	m     machine.Machine
 	boot  *boot
 	ready atomic.Bool
+	// histories outlasts a boot.
+	histories *histories
 	// disks has the latest disk that each node has told of. See replica/witnessed.go.
 	disks map[nodeName]*replicapb.Disk
 }
@@ -36,9 +40,20 @@ type nodeName struct {
 	name string
 }
 
-// New starts a witness that knows nothing. Call it on the loop.
-func New(m machine.Machine) *Witness {
-	w := &Witness{m: m, boot: newBoot(m.Random()), disks: map[nodeName]*replicapb.Disk{}}
+// Open starts a witness that keeps its list of histories in a folder. Call it on the loop.
+func Open(m machine.Machine, disk vfs.FS, dir string) (*Witness, error) {
+	h := newHistories(m)
+	if err := h.load(disk, dir); err != nil {
+		return nil, err
+	}
+	return start(m, h), nil
+}
+
+// New starts a witness that knows nothing, and keeps that list in memory. Call it on the loop.
+func New(m machine.Machine) *Witness { return start(m, newHistories(m)) }
+
+func start(m machine.Machine, h *histories) *Witness {
+	w := &Witness{m: m, boot: newBoot(m.Random()), histories: h, disks: map[nodeName]*replicapb.Disk{}}
 	machine.Receive(m, machine.TopicGrant, w.receive)
 	machine.Receive(m, machine.TopicParcel, w.passOn)
 	machine.Receive(m, machine.TopicDisks, w.recordDisk)
@@ -67,12 +82,27 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 		w.boot.side(region).pinged = w.m.Now()
 		w.m.Send(from.Peer, machine.TopicGrant, codec.Encode(&leasepb.Envelope{Body: &leasepb.Envelope_Pong{Pong: e.GetPing()}}))
 	}
-	if ask == nil || !region.Valid() {
-		return
+	if ask != nil && region.Valid() {
+		w.answer(from, ask)
 	}
+}
+
+func (w *Witness) answer(from machine.Sender, ask *leasepb.Ask) {
+	region := from.Site.Region()
 	w.boot.noteWord(region, ask)
-	if w.boot.noteSurvivor(w.m.Now(), region, ask); w.boot.disowned(region, ask) {
-		w.reply(from, &leasepb.WitnessAnswer{Asked: ask.GetStamp(), Stamp: w.boot.stamp(w.m.Now()), Disowns: true, HeardSuccessor: w.boot.heardSuccessor(region, ask)})
+	w.boot.noteSurvivor(w.m.Now(), region, ask)
+	retired := w.histories.isRetired(region, ask.GetFounding().GetIncarnation())
+	if !retired {
+		w.boot.notePair(w.m.Now(), region, ask)
+	}
+	if retired || w.boot.disowned(region, ask) {
+		w.reply(from, &leasepb.WitnessAnswer{
+			Asked:          ask.GetStamp(),
+			Stamp:          w.boot.stamp(w.m.Now()),
+			Disowns:        true,
+			Retired:        retired,
+			HeardSuccessor: w.boot.heardSuccessor(region, ask),
+		})
 		return
 	}
 	if w.boot.displaced(region, ask) {
@@ -84,10 +114,20 @@ func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {
 	if held := w.boot.side(region).voted; held != voted {
 		w.m.Log().Info("the vote changed", "for", region.Name(), "held", held, "attempt", answer.GetAttempt())
 	}
-	if w.ready.Swap(answer.GetActive()) != answer.GetActive() && answer.GetActive() {
+	if w.boot.believes(w.boot.side(region), ask) && !w.boot.disowned(region, ask) {
+		w.histories.read(w.boot, region, ask.GetLeaseRecord())
+	}
+	w.histories.save()
+	ready := answer.GetActive() && !w.histories.failing
+	wasReady := w.ready.Swap(ready)
+	if ready && !wasReady {
 		w.m.Log().Info("registered with both directories")
 	}
-	w.reply(from, answer)
+	if w.histories.synced() { // Otherwise the ask comes again a beat later.
+		answer.OtherHistory = w.histories.of(region.Other()).Present
+		answer.KeepsNoFile = w.histories.disk == nil
+		w.reply(from, answer)
+	}
 }
 
 func (w *Witness) reply(to machine.Sender, a *leasepb.WitnessAnswer) {

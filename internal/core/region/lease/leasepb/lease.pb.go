@@ -294,6 +294,10 @@ type LeaseRecord struct {
 	Replacements      uint64   `protobuf:"varint,52,opt,name=replacements,proto3" json:"replacements,omitempty"`
 	// The last of them may still hold a lease.
 	PredecessorLingers bool `protobuf:"varint,53,opt,name=predecessor_lingers,json=predecessorLingers,proto3" json:"predecessor_lingers,omitempty"`
+	// Those before remote_founding have been neither waited out nor declared dead. See predecessor.go.
+	PredecessorMayRun bool `protobuf:"varint,500,opt,name=predecessor_may_run,json=predecessorMayRun,proto3" json:"predecessor_may_run,omitempty"`
+	// The incarnations that this record has had before, oldest first.
+	Ancestors []uint64 `protobuf:"fixed64,501,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// This directory's own seats, as the other region was last known to have recorded them. See seats.go.
 	KnownSeats []string `protobuf:"bytes,54,rep,name=known_seats,json=knownSeats,proto3" json:"known_seats,omitempty"`
 	// The seats that it is telling the other region of, which may therefore have recorded them. Empty if they are the known ones.
@@ -470,6 +474,20 @@ func (x *LeaseRecord) GetPredecessorLingers() bool {
 	return false
 }
 
+func (x *LeaseRecord) GetPredecessorMayRun() bool {
+	if x != nil {
+		return x.PredecessorMayRun
+	}
+	return false
+}
+
+func (x *LeaseRecord) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
 func (x *LeaseRecord) GetKnownSeats() []string {
 	if x != nil {
 		return x.KnownSeats
@@ -575,6 +593,112 @@ func (x *LeaseRecord) GetServedShards() []byte {
 	return nil
 }
 
+// WitnessedHistories is the witness's file. See witness/histories.go.
+type WitnessedHistories struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	East          *DirectoryHistories    `protobuf:"bytes,1,opt,name=east,proto3" json:"east,omitempty"`
+	West          *DirectoryHistories    `protobuf:"bytes,2,opt,name=west,proto3" json:"west,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessedHistories) Reset() {
+	*x = WitnessedHistories{}
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessedHistories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessedHistories) ProtoMessage() {}
+
+func (x *WitnessedHistories) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessedHistories.ProtoReflect.Descriptor instead.
+func (*WitnessedHistories) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *WitnessedHistories) GetEast() *DirectoryHistories {
+	if x != nil {
+		return x.East
+	}
+	return nil
+}
+
+func (x *WitnessedHistories) GetWest() *DirectoryHistories {
+	if x != nil {
+		return x.West
+	}
+	return nil
+}
+
+type DirectoryHistories struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Present uint64                 `protobuf:"fixed64,1,opt,name=present,proto3" json:"present,omitempty"`
+	// Oldest first.
+	Retired       []uint64 `protobuf:"fixed64,2,rep,packed,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryHistories) Reset() {
+	*x = DirectoryHistories{}
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryHistories) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryHistories) ProtoMessage() {}
+
+func (x *DirectoryHistories) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryHistories.ProtoReflect.Descriptor instead.
+func (*DirectoryHistories) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *DirectoryHistories) GetPresent() uint64 {
+	if x != nil {
+		return x.Present
+	}
+	return 0
+}
+
+func (x *DirectoryHistories) GetRetired() []uint64 {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
 // Founding tells one directory of a region from any other that has the region's name.
 type Founding struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -588,14 +712,17 @@ type Founding struct {
 	// It is confirmed, and held a lease as it said so.
 	Leased bool `protobuf:"varint,71,opt,name=leased,proto3" json:"leased,omitempty"`
 	// As in its lease record, while it goes on by an operator's word.
-	WordOverrules *Choice `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
+	WordOverrules *Choice  `protobuf:"bytes,73,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
+	Ancestors     []uint64 `protobuf:"fixed64,500,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// By the standing word it has its predecessor's only disks, and that did not grant its own lease. See predecessor.go.
+	HasOnlyDisks  bool `protobuf:"varint,501,opt,name=has_only_disks,json=hasOnlyDisks,proto3" json:"has_only_disks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +734,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[2]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +747,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{2}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Founding) GetIncarnation() uint64 {
@@ -665,6 +792,20 @@ func (x *Founding) GetWordOverrules() *Choice {
 	return nil
 }
 
+func (x *Founding) GetAncestors() []uint64 {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *Founding) GetHasOnlyDisks() bool {
+	if x != nil {
+		return x.HasOnlyDisks
+	}
+	return false
+}
+
 // Choice names the period in which a directory deals with one founding of the other region. It never recurs.
 type Choice struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -679,7 +820,7 @@ type Choice struct {
 
 func (x *Choice) Reset() {
 	*x = Choice{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +832,7 @@ func (x *Choice) String() string {
 func (*Choice) ProtoMessage() {}
 
 func (x *Choice) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[3]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +845,7 @@ func (x *Choice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Choice.ProtoReflect.Descriptor instead.
 func (*Choice) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{3}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Choice) GetChooser() uint64 {
@@ -742,7 +883,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +895,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[4]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +908,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{4}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Settings) GetWitness() string {
@@ -808,7 +949,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +961,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[5]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +974,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{5}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Reservation) GetProposed() uint64 {
@@ -877,7 +1018,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1030,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[6]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1043,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{6}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Recovery) GetUnixMs() int64 {
@@ -930,7 +1071,7 @@ type Stamp struct {
 
 func (x *Stamp) Reset() {
 	*x = Stamp{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1083,7 @@ func (x *Stamp) String() string {
 func (*Stamp) ProtoMessage() {}
 
 func (x *Stamp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[7]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1096,7 @@ func (x *Stamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
 func (*Stamp) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{7}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Stamp) GetBootId() uint64 {
@@ -994,7 +1135,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1147,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1160,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{8}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -1185,14 +1326,18 @@ type Ask struct {
 	// The addresses of the directory's voters. The founding has only those that the other region may be told of.
 	Seats []string `protobuf:"bytes,52,rep,name=seats,proto3" json:"seats,omitempty"`
 	// If the directory goes on because of an operator's word, and the other region has yet to agree: nanoseconds since that word, or more.
-	WordAge       *int64 `protobuf:"varint,73,opt,name=word_age,json=wordAge,proto3,oneof" json:"word_age,omitempty"`
+	WordAge *int64 `protobuf:"varint,73,opt,name=word_age,json=wordAge,proto3,oneof" json:"word_age,omitempty"`
+	// Nanoseconds, or more, since an operator's word last ruled out that another founding of the region runs.
+	DeclarationAge *int64 `protobuf:"varint,500,opt,name=declaration_age,json=declarationAge,proto3,oneof" json:"declaration_age,omitempty"`
+	// The directory waits, and is ordered to take over on an operator's word that the other region is down. See unconfirmed.go.
+	Ordered       bool `protobuf:"varint,501,opt,name=ordered,proto3" json:"ordered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1349,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1362,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{9}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ask) GetStamp() *Stamp {
@@ -1304,6 +1449,20 @@ func (x *Ask) GetWordAge() int64 {
 	return 0
 }
 
+func (x *Ask) GetDeclarationAge() int64 {
+	if x != nil && x.DeclarationAge != nil {
+		return *x.DeclarationAge
+	}
+	return 0
+}
+
+func (x *Ask) GetOrdered() bool {
+	if x != nil {
+		return x.Ordered
+	}
+	return false
+}
+
 type RegionAnswer struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Asked        *Stamp                 `protobuf:"bytes,1,opt,name=asked,proto3" json:"asked,omitempty"`
@@ -1332,7 +1491,14 @@ type RegionAnswer struct {
 	// An operator has spoken for the answerer since the asker's directory started. See blackout.go.
 	FreshWord bool `protobuf:"varint,72,opt,name=fresh_word,json=freshWord,proto3" json:"fresh_word,omitempty"`
 	// As in an ask.
-	WordAge  *int64    `protobuf:"varint,73,opt,name=word_age,json=wordAge,proto3,oneof" json:"word_age,omitempty"`
+	WordAge        *int64 `protobuf:"varint,73,opt,name=word_age,json=wordAge,proto3,oneof" json:"word_age,omitempty"`
+	DeclarationAge *int64 `protobuf:"varint,500,opt,name=declaration_age,json=declarationAge,proto3,oneof" json:"declaration_age,omitempty"`
+	// Nanoseconds until the asker's predecessors are surely without a lease, if that is known.
+	PredecessorsOverIn *int64 `protobuf:"varint,501,opt,name=predecessors_over_in,json=predecessorsOverIn,proto3,oneof" json:"predecessors_over_in,omitempty"`
+	// Only an operator can make it known.
+	NeedsDeclaration bool `protobuf:"varint,502,opt,name=needs_declaration,json=needsDeclaration,proto3" json:"needs_declaration,omitempty"`
+	// With disowns: the answerer has replaced the asker's founding.
+	Retired  bool      `protobuf:"varint,503,opt,name=retired,proto3" json:"retired,omitempty"`
 	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Nanoseconds for which the answerer's takeover has been in effect, or less. It decides nothing.
 	InEffectFor   int64 `protobuf:"varint,7,opt,name=in_effect_for,json=inEffectFor,proto3" json:"in_effect_for,omitempty"`
@@ -1342,7 +1508,7 @@ type RegionAnswer struct {
 
 func (x *RegionAnswer) Reset() {
 	*x = RegionAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1354,7 +1520,7 @@ func (x *RegionAnswer) String() string {
 func (*RegionAnswer) ProtoMessage() {}
 
 func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1367,7 +1533,7 @@ func (x *RegionAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionAnswer.ProtoReflect.Descriptor instead.
 func (*RegionAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{10}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RegionAnswer) GetAsked() *Stamp {
@@ -1482,6 +1648,34 @@ func (x *RegionAnswer) GetWordAge() int64 {
 	return 0
 }
 
+func (x *RegionAnswer) GetDeclarationAge() int64 {
+	if x != nil && x.DeclarationAge != nil {
+		return *x.DeclarationAge
+	}
+	return 0
+}
+
+func (x *RegionAnswer) GetPredecessorsOverIn() int64 {
+	if x != nil && x.PredecessorsOverIn != nil {
+		return *x.PredecessorsOverIn
+	}
+	return 0
+}
+
+func (x *RegionAnswer) GetNeedsDeclaration() bool {
+	if x != nil {
+		return x.NeedsDeclaration
+	}
+	return false
+}
+
+func (x *RegionAnswer) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
 func (x *RegionAnswer) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
@@ -1531,6 +1725,14 @@ type WitnessAnswer struct {
 	Disowns bool `protobuf:"varint,73,opt,name=disowns,proto3" json:"disowns,omitempty"`
 	// With disowns: the witness has itself heard that other founding, once it was confirmed.
 	HeardSuccessor bool `protobuf:"varint,126,opt,name=heard_successor,json=heardSuccessor,proto3" json:"heard_successor,omitempty"`
+	// With disowns: the asker's history is retired.
+	Retired bool `protobuf:"varint,500,opt,name=retired,proto3" json:"retired,omitempty"`
+	// The other region's present history. Every earlier one that the witness has heard is durably retired.
+	OtherHistory uint64 `protobuf:"fixed64,501,opt,name=other_history,json=otherHistory,proto3" json:"other_history,omitempty"`
+	// The witness has no folder, and forgets the retired histories when it restarts.
+	KeepsNoFile bool `protobuf:"varint,502,opt,name=keeps_no_file,json=keepsNoFile,proto3" json:"keeps_no_file,omitempty"`
+	// To a directory that waits: the witness has recorded its order, and grants the other region nothing.
+	OrderRecorded bool `protobuf:"varint,503,opt,name=order_recorded,json=orderRecorded,proto3" json:"order_recorded,omitempty"`
 	// The other region's choice of a founding on other machines, if the asker's word is later than that.
 	WordOverrules *Choice `protobuf:"bytes,74,opt,name=word_overrules,json=wordOverrules,proto3" json:"word_overrules,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1539,7 +1741,7 @@ type WitnessAnswer struct {
 
 func (x *WitnessAnswer) Reset() {
 	*x = WitnessAnswer{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1753,7 @@ func (x *WitnessAnswer) String() string {
 func (*WitnessAnswer) ProtoMessage() {}
 
 func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1766,7 @@ func (x *WitnessAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessAnswer.ProtoReflect.Descriptor instead.
 func (*WitnessAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{11}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WitnessAnswer) GetAsked() *Stamp {
@@ -1707,6 +1909,34 @@ func (x *WitnessAnswer) GetHeardSuccessor() bool {
 	return false
 }
 
+func (x *WitnessAnswer) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
+func (x *WitnessAnswer) GetOtherHistory() uint64 {
+	if x != nil {
+		return x.OtherHistory
+	}
+	return 0
+}
+
+func (x *WitnessAnswer) GetKeepsNoFile() bool {
+	if x != nil {
+		return x.KeepsNoFile
+	}
+	return false
+}
+
+func (x *WitnessAnswer) GetOrderRecorded() bool {
+	if x != nil {
+		return x.OrderRecorded
+	}
+	return false
+}
+
 func (x *WitnessAnswer) GetWordOverrules() *Choice {
 	if x != nil {
 		return x.WordOverrules
@@ -1738,7 +1968,7 @@ type ShareAsk struct {
 
 func (x *ShareAsk) Reset() {
 	*x = ShareAsk{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1980,7 @@ func (x *ShareAsk) String() string {
 func (*ShareAsk) ProtoMessage() {}
 
 func (x *ShareAsk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1993,7 @@ func (x *ShareAsk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareAsk.ProtoReflect.Descriptor instead.
 func (*ShareAsk) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShareAsk) GetStamp() *Stamp {
@@ -1867,7 +2097,7 @@ type Share struct {
 
 func (x *Share) Reset() {
 	*x = Share{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2109,7 @@ func (x *Share) String() string {
 func (*Share) ProtoMessage() {}
 
 func (x *Share) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2122,7 @@ func (x *Share) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Share.ProtoReflect.Descriptor instead.
 func (*Share) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Share) GetAsked() *Stamp {
@@ -2056,15 +2286,16 @@ type Bulletin struct {
 	// The witness answers the leader's pings, whether or not it is of use.
 	WitnessAnswers bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
 	// See Standing.
-	HasSuccessor  bool   `protobuf:"varint,126,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
-	ServedShards  []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasSuccessor       bool   `protobuf:"varint,126,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
+	WitnessKeepsNoFile bool   `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
+	ServedShards       []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2307,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[14]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2320,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Bulletin) GetReaddressed() bool {
@@ -2288,6 +2519,13 @@ func (x *Bulletin) GetHasSuccessor() bool {
 	return false
 }
 
+func (x *Bulletin) GetWitnessKeepsNoFile() bool {
+	if x != nil {
+		return x.WitnessKeepsNoFile
+	}
+	return false
+}
+
 func (x *Bulletin) GetServedShards() []byte {
 	if x != nil {
 		return x.ServedShards
@@ -2308,7 +2546,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2558,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2571,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Parcel) GetAddress() string {
@@ -2376,7 +2614,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\x92\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\xe2\n" +
 	"\n" +
 	"\vLeaseRecord\x12A\n" +
 	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
@@ -2396,7 +2634,9 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0fremote_founding\x182 \x01(\v2\x18.homeport.lease.FoundingR\x0eremoteFounding\x12-\n" +
 	"\x12replaced_foundings\x183 \x03(\x06R\x11replacedFoundings\x12\"\n" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12/\n" +
-	"\x13predecessor_lingers\x185 \x01(\bR\x12predecessorLingers\x12\x1f\n" +
+	"\x13predecessor_lingers\x185 \x01(\bR\x12predecessorLingers\x12/\n" +
+	"\x13predecessor_may_run\x18\xf4\x03 \x01(\bR\x11predecessorMayRun\x12\x1d\n" +
+	"\tancestors\x18\xf5\x03 \x03(\x06R\tancestors\x12\x1f\n" +
 	"\vknown_seats\x186 \x03(\tR\n" +
 	"knownSeats\x12\x1d\n" +
 	"\n" +
@@ -2416,14 +2656,22 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12/\n" +
 	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x125\n" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12$\n" +
-	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\"\xc9\x01\n" +
+	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\"\x84\x01\n" +
+	"\x12WitnessedHistories\x126\n" +
+	"\x04east\x18\x01 \x01(\v2\".homeport.lease.DirectoryHistoriesR\x04east\x126\n" +
+	"\x04west\x18\x02 \x01(\v2\".homeport.lease.DirectoryHistoriesR\x04west\"H\n" +
+	"\x12DirectoryHistories\x12\x18\n" +
+	"\apresent\x18\x01 \x01(\x06R\apresent\x12\x18\n" +
+	"\aretired\x18\x02 \x03(\x06R\aretired\"\x8f\x02\n" +
 	"\bFounding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05seats\x18\x02 \x03(\tR\x05seats\x12\x14\n" +
 	"\x05empty\x18\x03 \x01(\bR\x05empty\x12\x18\n" +
 	"\avacated\x18\x04 \x03(\tR\avacated\x12\x16\n" +
 	"\x06leased\x18G \x01(\bR\x06leased\x12=\n" +
-	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\"^\n" +
+	"\x0eword_overrules\x18I \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrules\x12\x1d\n" +
+	"\tancestors\x18\xf4\x03 \x03(\x06R\tancestors\x12%\n" +
+	"\x0ehas_only_disks\x18\xf5\x03 \x01(\bR\fhasOnlyDisks\"^\n" +
 	"\x06Choice\x12\x18\n" +
 	"\achooser\x18\x01 \x01(\x06R\achooser\x12\"\n" +
 	"\freplacements\x18\x02 \x01(\x04R\freplacements\x12\x16\n" +
@@ -2454,7 +2702,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pong\x12\x1f\n" +
 	"\vholds_lease\x18\t \x01(\bR\n" +
 	"holdsLeaseB\x06\n" +
-	"\x04body\"\xff\x03\n" +
+	"\x04body\"\xdd\x04\n" +
 	"\x03Ask\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12>\n" +
 	"\flease_record\x18\x02 \x01(\v2\x1b.homeport.lease.LeaseRecordR\vleaseRecord\x12\x18\n" +
@@ -2469,10 +2717,13 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\vremote_echo\x183 \x01(\v2\x15.homeport.lease.StampR\n" +
 	"remoteEcho\x12\x14\n" +
 	"\x05seats\x184 \x03(\tR\x05seats\x12\x1e\n" +
-	"\bword_age\x18I \x01(\x03H\x01R\awordAge\x88\x01\x01B\n" +
+	"\bword_age\x18I \x01(\x03H\x01R\awordAge\x88\x01\x01\x12-\n" +
+	"\x0fdeclaration_age\x18\xf4\x03 \x01(\x03H\x02R\x0edeclarationAge\x88\x01\x01\x12\x19\n" +
+	"\aordered\x18\xf5\x03 \x01(\bR\aorderedB\n" +
 	"\n" +
 	"\b_backlogB\v\n" +
-	"\t_word_age\"\xd4\x05\n" +
+	"\t_word_ageB\x12\n" +
+	"\x10_declaration_age\"\xb1\a\n" +
 	"\fRegionAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2493,10 +2744,16 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0fown_outstanding\x18G \x01(\x03R\x0eownOutstanding\x12\x1d\n" +
 	"\n" +
 	"fresh_word\x18H \x01(\bR\tfreshWord\x12\x1e\n" +
-	"\bword_age\x18I \x01(\x03H\x00R\awordAge\x88\x01\x01\x124\n" +
+	"\bword_age\x18I \x01(\x03H\x00R\awordAge\x88\x01\x01\x12-\n" +
+	"\x0fdeclaration_age\x18\xf4\x03 \x01(\x03H\x01R\x0edeclarationAge\x88\x01\x01\x126\n" +
+	"\x14predecessors_over_in\x18\xf5\x03 \x01(\x03H\x02R\x12predecessorsOverIn\x88\x01\x01\x12,\n" +
+	"\x11needs_declaration\x18\xf6\x03 \x01(\bR\x10needsDeclaration\x12\x19\n" +
+	"\aretired\x18\xf7\x03 \x01(\bR\aretired\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\"\n" +
 	"\rin_effect_for\x18\a \x01(\x03R\vinEffectForB\v\n" +
-	"\t_word_age\"\xba\x06\n" +
+	"\t_word_ageB\x12\n" +
+	"\x10_declaration_ageB\x17\n" +
+	"\x15_predecessors_over_in\"\xc8\a\n" +
 	"\rWitnessAnswer\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x18\n" +
@@ -2518,7 +2775,11 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x12other_writer_seats\x18G \x03(\tR\x10otherWriterSeats\x12'\n" +
 	"\x0fown_outstanding\x18H \x01(\x03R\x0eownOutstanding\x12\x18\n" +
 	"\adisowns\x18I \x01(\bR\adisowns\x12'\n" +
-	"\x0fheard_successor\x18~ \x01(\bR\x0eheardSuccessor\x12=\n" +
+	"\x0fheard_successor\x18~ \x01(\bR\x0eheardSuccessor\x12\x19\n" +
+	"\aretired\x18\xf4\x03 \x01(\bR\aretired\x12$\n" +
+	"\rother_history\x18\xf5\x03 \x01(\x06R\fotherHistory\x12#\n" +
+	"\rkeeps_no_file\x18\xf6\x03 \x01(\bR\vkeepsNoFile\x12&\n" +
+	"\x0eorder_recorded\x18\xf7\x03 \x01(\bR\rorderRecorded\x12=\n" +
 	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrulesB\v\n" +
 	"\t_replacesB\x10\n" +
 	"\x0e_other_backlog\"\x90\x03\n" +
@@ -2553,7 +2814,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\rplaced_shards\x18\xbe\x01 \x03(\rR\fplacedShards\x12\x19\n" +
 	"\amembers\x18\xc0\x01 \x01(\x06R\amembersB\f\n" +
 	"\n" +
-	"_vouch_age\"\xdd\b\n" +
+	"_vouch_age\"\x91\t\n" +
 	"\bBulletin\x12!\n" +
 	"\vreaddressed\x18\xc0\x01 \x01(\bR\vreaddressed\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
@@ -2587,7 +2848,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x12agreed_epoch_bumps\x18\xa2\x01 \x01(\x04R\x10agreedEpochBumps\x125\n" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12(\n" +
 	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x12#\n" +
-	"\rhas_successor\x18~ \x01(\bR\fhasSuccessor\x12$\n" +
+	"\rhas_successor\x18~ \x01(\bR\fhasSuccessor\x122\n" +
+	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\x12$\n" +
 	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
@@ -2611,77 +2873,81 @@ func file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
-	(VoteRequest)(0),       // 0: homeport.lease.VoteRequest
-	(*FailoverTerm)(nil),   // 1: homeport.lease.FailoverTerm
-	(*LeaseRecord)(nil),    // 2: homeport.lease.LeaseRecord
-	(*Founding)(nil),       // 3: homeport.lease.Founding
-	(*Choice)(nil),         // 4: homeport.lease.Choice
-	(*Settings)(nil),       // 5: homeport.lease.Settings
-	(*Reservation)(nil),    // 6: homeport.lease.Reservation
-	(*Recovery)(nil),       // 7: homeport.lease.Recovery
-	(*Stamp)(nil),          // 8: homeport.lease.Stamp
-	(*Envelope)(nil),       // 9: homeport.lease.Envelope
-	(*Ask)(nil),            // 10: homeport.lease.Ask
-	(*RegionAnswer)(nil),   // 11: homeport.lease.RegionAnswer
-	(*WitnessAnswer)(nil),  // 12: homeport.lease.WitnessAnswer
-	(*ShareAsk)(nil),       // 13: homeport.lease.ShareAsk
-	(*Share)(nil),          // 14: homeport.lease.Share
-	(*Bulletin)(nil),       // 15: homeport.lease.Bulletin
-	(*Parcel)(nil),         // 16: homeport.lease.Parcel
-	(homeportv1.Region)(0), // 17: homeport.v1.Region
+	(VoteRequest)(0),           // 0: homeport.lease.VoteRequest
+	(*FailoverTerm)(nil),       // 1: homeport.lease.FailoverTerm
+	(*LeaseRecord)(nil),        // 2: homeport.lease.LeaseRecord
+	(*WitnessedHistories)(nil), // 3: homeport.lease.WitnessedHistories
+	(*DirectoryHistories)(nil), // 4: homeport.lease.DirectoryHistories
+	(*Founding)(nil),           // 5: homeport.lease.Founding
+	(*Choice)(nil),             // 6: homeport.lease.Choice
+	(*Settings)(nil),           // 7: homeport.lease.Settings
+	(*Reservation)(nil),        // 8: homeport.lease.Reservation
+	(*Recovery)(nil),           // 9: homeport.lease.Recovery
+	(*Stamp)(nil),              // 10: homeport.lease.Stamp
+	(*Envelope)(nil),           // 11: homeport.lease.Envelope
+	(*Ask)(nil),                // 12: homeport.lease.Ask
+	(*RegionAnswer)(nil),       // 13: homeport.lease.RegionAnswer
+	(*WitnessAnswer)(nil),      // 14: homeport.lease.WitnessAnswer
+	(*ShareAsk)(nil),           // 15: homeport.lease.ShareAsk
+	(*Share)(nil),              // 16: homeport.lease.Share
+	(*Bulletin)(nil),           // 17: homeport.lease.Bulletin
+	(*Parcel)(nil),             // 18: homeport.lease.Parcel
+	(homeportv1.Region)(0),     // 19: homeport.v1.Region
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
-	17, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
-	3,  // 1: homeport.lease.FailoverTerm.remote_founding:type_name -> homeport.lease.Founding
+	19, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
+	5,  // 1: homeport.lease.FailoverTerm.remote_founding:type_name -> homeport.lease.Founding
 	1,  // 2: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
-	6,  // 3: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
-	5,  // 4: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
-	3,  // 5: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
-	3,  // 6: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
-	4,  // 7: homeport.lease.LeaseRecord.word_overrules:type_name -> homeport.lease.Choice
-	7,  // 8: homeport.lease.LeaseRecord.recovery:type_name -> homeport.lease.Recovery
-	4,  // 9: homeport.lease.Founding.word_overrules:type_name -> homeport.lease.Choice
-	10, // 10: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
-	11, // 11: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
-	12, // 12: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
-	13, // 13: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
-	14, // 14: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
-	8,  // 15: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	8,  // 16: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	8,  // 17: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	8,  // 18: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 19: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 20: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	8,  // 21: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	3,  // 22: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
-	8,  // 23: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
-	8,  // 24: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 25: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	6,  // 26: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	3,  // 27: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
-	8,  // 28: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
-	5,  // 29: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
-	8,  // 30: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 31: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	8,  // 32: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	4,  // 33: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
-	8,  // 34: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 35: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	5,  // 36: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
-	8,  // 37: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 38: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	15, // 39: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	5,  // 40: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
-	3,  // 41: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
-	3,  // 42: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
-	7,  // 43: homeport.lease.Bulletin.recovery:type_name -> homeport.lease.Recovery
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	8,  // 3: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
+	7,  // 4: homeport.lease.LeaseRecord.settings:type_name -> homeport.lease.Settings
+	5,  // 5: homeport.lease.LeaseRecord.remote_founding:type_name -> homeport.lease.Founding
+	5,  // 6: homeport.lease.LeaseRecord.ousted:type_name -> homeport.lease.Founding
+	6,  // 7: homeport.lease.LeaseRecord.word_overrules:type_name -> homeport.lease.Choice
+	9,  // 8: homeport.lease.LeaseRecord.recovery:type_name -> homeport.lease.Recovery
+	4,  // 9: homeport.lease.WitnessedHistories.east:type_name -> homeport.lease.DirectoryHistories
+	4,  // 10: homeport.lease.WitnessedHistories.west:type_name -> homeport.lease.DirectoryHistories
+	6,  // 11: homeport.lease.Founding.word_overrules:type_name -> homeport.lease.Choice
+	12, // 12: homeport.lease.Envelope.ask:type_name -> homeport.lease.Ask
+	13, // 13: homeport.lease.Envelope.region_answer:type_name -> homeport.lease.RegionAnswer
+	14, // 14: homeport.lease.Envelope.witness_answer:type_name -> homeport.lease.WitnessAnswer
+	15, // 15: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
+	16, // 16: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
+	10, // 17: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
+	10, // 18: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	10, // 19: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	10, // 20: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 21: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 22: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	10, // 23: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	5,  // 24: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
+	10, // 25: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
+	10, // 26: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 27: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	8,  // 28: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	5,  // 29: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
+	10, // 30: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
+	7,  // 31: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	10, // 32: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 33: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	10, // 34: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	6,  // 35: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
+	10, // 36: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 37: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	7,  // 38: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	10, // 39: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 40: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	17, // 41: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	7,  // 42: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	5,  // 43: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
+	5,  // 44: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
+	9,  // 45: homeport.lease.Bulletin.recovery:type_name -> homeport.lease.Recovery
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }
@@ -2689,7 +2955,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 	if File_internal_core_region_lease_leasepb_lease_proto != nil {
 		return
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10].OneofWrappers = []any{
 		(*Envelope_Ask)(nil),
 		(*Envelope_RegionAnswer)(nil),
 		(*Envelope_WitnessAnswer)(nil),
@@ -2699,17 +2965,17 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		(*Envelope_Ping)(nil),
 		(*Envelope_Pong)(nil),
 	}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[12].OneofWrappers = []any{}
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_lease_proto_rawDesc), len(file_internal_core_region_lease_leasepb_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
