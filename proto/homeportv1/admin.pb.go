@@ -1524,8 +1524,10 @@ type StatusResponse struct {
 	History string `protobuf:"bytes,580,opt,name=history,proto3" json:"history,omitempty"`
 	// The witness can be reached. It may be "down" even so, if it gives this region no lease or vote.
 	WitnessAnswers bool `protobuf:"varint,581,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The witness has no data folder, so it forgets at a restart which machines the regions have left.
+	WitnessKeepsNoFile bool `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StatusResponse) Reset() {
@@ -1750,6 +1752,13 @@ func (x *StatusResponse) GetHistory() string {
 func (x *StatusResponse) GetWitnessAnswers() bool {
 	if x != nil {
 		return x.WitnessAnswers
+	}
+	return false
+}
+
+func (x *StatusResponse) GetWitnessKeepsNoFile() bool {
+	if x != nil {
+		return x.WitnessKeepsNoFile
 	}
 	return false
 }
@@ -4093,7 +4102,7 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x12ClearLossesRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\"'\n" +
 	"\rStatusRequest\x12\x16\n" +
-	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xaf\b\n" +
+	"\x06shards\x18\x01 \x01(\bR\x06shards\"\xe3\b\n" +
 	"\x0eStatusResponse\x12+\n" +
 	"\x06region\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
@@ -4126,7 +4135,8 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\bversions\x18F \x01(\v2\x15.homeport.v1.VersionsR\bversions\x12'\n" +
 	"\x05waits\x18G \x03(\v2\x11.homeport.v1.WaitR\x05waits\x12\x19\n" +
 	"\ahistory\x18\xc4\x04 \x01(\tR\ahistory\x12(\n" +
-	"\x0fwitness_answers\x18\xc5\x04 \x01(\bR\x0ewitnessAnswers\"\xb3\x01\n" +
+	"\x0fwitness_answers\x18\xc5\x04 \x01(\bR\x0ewitnessAnswers\x122\n" +
+	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\"\xb3\x01\n" +
 	"\bVersions\x12\x18\n" +
 	"\arunning\x18\x01 \x03(\tR\arunning\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12%\n" +
