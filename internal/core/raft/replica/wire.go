@@ -90,6 +90,9 @@ func (d *decoder) envelope() envelope {
 	count := d.number()
 	v.Context = d.bytes()
 	d.require(travels(v.kind) && v.term != 0)
+	if v.kind == raftpb.MsgHeartbeat || v.kind == raftpb.MsgHeartbeatResp {
+		d.require(len(v.Context) == 0 || len(v.Context) == 8) // Raft reads a uint64 there, without looking at its length.
+	}
 	for i := uint64(1); i <= count && !d.bad; i++ {
 		v.Entries = append(v.Entries, d.entry(v.index+i))
 	}

@@ -62,3 +62,16 @@ func FuzzReplay(f *testing.F) {
 		}
 	})
 }
+
+func TestAHeartbeatWhoseContextRaftCannotReadIsRefused(t *testing.T) {
+	for _, kind := range []raftpb.MessageType{raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp} {
+		for length := range 10 {
+			message := &raftpb.Message{Type: &kind, Term: new(uint64(1)), Context: make([]byte, length)}
+			d := decoder{rest: appendEnvelope(nil, envelope{message: message})}
+			d.envelope()
+			if d.bad == (length == 0 || length == 8) {
+				t.Errorf("%v with a context of %d bytes: refused is %v", kind, length, d.bad)
+			}
+		}
+	}
+}
