@@ -22,7 +22,7 @@ import (
 func TestANodeOfFourGiBHoldsTenThousandQuietConnections(t *testing.T) {
 	const connections, openers = 10_000, 50
 	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil || files.Cur < connections+1000 {
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil || files.Cur < 2*connections {
 		t.Skipf("a process may open only %d files", files.Cur)
 	}
 	cluster := harness.Start(t, local.Options{Binary: harness.PlainBinary(t), Shards: shards, Memory: "4GiB"})

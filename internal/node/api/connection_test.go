@@ -82,7 +82,7 @@ func (r remote) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(r.ad
 // opener returns a table of 8 MiB, and a function that adds a connection to it: a stranger's if the credential is empty.
 func opener() (*connections, func(address, credential string, held int) *connection) {
 	usage := &quota.Usage{}
-	table := newConnections(gate.New(usage, 1, 1), usage, 8<<20)
+	table := newConnections(gate.New(usage, 1, 1), usage, 8<<20, clientCounts(8<<20))
 	return table, func(address, credential string, held int) *connection {
 		near, _ := net.Pipe()
 		c := table.open(remote{near, address})

@@ -32,10 +32,12 @@ type connections struct {
 }
 
 type pool struct {
-	kind   gate.Kind
-	limit  int64
-	held   atomic.Int64
-	owners map[string]*owner // guarded by the table's lock
+	kind  gate.Kind
+	limit int64
+	// surcharge is added to what each connection holds, if file descriptors would run out before memory.
+	surcharge int
+	held      atomic.Int64
+	owners    map[string]*owner // guarded by the table's lock
 }
 
 // share is what one owner may hold in messages that are arriving, and again in requests that wait for memory.
@@ -59,14 +61,14 @@ const connectionBytes = 50 << 10
 // longer each can be given to answer while a flood of them waits in the lobby.
 const strangersBytes = 64 << 20
 
-func newConnections(g *gate.Gate, usage *quota.Usage, limit int) *connections {
-	limit = min(limit, limits.ClientConnections*connectionBytes) // Each takes a file descriptor too.
+func newConnections(g *gate.Gate, usage *quota.Usage, limit int, most connectionCounts) *connections {
+	limit = min(limit, limits.ClientConnections*connectionBytes)
 	t := &connections{
 		gate: g, usage: usage,
-		known:     pool{kind: gate.Serving, limit: int64(limit), owners: map[string]*owner{}},
-		strangers: pool{kind: gate.Stranger, limit: int64(max(limit/4, min(limit, strangersBytes))), owners: map[string]*owner{}},
+		known:     newPool(gate.Serving, limit, most.known),
+		strangers: newPool(gate.Stranger, max(limit/4, min(limit, strangersBytes)), most.strangers),
 	}
-	t.lobby = newLobby(t)
+	t.lobby = &lobby{table: t, most: min(most.lobby, limits.ClientConnections)}
 	return t
 }
 
@@ -125,7 +127,7 @@ func (t *connections) transfer(c *connection, to *owner) {
 	}
 	c.yieldLocked()
 	if from != nil {
-		from.pool.held.Add(-int64(c.held))
+		from.pool.held.Add(-int64(c.held + from.pool.surcharge))
 		from.inbound.Add(-int64(c.inbound))
 		if delete(from.connections, c); len(from.connections) == 0 {
 			delete(from.pool.owners, from.name)
@@ -135,7 +137,7 @@ func (t *connections) transfer(c *connection, to *owner) {
 		close(c.closed)
 		return
 	}
-	to.pool.held.Add(int64(c.held))
+	to.pool.held.Add(int64(c.held + to.pool.surcharge))
 	to.inbound.Add(int64(c.inbound))
 	to.connections[c] = struct{}{}
 }
@@ -157,8 +159,9 @@ func (t *connections) evict(p *pool) {
 			}
 			worst := o.connections[0]
 			t.transfer(worst.connection, nil)
-			held -= int64(worst.bytes)
-			doomed, o.held, o.connections = append(doomed, worst.connection), o.held-worst.bytes, o.connections[1:]
+			held -= int64(worst.bytes + p.surcharge)
+			o.held -= worst.bytes + p.surcharge
+			doomed, o.connections = append(doomed, worst.connection), o.connections[1:]
 		}
 	}
 	t.mu.Unlock()
@@ -189,7 +192,7 @@ func (t *connections) weigh(p *pool) (owners []*weighedOwner) {
 		w := &weighedOwner{}
 		for c := range o.connections {
 			c.mu.Lock()
-			w.held, w.connections = w.held+c.held, append(w.connections, weighed{c, c.held})
+			w.held, w.connections = w.held+c.held+p.surcharge, append(w.connections, weighed{c, c.held})
 			c.mu.Unlock()
 		}
 		slices.SortFunc(w.connections, func(a, b weighed) int {

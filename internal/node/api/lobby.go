@@ -24,7 +24,7 @@ import (
 // something, and addresses take turns.
 type lobby struct {
 	table *connections
-	most  int
+	most  int // Any more wait in the kernel, while that has room.
 
 	mu       sync.Mutex
 	waiting  []*newcomer // in the order of their arrival
@@ -55,13 +55,6 @@ const (
 
 // smallRequestBytes is more than the start of a handshake, or a usual request.
 const smallRequestBytes = 8 << 10
-
-// newLobby lets newcomers have a quarter of the process's file descriptors. Any more of them wait in the kernel, while that has room.
-func newLobby(table *connections) *lobby {
-	var files unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // It fails only for an unknown resource.
-	return &lobby{table: table, most: int(min(files.Cur/4, limits.ClientConnections))}
-}
 
 type listener struct {
 	net.Listener
@@ -209,7 +202,8 @@ func (l *lobby) check() bool {
 	ready, left := l.listenTo(l.waiting)
 	// The last eighth of the pool is for the headers of those who are let in.
 	room := func() int {
-		return max(0, int(l.table.strangers.limit*7/8-l.table.strangers.held.Load())/connectionBytes)
+		pool := &l.table.strangers
+		return max(0, int(pool.limit*7/8-pool.held.Load())/(connectionBytes+pool.surcharge))
 	}
 	free := room()
 	l.table.evictStalled(len(ready)-free, (len(ready)+longStall-1)/longStall-free)
@@ -272,7 +266,7 @@ func (t *connections) evictStalled(needed, urgent int) {
 			if !c.stalling() {
 				continue
 			}
-			excess += c.bytes
+			excess += c.bytes + t.strangers.surcharge
 			// One that has not said a word came in while the pool was nearly empty. In the lobby it would have been left alone too,
 			// and its silence would not have been held against it once it spoke.
 			if !c.heard.Load() {
@@ -299,7 +293,7 @@ func (t *connections) evictStranger(c *connection) (freed int) {
 	t.mu.Lock()
 	c.mu.Lock()
 	if c.owner != nil && c.owner.pool == &t.strangers {
-		freed = c.held
+		freed = c.held + t.strangers.surcharge
 	}
 	c.mu.Unlock()
 	if freed > 0 {

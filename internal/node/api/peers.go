@@ -10,7 +10,8 @@ import (
 // onlyStrangers returns a gate of one slot and a pool of so many bytes, for a port on which nobody shows a token.
 func onlyStrangers(poolBytes int) *connections {
 	usage := &quota.Usage{}
-	return newConnections(gate.New(usage, 1, 1), usage, poolBytes)
+	_, files := callersFiles()
+	return newConnections(gate.New(usage, 1, 1), usage, poolBytes, newcomerCounts(files))
 }
 
 // GuardPeers treats whoever dials the peers' port as any other stranger, until it has shown its certificate.

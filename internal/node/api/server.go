@@ -146,7 +146,8 @@ func New(config Config) *Server {
 	if config.Upstream != nil {
 		s.gate = gate.Wide(usage, processors)
 	}
-	s.connections = newConnections(s.gate, usage, config.MemoryBytes+max(0, config.MemoryBytes-smallMemoryBytes)/2)
+	poolBytes := config.MemoryBytes + max(0, config.MemoryBytes-smallMemoryBytes)/2
+	s.connections = newConnections(s.gate, usage, poolBytes, clientCounts(poolBytes))
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.activeStreams.processors = processors

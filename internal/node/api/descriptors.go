@@ -1,0 +1,44 @@
+package api
+
+import (
+	"math"
+
+	"golang.org/x/sys/unix"
+
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/node/api/gate"
+)
+
+// callersFiles returns how many of the process's open files may go to its clients' ports, and how many to a port on
+// which nobody shows a token. The rest are for its store and its peers: a node that cannot open its next log file stops.
+func callersFiles() (clients, tokenless int) {
+	var rlimit unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &rlimit) // It fails only for an unknown resource.
+	limit := int(min(rlimit.Cur, math.MaxInt32))
+	spare := limit - max(limit/4, min(limit/2, 2048))
+	return spare * 7 / 8, spare / 8
+}
+
+// connectionCounts is the most connections that one table may have in each place.
+type connectionCounts struct{ known, strangers, lobby int }
+
+// clientCounts gives newcomers the files that a pool of so many bytes has no use for, and a fifth at least.
+func clientCounts(poolBytes int) connectionCounts {
+	files, _ := callersFiles()
+	known := min(files*4/5, poolBytes/connectionBytes+1, limits.ClientConnections)
+	counts := newcomerCounts(files - known)
+	counts.known = known
+	return counts
+}
+
+func newcomerCounts(files int) connectionCounts {
+	return connectionCounts{known: 1, strangers: max(files/3, 2), lobby: max(files*2/3, 1)}
+}
+
+// newPool returns a pool of so many bytes, which is also full when it has so many connections.
+func newPool(kind gate.Kind, bytes, connections int) pool {
+	return pool{
+		kind: kind, limit: int64(bytes), owners: map[string]*owner{},
+		surcharge: max(0, bytes/connections-connectionBytes),
+	}
+}
