@@ -9,7 +9,6 @@ import (
 	"regexp"
 	"runtime/debug"
 	"runtime/metrics"
-	"strconv"
 	"strings"
 	"time"
 
@@ -51,12 +50,7 @@ func (b *Bytes) Set(text string) error {
 // of the memory is left to the kernel, whose cache holds the store's records.
 func Share(nodes int) Bytes {
 	const most = 8 << 30
-	total := system.TotalMemory()
-	if text, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
-		if limit, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			total = min(total, limit)
-		}
-	}
+	total := min(system.TotalMemory(), cgroupLimit("/proc", "/sys/fs/cgroup"))
 	return min(max(Bytes(total/2/uint64(nodes)), LeastBudget), most)
 }
 

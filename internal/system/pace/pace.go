@@ -19,12 +19,19 @@ const (
 	debtToHurry = 12
 )
 
+// cores is how many the process may use. Go's default for GOMAXPROCS heeds the cgroup's quota, which NumCPU does not.
+var cores = func() int {
+	given := runtime.GOMAXPROCS(0)
+	runtime.SetDefaultGOMAXPROCS()
+	return runtime.GOMAXPROCS(given)
+}()
+
 // Debt says how far behind the store is, from zero up. Jobs speed up as it grows.
 type Debt func() int
 
 // share is the part of its time that a job may work.
 func (debt Debt) share() float64 {
-	least := min(1, float64(runtime.NumCPU())/leastShare)
+	least := min(1, float64(cores)/leastShare)
 	if runtime.GOMAXPROCS(0) == 1 {
 		least = 1.0 / leastShare // nothing else runs meanwhile, whatever the machine has
 	}
