@@ -175,6 +175,9 @@ func (c *Core) Usage() *quota.Usage { return c.router.Usage }
 // node may be stopped. Safe from any goroutine.
 func (c *Core) Ready() bool { return c.directory.KnowsPlace() && c.host.Ready() }
 
+// Drain readies the node for a planned stop; see router.Router.Drain. It runs on the loop.
+func (c *Core) Drain(done func()) { c.router.Drain(c.host, done) }
+
 // Avoided reports whether clients would do better in the other region. Safe from any goroutine.
 func (c *Core) Avoided() bool { return c.router.Avoided() }
 

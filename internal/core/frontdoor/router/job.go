@@ -77,6 +77,8 @@ type job struct {
 	inquired bool
 	// queued says that it has had to wait behind other writes, here, at a node that it was passed to, or on its way to the owner.
 	queued bool
+	// counted says that it is one of the dispatcher's openChanges.
+	counted bool
 }
 
 func (j *job) answered() bool { return j.Question == nil }
@@ -153,6 +155,10 @@ type dispatcher struct {
 	stepQueue    stepQueue
 	pauses       map[uint32]*pause // by group
 	passedMemory *quota.Memory     // of the requests that other nodes have passed on
+
+	// What a planned stop waits for (drain.go).
+	openChanges int
+	lastChange  machine.Instant
 }
 
 func (d *dispatcher) askShard(actor string, id uint32, request *pb.Request, reply func(*pb.Response)) {
@@ -178,6 +184,7 @@ func clientJob(group uint32, actor string, request *pb.Request, reply func(*pb.R
 
 func (d *dispatcher) start(j *job, maxWait time.Duration) {
 	j.began = d.m.Now()
+	d.noteChange(j)
 	if j.deadline = j.began.Add(maxWait); j.isWrite() { // An order's deadline also bounds the wait for its answer.
 		j.deadline = j.untilExpiry(j.deadline)
 	}
@@ -271,6 +278,9 @@ func (d *dispatcher) finish(j *job, a *routerpb.Answer) {
 	}
 	if j.changes() && j.source == nearNode {
 		d.peers.clocked(a)
+	}
+	if j.counted {
+		d.openChanges--
 	}
 	a.Floor = j.confirmed
 	reply := j.reply

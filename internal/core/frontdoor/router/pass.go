@@ -148,7 +148,8 @@ func (r *relay) nextHop(j *job, local *shard.Shard) (machine.Peer, bool) {
 	}
 	replicas := topology.Shards[j.Group]
 	for i := range replicas {
-		if m := topology.Members[replicas[(j.hops+i)%len(replicas)]]; !m.Down && !r.leaderWatch.replaced(m.Peer) && m.Name != r.m.Self().Name {
+		m := topology.Members[replicas[(j.hops+i)%len(replicas)]]
+		if !m.Down && !r.leaderWatch.shuns(m.Peer, j, len(replicas)) && m.Name != r.m.Self().Name {
 			return m.Peer, true
 		}
 	}

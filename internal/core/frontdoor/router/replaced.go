@@ -43,7 +43,8 @@ type leaderWatch struct {
 
 	peers *peers
 
-	delegates map[machine.Peer]*delegate
+	delegates     map[machine.Peer]*delegate
+	stoppingUntil map[machine.Peer]machine.Instant // see drain.go
 }
 
 // watchDelegate notes that a write is being passed to a node. It returns done, wrapped so as to note the end of that.

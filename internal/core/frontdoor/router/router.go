@@ -145,6 +145,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 		peers:     &r.peers,
 		delegates: map[machine.Peer]*delegate{},
 	}
+	r.leaderWatch.hearStops()
 	r.remoteView = remoteView{
 		m: m, region: r.region, directory: r.Directory, lease: r.Lease,
 		line: call.NewLine(m, machine.TopicRemoteView, r.showRemote),

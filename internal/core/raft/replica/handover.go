@@ -60,7 +60,7 @@ func (p *peer) hearHandicaps(list []*replicapb.Handicap) {
 
 func (el *elector) ownHandicap() handicap {
 	own := el.fitness.handicap
-	own.unable = el.host.syncer.stalled() || el.verifier.unplaced()
+	own.unable = el.host.cannotLead() || el.verifier.unplaced()
 	return own
 }
 

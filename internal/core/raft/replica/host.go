@@ -134,8 +134,9 @@ type Host struct {
 	liveBytes     map[engine.SpaceID]uint64
 
 	// working is held for reading by work off the loop, so that Close can wait for it.
-	working sync.RWMutex
-	closed  bool
+	working  sync.RWMutex
+	closed   bool
+	resigned bool
 }
 
 // ticks is time as the loop has lived it. It stands still while the process is paused or starved,

@@ -121,7 +121,7 @@ func (p *peer) heartbeat() {
 	if p.address == (machine.Peer{}) || h.outdated() {
 		return
 	}
-	heartbeat := &replicapb.NodeHeartbeat{Wanted: h.now <= p.wantedUntil, Stalled: h.syncer.stalled(), Farewell: h.closed}
+	heartbeat := &replicapb.NodeHeartbeat{Wanted: h.now <= p.wantedUntil, Stalled: h.cannotLead(), Farewell: h.closed}
 	heartbeat.TurnaroundUs, heartbeat.Handicaps = uint32(h.turnaround.mean.Microseconds()), h.handicapsFor(p)
 	heartbeat.Clock, heartbeat.UnixMs = int64(h.m.Now()), h.m.Wall().UnixMilli()
 	h.tellRoom(heartbeat)
