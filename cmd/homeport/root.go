@@ -25,7 +25,7 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 	}
 
 	group(root, "Run a cluster:",
-		localCommand(), nodeCommand(), witnessCommand(), gatewayCommand(), certsCommand())
+		localCommand(), serving(nodeCommand()), serving(witnessCommand()), serving(gatewayCommand()), certsCommand())
 
 	group(root, "Operate it:",
 		statusCommand(), tenantCommand(), moveCommand(), failoverCommand(), failbackCommand(),

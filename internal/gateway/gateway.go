@@ -29,6 +29,7 @@ import (
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
 	"tidewell.dev/homeport/internal/system/clock"
+	"tidewell.dev/homeport/internal/system/logqueue"
 	"tidewell.dev/homeport/internal/system/memory"
 	"tidewell.dev/homeport/internal/system/quiet"
 	"tidewell.dev/homeport/internal/system/threads"
@@ -65,7 +66,10 @@ func Run(ctx context.Context, c Config) error {
 	if c.Memory < memory.LeastBudget {
 		return fmt.Errorf("memory: %v is less than %v", c.Memory, memory.LeastBudget)
 	}
-	registry, log := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(os.Stderr, nil))
+	logs := &logqueue.Queue{To: os.Stderr}
+	defer logs.Flush()
+	registry, log := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(logs, nil))
+	slog.SetDefault(log)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), api.BuildInfo())
 	var security *tls.Config
 	if c.Certs != "" {

@@ -16,6 +16,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
+	"tidewell.dev/homeport/internal/system/logqueue"
 )
 
 // base is what a node and the witness both stand on.
@@ -23,13 +24,13 @@ type base struct {
 	Common
 	site     machine.Site
 	log      *slog.Logger
-	logs     *logQueue
+	logs     *logqueue.Queue
 	registry *prometheus.Registry
 	keys     *certs.Keys // nil without certs
 }
 
 func newBase(c Common, site machine.Site) (*base, error) {
-	b := &base{Common: c, site: site, logs: &logQueue{to: os.Stderr}, registry: prometheus.NewRegistry()}
+	b := &base{Common: c, site: site, logs: &logqueue.Queue{To: os.Stderr}, registry: prometheus.NewRegistry()}
 	b.log = c.logger(b.logs)
 	slog.SetDefault(b.log)
 	// How long goroutines wait for a thread is a part of every stage of a write.
@@ -90,6 +91,6 @@ func (b *base) startProcess(shards int) (*process.Process, error) {
 	}
 	return process.Start(process.Config{
 		Cluster: b.Cluster, Shards: shards, Name: b.Name, Peer: machine.Peer{Site: b.site, Address: b.Peer},
-		Listener: api.GuardPeers(listener), Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.flush, Metrics: b.registry,
+		Listener: api.GuardPeers(listener), Keys: b.keys, Proxy: proxy, Log: b.log, FlushLog: b.logs.Flush, Metrics: b.registry,
 	})
 }

@@ -11,12 +11,12 @@ import (
 	"fmt"
 	"math"
 	"sync/atomic"
-	"time"
 
 	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/process"
 	"tidewell.dev/homeport/internal/node/api"
@@ -32,8 +32,8 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-// drainWait is how long a node that stops goes on answering the requests that it has taken.
-const drainWait = 3 * time.Second
+// drainWait is the longest that a node which stops waits for the requests that it has taken. No write takes longer.
+const drainWait = limits.WriteWait + limits.OutcomeWait
 
 type node struct {
 	*base
@@ -55,7 +55,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if n.base, err = newBase(c.Common, machine.Site(n.region)); err != nil {
 		return err
 	}
-	defer n.logs.flush()
+	defer n.logs.Flush()
 	if n.token, err = certs.ReadToken(c.AdminTokenFile); err != nil {
 		return fmt.Errorf("admin-token-file: %w", err)
 	}
@@ -147,6 +147,13 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 	n.log.Info("stopping")
 	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainWait)
 	defer cancel()
+	drained := make(chan struct{})
+	running.Soon(func() { running.Drain(func() { close(drained) }) })
 	server.Shutdown(drain)
+	select {
+	case <-drained:
+	case <-drain.Done():
+		n.log.Warn("stopping with requests unanswered or groups not handed over", "waited", drainWait)
+	}
 	return err
 }

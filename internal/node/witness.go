@@ -35,7 +35,7 @@ func RunWitness(ctx context.Context, c WitnessConfig) error {
 	if err != nil {
 		return err
 	}
-	defer b.logs.flush()
+	defer b.logs.Flush()
 	listener, err := b.listen("http", c.HTTP)
 	if err != nil {
 		return err
@@ -61,7 +61,10 @@ func RunWitness(ctx context.Context, c WitnessConfig) error {
 		IdleTimeout:    limits.IdleTime,
 		ErrorLog:       slog.NewLogLogger(b.log.Handler(), slog.LevelWarn),
 	}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
+	context.AfterFunc(ctx, func() {
+		b.log.Info("stopping")
+		_ = server.Close()
+	})
 	b.log.Info("started", "version", release.Version(), "cluster", c.Cluster, "peer", c.Peer, "http", c.HTTP)
 	if err := api.ServeStrangers(server, listener, b.forClients()); !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -1,4 +1,4 @@
-package node
+package logqueue
 
 import (
 	"io"
@@ -8,13 +8,13 @@ import (
 
 func TestALogThatNobodyReadsHoldsNobodyUp(t *testing.T) {
 	reader, writer := io.Pipe()
-	q, line := &logQueue{to: writer}, strings.Repeat("x", 1023)+"\n"
+	q, line := &Queue{To: writer}, strings.Repeat("x", 1023)+"\n"
 	_, _ = q.Write([]byte("first\n"))
 	for range 3 * logQueueBytes / len(line) {
 		_, _ = q.Write([]byte(line))
 	}
 	go func() {
-		q.flush()
+		q.Flush()
 		_ = writer.Close()
 	}()
 	log, _ := io.ReadAll(reader)

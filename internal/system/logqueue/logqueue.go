@@ -1,4 +1,5 @@
-package node
+// Package logqueue keeps a process from waiting for whoever takes its log.
+package logqueue
 
 import (
 	"fmt"
@@ -14,9 +15,9 @@ const (
 	logQueueBytes = 1 << 20
 )
 
-// logQueue keeps the loop from waiting for its log, which may be a file on a disk that hangs, or a pipe that nobody reads.
-type logQueue struct {
-	to io.Writer
+// Queue keeps the loop from waiting for its log, which may be a file on a disk that hangs, or a pipe that nobody reads.
+type Queue struct {
+	To io.Writer
 
 	mu      sync.Mutex
 	writing bool
@@ -25,7 +26,7 @@ type logQueue struct {
 }
 
 // Write takes one line, and never fails.
-func (q *logQueue) Write(line []byte) (int, error) {
+func (q *Queue) Write(line []byte) (int, error) {
 	q.mu.Lock()
 	behind := q.writing
 	if q.writing = true; len(q.queued) < logQueueBytes {
@@ -45,7 +46,7 @@ func (q *logQueue) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (q *logQueue) drain(written chan<- struct{}) {
+func (q *Queue) drain(written chan<- struct{}) {
 	defer close(written)
 	for {
 		q.mu.Lock()
@@ -58,12 +59,12 @@ func (q *logQueue) drain(written chan<- struct{}) {
 		if dropped > 0 {
 			lines = fmt.Appendf(lines, `{"level":"WARN","msg":"the log could not keep up","dropped_lines":%d}`+"\n", dropped)
 		}
-		_, _ = q.to.Write(lines)
+		_, _ = q.To.Write(lines)
 	}
 }
 
-// flush waits a while for the last lines of a process that is ending.
-func (q *logQueue) flush() {
+// Flush waits a while for the last lines of a process that is ending.
+func (q *Queue) Flush() {
 	for range time.Second / logWait {
 		q.mu.Lock()
 		writing := q.writing
