@@ -91,6 +91,11 @@ type call struct {
 	detoured bool              // a fence or a cut has just sent it to the other region
 	room     *waitingRoom      // where it last waited
 	saidCut  [pb.West + 1]bool // by region: its latest refusal had link_cut
+
+	// How it has been kept waiting (trouble.go).
+	heldTicks int     // in the latest attempt
+	stalls    int     // attempts that were taken back for that
+	stalledIn *region // where the last of them was
 }
 
 // Send starts a call and returns at once. It needs no goroutine or timer of its own, so a process
@@ -277,6 +282,7 @@ func (k *call) answered(response *pb.Response) {
 	case refusal == nil:
 		k.cluster.budget.earn(creditPerAnswer)
 		k.cluster.borrow(k.token)
+		k.noteStall()
 		k.end(Result{Response: response, Region: k.sentTo(), Attempts: k.attempts, Unconfirmed: response.Unconfirmed, AnsweredBy: response.AnsweredBy})
 	case refusal.Code.Passing() || k.mayAppeal(refusal):
 		k.refused(refusal)

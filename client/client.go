@@ -24,7 +24,8 @@
 // # Regions
 //
 // Calls go to the local region, and to the other while the local one is down, frozen, fenced or cut
-// off from the tenant's owner. The client notices by itself, within about half a second. Reads come
+// off from the tenant's owner. The client notices by itself, within about half a second. It also goes
+// around one shard that has lost its majority, or that answers no write for over a second. Reads come
 // back only once the local region says that it has caught up. Writes that no region can take, as
 // during a takeover, wait in the client and are sent as soon as one can.
 //
@@ -171,6 +172,7 @@ func (c *cluster) watch() {
 		c.waiting.sweep(now)
 		for _, r := range c.regions {
 			if r != nil {
+				r.reviewShards()
 				for _, n := range r.routes.Load().nodes {
 					n.sweep(now)
 				}

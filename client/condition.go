@@ -34,9 +34,9 @@ func (r *region) condition() condition { return condition(r.state.Load()) }
 // cluster, such as its status, is best answered by the region that is in trouble.
 func (r *region) suits(k *call) bool {
 	if k.traits.writes {
-		return r.condition() != unfit
+		return !r.fails(k)
 	}
-	return r.condition() == fit || k.tenant == ""
+	return r.condition() == fit && !r.troubledFor(k) || k.tenant == ""
 }
 
 // noteUnreachable records that no node of the region answers.

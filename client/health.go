@@ -66,6 +66,7 @@ func (n *node) sweep(now time.Time) {
 	}
 	quiet := int(n.quiet.Add(1))
 	n.mu.Lock()
+	n.idleTicks++
 	switch {
 	case quiet == ticksToPing:
 		n.ping = true
@@ -86,6 +87,9 @@ func (n *node) sweep(now time.Time) {
 		}
 		if !sent {
 			return quiet >= k.timeout() && k.betterOffElsewhere(n)
+		}
+		if n.stalls(k) {
+			return true
 		}
 		return !k.once && k.traits.repeatable && quiet >= k.timeout()<<min((k.attempts-1)/attemptsPerRegion, 4)
 	}, func() *pb.Error {

@@ -35,20 +35,21 @@ type node struct {
 
 	saidRegion atomic.Int32 // a pb.Region, or zero until it has said
 
-	mu       sync.Mutex
-	queue    []*call
-	due      time.Duration // when the queue leaves
-	writing  bool          // the queue has a write in it
-	writes   timetable
-	sent     map[uint64]*call
-	bytes    int
-	lastID   uint64
-	ping     bool
-	clock    nodeClock
-	heralded bool               // the last frame was the herald of the next
-	hangUp   context.CancelFunc // ends the current connection
-	stop     func()             // ends all connecting and waits for that; nil until it starts
-	retired  bool
+	mu        sync.Mutex
+	queue     []*call
+	due       time.Duration // when the queue leaves
+	writing   bool          // the queue has a write in it
+	writes    timetable
+	sent      map[uint64]*call
+	bytes     int
+	idleTicks int // for which it has owed answers, since it last judged a write
+	lastID    uint64
+	ping      bool
+	clock     nodeClock
+	heralded  bool               // the last frame was the herald of the next
+	hangUp    context.CancelFunc // ends the current connection
+	stop      func()             // ends all connecting and waits for that; nil until it starts
+	retired   bool
 }
 
 func newNode(r *region, address string) *node {
@@ -111,6 +112,9 @@ func (n *node) heard(batch *pb.ResponseBatch) {
 			delete(n.sent, response.Id)
 			n.release(k)
 			calls[i] = k
+			if k.traits.writes && response.GetError().GetCode() != pb.Code_CODE_UNAVAILABLE {
+				n.idleTicks = 0
+			}
 		}
 	}
 	n.mu.Unlock()

@@ -24,6 +24,7 @@ type region struct {
 	invalidated chan struct{}
 	state       atomic.Int32 // a condition
 	heard       atomic.Int64 // when a node last answered or hung up
+	trouble     trouble
 }
 
 func (r *region) silence() time.Duration { return clock() - time.Duration(r.heard.Load()) }
@@ -32,6 +33,7 @@ func (r *region) silence() time.Duration { return clock() - time.Duration(r.hear
 type routes struct {
 	nodes  []*node
 	shards [][]*node // the likely leader first; empty until a node has told
+	copies []int     // by shard, counting those that are down
 }
 
 // replicas returns the nodes that hold a tenant, if they are known, and its shard.
@@ -45,6 +47,7 @@ func (r *routes) replicas(tenant string) (_ []*node, shard uint32) {
 
 func newRegion(c *cluster, name pb.Region, seeds []string) *region {
 	r := &region{cluster: c, name: name, seeds: seeds, invalidated: make(chan struct{}, 1)}
+	r.trouble.stalled = map[uint32]time.Duration{}
 	r.routes.Store(&routes{})
 	r.adopt(&pb.RoutesResponse{})
 	return r
@@ -157,6 +160,7 @@ func (r *region) adopt(told *pb.RoutesResponse) {
 			}
 		}
 		next.shards = append(next.shards, replicas)
+		next.copies = append(next.copies, len(route.Copies))
 	}
 	// A node that its region thinks down may only be cut off from it, and may owe this client answers.
 	for _, member := range told.GetNodes() {

@@ -96,7 +96,7 @@ func (k *call) mustWait(code pb.Code) bool {
 	}
 	k.region.invalidateRoutes()
 	other := k.elsewhere()
-	k.detoured = !k.detoured && other != nil && other.condition() != unfit
+	k.detoured = !k.detoured && other != nil && !other.fails(k)
 	return !k.detoured
 }
 
@@ -125,7 +125,14 @@ func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again boo
 			pause = shortestPause // its age says only how long one node kept it, and there are others
 		}
 		k.misses++
-		if k.misses%attemptsPerRegion != 0 {
+		stalled := k.heldTicks >= ticksToStall
+		if stalled {
+			k.stalledIn = k.region
+		}
+		k.heldTicks = 0
+		if (stalled || k.region.fails(k)) && k.hasBetterRegion() {
+			pause = shortestPause
+		} else if k.misses%attemptsPerRegion != 0 {
 			other = nil
 		}
 	case pb.Code_CODE_FENCED, pb.Code_CODE_OWNER_UNREACHABLE:
@@ -133,7 +140,7 @@ func (k *call) plan(code pb.Code, now time.Time) (pause time.Duration, again boo
 			return 0, false
 		}
 	}
-	if other != nil && (other.condition() != unfit || k.region.condition() == unfit || !k.traits.patient) {
+	if other != nil && (!other.fails(k) || k.region.fails(k) || !k.traits.patient) {
 		k.region = other
 	}
 	return jitter(pause), true

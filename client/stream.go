@@ -174,7 +174,7 @@ func (n *node) nextBatch() (frame []byte, wait time.Duration) {
 		n.lastID++
 		n.sent[n.lastID] = k
 		k.attempts++
-		k.left = now
+		k.left, k.heldTicks = now, 0
 		var expiry int64
 		if k.traits.writes {
 			allowed := k.attemptTime(wall)
