@@ -162,18 +162,18 @@ func TestAShardThatLosesItsDisksWithBothDirectoriesListsALoss(t *testing.T) {
 }
 
 // The cluster starts from nothing. The shard's machines have a share of the lease before they meet their peers, and their word that it serves reaches no directory.
+// They acknowledge nothing until it does, and lose their disks just after their first write.
 func TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss(t *testing.T) {
-	knownissue.Expect(t, 185, "is silent about the log")
 	c := newShardApart(t)
 	c.kill(east)
 	c.kill(west)
 	c.bootWitnessAgain()
-	namesTheShard := func(bits byte) bool { return bits&(1<<c.shard) != 0 }
+	serves := func(claim *leasepb.Claim) bool { return claim.Shard == c.shard && claim.Served }
 	var mayMeet, dropped bool
 	c.Sent = func(_ machine.Sender, _ machine.Peer, topic machine.Topic, message []byte) {
 		var e leasepb.Envelope
 		hello := topic == machine.TopicMirror || topic == machine.TopicMirrorBeat
-		dropped = hello && !mayMeet || topic == machine.TopicLease && e.UnmarshalVT(message) == nil && slices.ContainsFunc(e.GetShareAsk().GetServedShards(), namesTheShard)
+		dropped = hello && !mayMeet || topic == machine.TopicLease && e.UnmarshalVT(message) == nil && slices.ContainsFunc(e.GetShareAsk().GetGrants().GetClaims(), serves)
 	}
 	c.Blocked = func(from, _ machine.Peer) bool {
 		return dropped && isAt(slices.Concat(c.machines[east], c.machines[west]), from)
@@ -182,10 +182,14 @@ func TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss(t *testing.T) {
 	c.restartWith(west, nil)
 	c.Run(20 * time.Second)
 	mayMeet = true
-	c.eventually("the tenant is created", func() bool { return c.do(east, creation(c.name, east)).GetError() == nil })
+	created := func() bool { return c.do(east, creation(c.name, east)).GetError() == nil }
+	for end := c.Now() + 20*time.Second; c.Now() < end; c.Run(100 * time.Millisecond) {
+		equal(c.cluster, "that a write is acknowledged before the directory has the word", created(), false)
+	}
+	c.heal()
+	c.eventually("the tenant is created", created)
 	c.epoch = c.epochOfAWrite(east, c.name)
 	c.loseDisks(east, west)
-	c.heal()
 	c.wantListedAndRaised()
 }
 

@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/vfs/memfs"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // replaceAtTheSameAddresses is replaceRunningMachines for addresses that are DNS names. Whoever reaches both machines of a name answers both.
@@ -111,7 +110,6 @@ func TestSuccessorsAtTheSameAddressesWaitUntilTheirDisksAreRecorded(t *testing.T
 
 // The shard does not wait for the disk of a voter that is silent, so the map keeps that of its former machine.
 func TestFormerMachinesDoNotWriteThoughASuccessorDiedUnrecorded(t *testing.T) {
-	knownissue.Expect(t, 192, "the writes that former machines acknowledged after that")
 	c := newClusterOf(t, 6)
 	var reached []*node
 	tenant, former, successors, followers, reachLeader := c.replaceUnrecorded(3, &reached)
@@ -128,7 +126,6 @@ func TestFormerMachinesDoNotWriteThoughASuccessorDiedUnrecorded(t *testing.T) {
 
 // The reboots give the former machines later disks than their successors'.
 func TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted(t *testing.T) {
-	knownissue.Expect(t, 192, "the writes that former machines acknowledged after that")
 	c := newClusterOf(t, 6)
 	c.useRightCalendar()
 	tenant, former := c.tenantApartFromTheDirectory(east)

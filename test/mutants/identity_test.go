@@ -108,11 +108,6 @@ var identityMutants = []mutant{
 		catcher{"internal/core/region/witness", "TestAWordOverrulesOnlyAChoiceThatWasMadeBeforeIt"},
 	},
 	{
-		"identity: let a replaced shard use its successor's takeover, or an old vouch",
-		[]edit{{"shard/mirror/upkeep.go", "!s.mirror.lease.Places(s.shard.ID)", "false"}},
-		catcher{"internal/core", "TestAReplacedShardHasNoUseOfItsSuccessorsLease"},
-	},
-	{
 		"identity: share the lease with a member's former machine",
 		[]edit{{"region/lease/service.go", "near.HasElsewhere(from.Name, from.Address, body.ShareAsk.GetDisk())", "false"}, {"region/lease/service.go", "near.Lacks(from.Name, from.Address)", "false"}},
 		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
@@ -349,7 +344,7 @@ var identityMutants = []mutant{
 	},
 	{
 		"identity: write past an epoch bump though the directory may have forgotten a re-seed",
-		[]edit{{"shard/mirror/upkeep.go", " && !s.awaitsFounding(standing):", ":"}},
+		[]edit{{"shard/mirror/upkeep.go", " && !s.awaitsFounding(standing)", ""}},
 		catcher{"internal/core", "TestADirectoryThatForgotAReplacementMakesNoSecondWriter"},
 	},
 	{

@@ -894,11 +894,6 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestATakeoverPassesTheMovesThatFollowedAnOpenTakeoverOnOldDisks"},
 	},
 	{
-		"let a directory forget which shards have served",
-		[]edit{{"region/lease/amend.go", "case !slices.Equal(k.servedShards(),", "case false && !slices.Equal(k.servedShards(),"}},
-		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
-	},
-	{
 		"believe an offset that a loss may have given out twice",
 		[]edit{{"shard/readlog.go", "w.AfterOffset < after {", "w.AfterOffset < after && false {"}},
 		catcher{"internal/core", "TestALogsReaderMissesNoWriteInSilenceAfterDisksAreLost"},

@@ -268,5 +268,11 @@ func (s *Shard) Report() *pb.ShardStatus {
 	return report
 }
 
-// History returns that of the shard's Raft group, or zero if none has begun.
-func (s *Shard) History() uint64 { return s.group.History() }
+// History returns that of the shard's Raft group, or zero if none has begun. Safe from any goroutine.
+func (s *Shard) History() uint64 { return s.behind.Load().history }
+
+// BeginHistory has the leader begin a new one, as after a power loss.
+func (s *Shard) BeginHistory() { s.group.BeginHistory() }
+
+// RestartSeen rises with each Restart that this replica has been through since it opened.
+func (s *Shard) RestartSeen() uint64 { return s.group.RestartSeen() }

@@ -13,6 +13,7 @@ type view struct {
 	keys           keys
 	dictionaries   *dictionaries // of the same bank
 	ready, leading bool
+	history        uint64
 	takeovers      []*takeoverRecord
 	losses         []*shardpb.LossRecord
 	strandedOpen   uint64
@@ -79,6 +80,7 @@ func (s *Shard) publishAhead(restated, interrupted bool) *view {
 		v.ShardState, v.takeovers, v.strandedOpen, v.strandedStates = state.ShardState, state.Takeovers, state.StrandedOpen, state.StrandedStates
 		v.keys, v.dictionaries, v.ready, v.leading = s.keys, s.dictionaries, s.status.Ready, s.status.Leading
 		v.heldGenerations, v.oldKeys = state.HeldGenerations, furthest(furthest(state.KeysExpired, state.KeysExpiring), oldInboxKeys(state))
+		v.history = s.group.History()
 		v.doubts = doubtsOfNonOwner(state)
 		v.losses, v.idempotencyGeneration, v.dictionary = state.Losses, state.IdempotencyGeneration, compression.ID(state.Dictionary)
 	} else {

@@ -51,8 +51,9 @@ func (r *Router) Read(actor string, reads iter.Seq[*pb.Request], reply func(*pb.
 			if terms := s.Terms(); terms != judged {
 				judged, unconfirmed = terms, r.fence.unconfirmed() || !r.fence.covers(terms, r.fence.lease.Standing())
 			}
+			granted := r.fence.lease.Grant(s.ID, s.History()).Leased(now)
 			if response, answer := reader.Read(s, request); answer == shard.Final && !deniesTenant(response) && !deniesCaller(response) {
-				response.Id, response.Unconfirmed = request.Id, unconfirmed
+				response.Id, response.Unconfirmed = request.Id, unconfirmed || !granted
 				reply(response)
 				continue
 			}

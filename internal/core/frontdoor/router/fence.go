@@ -5,6 +5,7 @@ import (
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/machine"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -75,8 +76,8 @@ func (w *writer) mayPropose(j *job, s *shard.Shard) bool {
 //
 // The lease must also be the one that the write was proposed under. A takeover in between would raise the term that Holds
 // demands, but only if some directory still remembers it, and the survivor may have lost its disks.
-func (w *writer) acknowledge(j *job, result shard.Result) {
-	if result.Term != 0 && (!w.lease.Holds(max(result.Term.Tolerates(w.region), j.forgottenTerm)) || w.lease.Lapses() != j.lapses) {
+func (w *writer) acknowledge(j *job, s *shard.Shard, result shard.Result) {
+	if result.Term != 0 && (!w.lease.Holds(max(result.Term.Tolerates(w.region), j.forgottenTerm)) || w.lease.Lapses() != j.lapses || !w.fence.granted(s)) {
 		e := w.fence.errFenced()
 		e.OutcomeUnknown = result.Response.GetError() == nil
 		w.jobs.refuse(j, e)
@@ -92,6 +93,7 @@ func (w *writer) acknowledge(j *job, result shard.Result) {
 // fence says what the region's lease allows just now. The other parts ask it too, since an answer must say when it
 // was given without a lease.
 type fence struct {
+	m      machine.Machine
 	region pb.Region
 	lease  lease.Holder
 }
@@ -108,8 +110,11 @@ func (f *fence) admits(s *shard.Shard, standing lease.Standing) bool {
 // leaseCovers reports whether the region has a lease, and the shard is not waiting for a takeover that may have outdated its epochs.
 func (f *fence) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
 	a := s.ShardState()
-	return f.covers(shard.Terms{Term: ownership.Term(a.Term), Forgotten: a.ForgottenTerm, TakeoverID: a.TakeoverId, EpochBumps: a.Outbox.EpochBumps}, standing)
+	return f.granted(s) && f.covers(shard.Terms{Term: ownership.Term(a.Term), Forgotten: a.ForgottenTerm, TakeoverID: a.TakeoverId, EpochBumps: a.Outbox.EpochBumps}, standing)
 }
+
+// granted reports whether the lease is given to the shard's history. Other machines may have gone on without these.
+func (f *fence) granted(s *shard.Shard) bool { return f.lease.Grant(s.ID, s.History()).Leased(f.m.Now()) }
 
 // covers also says whether a shard's reads are confirmed. The region's lease is not enough for that. A region can have one
 // again, by a reinstatement or by a takeover of its own, while a shard still shows writes that the other region's takeover has stranded.

@@ -192,7 +192,7 @@ func (r *reader) queueRead(j *job, s *shard.Shard) {
 		terms    shard.Terms
 	)
 	done := func() {
-		response.Unconfirmed = !r.fence.covers(terms, r.fence.lease.Standing())
+		response.Unconfirmed = !r.fence.granted(s) || !r.fence.covers(terms, r.fence.lease.Standing())
 		if response.Unconfirmed && deniesCaller(response) {
 			response, answer = pb.Errorf(pb.Code_CODE_NOT_CAUGHT_UP, "%s may have been taken over, so cannot say whose the tenant is; try again, or read in %s",
 				r.region.Name(), r.region.Other().Name()).Response(), shard.Unfit

@@ -109,7 +109,7 @@ func New(m machine.Machine, shards int, parts Parts) *Router {
 	deadlines, passedBytes := machine.NewDeadlines(m), max(parts.PassedBytes, leastPassedBytes)
 
 	r.local = localReplicas{shards: make([]atomic.Pointer[shard.Shard], shards), leaders: make([]string, shards)}
-	r.fence = fence{region: r.region, lease: r.Lease}
+	r.fence = fence{m: m, region: r.region, lease: r.Lease}
 	r.peers = peers{
 		m:    m,
 		line: call.NewLine(m, machine.TopicCall, r.serveNear), clocks: map[machine.Peer]*machine.PeerClock{},

@@ -286,7 +286,7 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 		by := w.m.Now().Add(limits.WriteWait + limits.TimeForSize(j.GetRequest().SizeVT()))
 		answer := func(confirmed bool) {
 			if confirmed {
-				w.acknowledge(j, result)
+				w.acknowledge(j, s, result)
 			} else {
 				w.jobs.refuse(j, pb.Unknownf(pb.Code_CODE_UNAVAILABLE, "it is saved in %s, but %s has not confirmed it; repeat it, with the same idempotency key",
 					w.region.Name(), w.region.Other().Name()))
@@ -300,6 +300,6 @@ func (w *writer) applied(j *job, s *shard.Shard, result shard.Result) {
 			}
 		})
 	default:
-		w.acknowledge(j, result)
+		w.acknowledge(j, s, result)
 	}
 }

@@ -180,7 +180,7 @@ func (k *keeper) forgottenLeasesOver(now machine.Instant) bool {
 // neither is taken on trust.
 func (k *keeper) confirm(c *leasepb.LeaseRecord) {
 	k.adopt(c)
-	c.RestartEpochBumps = max(c.GetRestartEpochBumps(), k.share.restartEpochBumps) // see placedOn
+	c.RestartEpochBumps = max(c.GetRestartEpochBumps(), k.share.restartEpochBumps)
 	if len(c.GetKnownSeats()) == 0 {
 		c.KnownSeats = k.seats
 	}
@@ -242,9 +242,6 @@ func (k *keeper) tidy(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 		return &amendment{leaseRecord: c}
 	case c.GetVouched() && k.remoteConfirmed && k.remoteHeard.Sub(k.vouched) >= vouchShown:
 		c.Vouched = false
-		return &amendment{leaseRecord: c}
-	case !slices.Equal(k.servedShards(), c.GetServedShards()):
-		c.ServedShards = k.servedShards()
 		return &amendment{leaseRecord: c}
 	default:
 		return nil

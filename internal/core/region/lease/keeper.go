@@ -297,7 +297,6 @@ func (k *keeper) bulletin(now machine.Instant) *leasepb.Bulletin {
 		Recovery:         k.leaseRecord.GetRecovery(),
 		AgreedEpochBumps: k.leaseRecord.GetReservation().GetAgreed(),
 		DisksVouchedIn:   k.leaseRecord.GetDisksVouchedIn(),
-		ServedShards:     k.servedShards(),
 		Settings:         k.leaseRecord.GetSettings(),
 		Overlapped:       now < k.share.overlapUntil,
 		WordHeldUp:       k.wordProposed != 0 && now.Sub(k.wordProposed) >= contactTimeout,

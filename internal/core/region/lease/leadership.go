@@ -21,6 +21,7 @@ const barriers = 16
 type leadership struct {
 	s        *Service
 	keeper   *keeper
+	grantor  *grantor
 	raftTerm uint64
 	// version is that of the keeper's lease record.
 	version  uint64
@@ -49,6 +50,8 @@ func (s *Service) leadership() *leadership {
 	}
 	if s.leading == nil {
 		s.leading = &leadership{s: s, keeper: newKeeper(s.config, &s.view, s.m.Now()), raftTerm: status.RaftTerm}
+		s.leading.grantor = newGrantor(s.leading)
+		s.view.share.earned = 0
 		s.leading.keeper.followsDisksVouch = s.m.Now() < s.disksVouchLasts
 		s.leading.refresh()
 		s.leading.keeper.hearEarly(s.m.Now(), s.early)
@@ -110,6 +113,7 @@ func (l *leadership) beat() {
 	l.keeper.proposed, l.keeper.allProposed = s.proposals.of(s.directory.Near(), asked)
 	l.afterBarrier(func() {
 		now := s.m.Now()
+		l.grantor.readAt = max(l.grantor.readAt, asked)
 		ask := l.keeper.beat(asked, now)
 		ask.Stamp, ask.Backlog = s.stamp(asked), s.backlog.fresh(now)
 		e := &leasepb.Envelope{Body: &leasepb.Envelope_Ask{Ask: ask}}
@@ -179,6 +183,7 @@ func (l *leadership) advance() {
 		return
 	}
 	l.s.publish()
+	l.s.AskForGrants()
 	l.nudge()
 	if !l.swapping {
 		l.swap()

@@ -13,6 +13,7 @@
 //   - A leader asks and grants only after a quorum read, and every decision is a compare-and-swap of
 //     one document, the lease record.
 //   - A region deals with one founding of the other at a time, and the witness with none that was replaced.
+//   - No two histories of a shard hold grants from one directory at once, and a retired one is never granted again.
 //   - Every message carries the sender's failover term, and nothing is granted to one that is behind.
 //
 // The rules are in share, link and keeper, which do no I/O. Service and leadership are their shell.
@@ -72,6 +73,8 @@ type Service struct {
 	remoteHeard machine.Instant
 	// refusal is the one that was last logged.
 	refusal string
+
+	grantee
 }
 
 type view struct {
@@ -213,7 +216,7 @@ func (s *Service) shareSources(now machine.Instant) []machine.Peer {
 	share := &s.view.share
 	holding, age := now < share.expires, now.Sub(share.bulletinAsked)
 	every := s.config.Length.shareEvery(s.directory.Near())
-	if holding && age < every {
+	if holding && age < every && (s.leading != nil || !s.lacksGrants()) {
 		return nil
 	}
 	leader, known := s.directory.Leader()
@@ -231,7 +234,7 @@ func (s *Service) askShare(peer machine.Peer) {
 	ask := &leasepb.ShareAsk{Stamp: s.stamp(s.m.Now()), FailoverTerm: s.view.share.failoverTerm, ShardsTerm: s.view.share.shardsTerm, Disk: s.Disk()}
 	ask.HoldsNoShard = s.directory.HoldsNoShard()
 	ask.Settings, ask.WantedEpochBumps = s.config.settings(), s.view.share.wantedEpochBumps
-	ask.RemoteHoldsLease, ask.ServedShards = s.view.link.remoteHoldsLease(s.m.Now()), s.view.share.servedShards
+	ask.RemoteHoldsLease, ask.Grants = s.view.link.remoteHoldsLease(s.m.Now()), s.grantAsk()
 	s.send(peer, &leasepb.Envelope{Body: &leasepb.Envelope_ShareAsk{ShareAsk: ask}})
 }
 
@@ -243,7 +246,6 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 		share.learn(body.ShareAsk.GetFailoverTerm())
 		share.learnShardsTerm(body.ShareAsk.GetShardsTerm())
 		share.wantedEpochBumps = max(share.wantedEpochBumps, body.ShareAsk.GetWantedEpochBumps())
-		share.servedShards = share.servedShards.union(body.ShareAsk.GetServedShards())
 		if body.ShareAsk.GetRemoteHoldsLease() {
 			s.view.link.leasedElsewhere = s.m.Now()
 		}
@@ -257,13 +259,20 @@ func (s *Service) receiveNear(from machine.Sender, e *leasepb.Envelope) {
 			offer.Remaining = 0 // it may be the former machine of a node that was removed
 		}
 		if l := s.leadership(); l != nil {
-			offer.Bulletin, offer.PlacedShards = share.bulletin, l.placedOn(from.Name, from.Address)
+			offer.Bulletin = share.bulletin
+			offer.Grants = l.grantor.answer(from.Name, from.Address, body.ShareAsk.GetGrants())
+		} else {
+			s.relayAsk(from, body.ShareAsk)
 		}
 		s.send(from.Peer, &leasepb.Envelope{Body: &leasepb.Envelope_Share{Share: offer}})
 	case *leasepb.Envelope_Share:
 		if s.stamped(body.Share.GetAsked()) {
 			s.acceptShare(body.Share)
+			s.publish() // A shard that is granted acts on the standing at once.
+			s.acceptGrants(machine.Instant(body.Share.GetAsked().GetInstant()), body.Share.GetGrants(), discount)
 		}
+	case *leasepb.Envelope_Relay:
+		s.receiveRelay(from, body.Relay)
 	case *leasepb.Envelope_Nudge:
 		s.askShare(from.Peer)
 	}

@@ -17,6 +17,9 @@ type share struct {
 	// lastDeposedTerm is the last term in which the region was deposed. It never falls.
 	lastDeposedTerm uint64
 	expires         machine.Instant
+	// earned is the end of as much of the lease as this node was given while it has led the directory. Only that goes
+	// into grants. The rest came from other nodes, and may be the lease of a directory that has replaced this one.
+	earned machine.Instant
 	// passesUntil is the end of as much of the lease as the node may pass on. See readdressed.go.
 	passesUntil machine.Instant
 	// heldAt is when the node last had a lease, and overlapUntil is how long it tells that that was too late. See overlap.go.
@@ -37,8 +40,6 @@ type share struct {
 	wantedEpochBumps uint64
 	// restartEpochBumps is the count with which the directory's last restart on unproved disks ended. It never falls.
 	restartEpochBumps uint64
-	// servedShards are those that this node has seen serve, or been told of. See served.go.
-	servedShards shardSet
 	// proposal is the last that the region is known to have made.
 	proposal epochBumpProposal
 	pace     pace
@@ -46,9 +47,6 @@ type share struct {
 	// bulletin is the leader's latest, and bulletinAsked is when it was asked for.
 	bulletin      *leasepb.Bulletin
 	bulletinAsked machine.Instant
-	// placed has the shards that the bulletin's sender keeps on this node, and placedFor is its restartEpochBumps. See placed.go.
-	placed    []uint32
-	placedFor uint64
 }
 
 func (s *share) holds(now machine.Instant, term uint64) bool {
@@ -68,6 +66,7 @@ func (s *share) learn(r *leasepb.FailoverTerm) {
 	s.failoverTerm, s.lastDeposedTerm = r.WithEpochBumps(s.failoverTerm.GetEpochBumps()), max(s.lastDeposedTerm, r.LastDeposedTerm(s.region))
 	if r.Deposed() == s.region {
 		s.expires, s.passesUntil = 0, 0
+		s.earned = 0
 	}
 	if another {
 		s.inEffectAt = 0
@@ -88,8 +87,14 @@ func (s *share) dateOfVouch(incarnation uint64) machine.Instant {
 
 func (s *share) learnShardsTerm(term uint64) { s.shardsTerm = max(s.shardsTerm, term) }
 
-// extend takes a lease that counts from asked.
+// extend takes a lease that was given to the directory which this node leads. It counts from asked.
 func (s *share) extend(asked machine.Instant, lasts time.Duration) {
+	s.borrow(asked, lasts)
+	s.earned = max(s.earned, min(asked.Add(lasts), s.expires))
+}
+
+// borrow takes a lease from anyone.
+func (s *share) borrow(asked machine.Instant, lasts time.Duration) {
 	if lasts > 0 && s.failoverTerm.Deposed() != s.region {
 		s.expires, s.passesUntil = max(s.expires, asked.Add(lasts)), max(s.passesUntil, asked.Add(lasts))
 	}
@@ -126,7 +131,7 @@ func (s *share) accept(offer *leasepb.Share) {
 	s.learn(offer.GetFailoverTerm())
 	s.restartEpochBumps = max(s.restartEpochBumps, offer.GetRestartEpochBumps())
 	asked := machine.Instant(offer.GetAsked().GetInstant())
-	s.extend(asked, discount(min(time.Duration(offer.GetRemaining()), Longest.lasts())))
+	s.borrow(asked, discount(min(time.Duration(offer.GetRemaining()), Longest.lasts())))
 	s.extendUptime(asked, discount(min(time.Duration(offer.GetContinuousUptime()), uptimeLasts)))
 	s.learnProposal(epochBumpProposal{offer.GetProposedEpochBumps(), asked.Add(-stretch(max(time.Duration(offer.GetProposalAge()), 0)))})
 	if left := time.Duration(offer.GetOverlapShownFor()); left > 0 {
@@ -139,6 +144,5 @@ func (s *share) accept(offer *leasepb.Share) {
 	}
 	if offer.GetBulletin() != nil && asked >= s.bulletinAsked {
 		s.bulletin, s.bulletinAsked = offer.GetBulletin(), asked
-		s.placed, s.placedFor = offer.GetPlacedShards(), offer.GetRestartEpochBumps()
 	}
 }

@@ -95,6 +95,8 @@ type Holder interface {
 	// Holds reports whether, at this instant, the region has a lease and has not been deposed
 	// since term. A write committed under that term may then be acknowledged.
 	Holds(term uint64) bool
+	// Grant returns what the directory has granted to a history of a shard, which may be nothing. It is never nil.
+	Grant(shard uint32, history uint64) *Grant
 	// Lapses counts the times that this node's lease ran out and was then renewed. It alone must be called on the loop.
 	Lapses() uint64
 	// History returns that of the region's directory, or zero if the node has not heard of one.

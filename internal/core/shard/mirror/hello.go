@@ -19,6 +19,9 @@ const helloPeriod = 200 * time.Millisecond
 // greet sends the shard's state to its peer shard or, if that is quiet, to every replica that might now lead.
 // So it does if that is damaged, since each replica judges for itself whether it may be given up (giveup.go).
 func (s *stream) greet() {
+	if !s.granted() {
+		return
+	}
 	s.greeted = s.m.Now()
 	hello := s.hello(false)
 	if s.heardWithin(searchAfter) && !s.peerShardDamaged {
@@ -32,7 +35,7 @@ func (s *stream) greet() {
 }
 
 func (s *stream) hello(isReply bool) *mirrorpb.Hello {
-	_, known := s.mirror.lease.HasServed(s.shard.ID)
+	known := s.mirror.geography.Near() != nil
 	return &mirrorpb.Hello{
 		Shard: s.shard.ID, RaftTerm: s.raftTerm, ShardState: s.shard.ShardState().CloneVT(), Echo: s.shard.ShardState().PeerIncarnation, IsReply: isReply, Expected: s.expected(),
 		Delivered: s.lagProbes.delivered.reached.encode(), Received: s.lagProbes.received.reached.encode(),
@@ -83,10 +86,8 @@ func (s *stream) hearHello(from *peer, h *mirrorpb.Hello, sent dating) {
 	reconcile.MayHaveTakenOver = s.mayHaveTakenOver(peerShard)
 	reconcile.KnownEpochBumps = max(s.mirror.lease.Standing().EpochBumps, s.mirror.lease.AgreedEpochBumps())
 	s.holdReseedForEpochBump(reconcile)
-	if peerShard.Inbox.End > 0 {
-		s.mirror.lease.ShardServes(s.shard.ID) // This region may have lost its disks, and the other may lose its own before the re-seed ends.
-	}
-	served, known := s.mirror.lease.HasServed(s.shard.ID)
+	s.lagProbes.peerHasEntries = s.lagProbes.peerHasEntries || peerShard.Inbox.End > 0
+	served, known := s.hasServed(), s.mirror.geography.Near() != nil
 	reconcile.HasServed = (served || h.LostItsDisks || peerShard.StartedAfresh) && a.Hollow
 	verdict := shard.Judge(a, reconcile)
 	if (!known || h.MayHaveLostItsDisks) && shard.StartsAfresh(a, peerShard, verdict) {

@@ -22,6 +22,8 @@ const (
 // lagProbes is what one replica of a shard knows of lag, in both directions. Lag probes are made by leaders, and
 // kept by every replica of both regions, so that they outlive a leader and even a region.
 type lagProbes struct {
+	claimant
+
 	shard *shard.Shard
 	// opened is when the replica was opened or, if later, when it saw its shard restart around it. incarnation is the last that it saw.
 	opened      machine.Instant

@@ -48,12 +48,12 @@ func (s *stream) hasTurnFor(bytes int) bool {
 	if bytes <= largeBatchBytes || mr.config.LargeBatchBytes == 0 {
 		return true
 	}
-	if s.granted == 0 {
+	if s.allotted == 0 {
 		s.wanted = bytes
 		mr.awaitingLarge = append(mr.awaitingLarge, s)
 		mr.grantLarge()
 	}
-	return s.granted > 0
+	return s.allotted > 0
 }
 
 // grantLarge reserves room for the streams at the head of the line, and has them fetch their batches again.
@@ -64,7 +64,7 @@ func (mr *Mirror) grantLarge() {
 	}
 	taken := mr.largeInFlight()
 	for _, s := range mr.streams {
-		taken += s.granted
+		taken += s.allotted
 	}
 	for len(mr.awaitingLarge) > 0 {
 		s := mr.awaitingLarge[0]
@@ -75,7 +75,7 @@ func (mr *Mirror) grantLarge() {
 		wanted := s.wanted
 		if s.wanted = 0; wanted > 0 && s.flowing() {
 			if s.fetch(); s.fetching {
-				s.granted, taken = wanted, taken+wanted
+				s.allotted, taken = wanted, taken+wanted
 			}
 		}
 	}

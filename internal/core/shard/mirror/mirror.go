@@ -94,6 +94,7 @@ func New(m machine.Machine, geography directory.Geography, holder *lease.Service
 		m: m, config: config, region: m.Self().Site.Region(), geography: geography, lease: holder, admission: control,
 		replicas: map[uint32]*lagProbes{}, failedUntil: map[pairing]machine.Instant{}, readers: readers{m: m},
 	}
+	holder.SetClaimant(mr)
 	mr.near = call.NewLine(m, machine.TopicLagProbes, mr.showLagProbes)
 	mr.remote = call.NewLine(m, machine.TopicRemoteWrite, mr.receiveRemoteWrite)
 	mr.bodies = bodies{m: m, byID: map[uint64]storedBody{}, memory: quota.NewMemory(storedBodyBytes)}
@@ -126,6 +127,7 @@ func (mr *Mirror) stream(id uint32) *stream {
 // Opened tells of a new replica of a shard on this node.
 func (mr *Mirror) Opened(sh *shard.Shard) {
 	mr.replicas[sh.ID] = &lagProbes{shard: sh, opened: mr.m.Now()}
+	mr.lease.AskForGrants()
 }
 
 // Closed implements shard.Observer, as do Changed and Applied.
@@ -145,6 +147,9 @@ func (mr *Mirror) Changed(sh *shard.Shard) {
 		s := newStream(mr, sh)
 		mr.streams = slices.Insert(mr.streams, i, s)
 		s.greet()
+		if !s.granted() {
+			mr.lease.AskForGrants()
+		}
 	}
 }
 
@@ -158,6 +163,7 @@ func (mr *Mirror) heartbeat() {
 	standing := mr.lease.Standing()
 	for _, k := range mr.replicas {
 		k.noticeRestart(mr.m.Now())
+		mr.followRestarts(k)
 	}
 	for _, s := range slices.Clone(mr.streams) {
 		s.heartbeat(standing)

@@ -118,7 +118,7 @@ func (mr *Mirror) receiveParcel(_ machine.Sender, p *leasepb.Parcel) {
 		return
 	}
 	s := mr.stream(binary.LittleEndian.Uint32(sealed))
-	if s == nil {
+	if s == nil || !s.granted() {
 		return
 	}
 	switch contents := openParcel(s.ownParcelKey(), sealed[shardBytes:]); {
@@ -133,7 +133,7 @@ func (mr *Mirror) receiveParcel(_ machine.Sender, p *leasepb.Parcel) {
 // takeParcel proposes one batch at a time, and only the one that comes next. Otherwise a witness that repeated a parcel could fill the Raft log.
 func (s *stream) takeParcel(from string, contents *mirrorpb.ParcelContents) {
 	receipt := func() {
-		if a := s.shard.ShardState(); !s.ended && a.Readable() {
+		if a := s.shard.ShardState(); !s.ended && a.Readable() && s.granted() {
 			r := &mirrorpb.ParcelContents{Term: a.Term, InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation}
 			s.post(from, contents.ParcelKey, r)
 		}

@@ -78,6 +78,9 @@ func (p *peer) sendHellos() {
 func (p *peer) sendData() {
 	envelope, size := &mirrorpb.Envelope{}, 0
 	for _, s := range p.streams {
+		if !s.granted() {
+			continue
+		}
 		if !s.introduced {
 			s.introduced, envelope.Hellos = true, append(envelope.Hellos, s.hello(true))
 		}
@@ -110,7 +113,7 @@ func (p *peer) heartbeat() bool {
 	if now.Sub(p.sent) >= heartbeatPeriod/2 || now.Sub(p.beaten) >= beatSlack {
 		envelope := &mirrorpb.Envelope{}
 		for _, s := range p.streams {
-			if s.heardWithin(limits.PeerShardLostAfter) {
+			if s.heardWithin(limits.PeerShardLostAfter) && s.granted() {
 				envelope.Beats = append(envelope.Beats, s.beat())
 			}
 		}
@@ -161,7 +164,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 		}
 	}
 	for _, b := range e.Beats {
-		if s := mr.stream(b.Shard); s != nil && s.peer == p {
+		if s := mr.stream(b.Shard); s != nil && s.peer == p && s.granted() {
 			s.hearBeat(b, sent)
 			s.hearEcho(echo)
 		}
@@ -182,7 +185,7 @@ func (p *peer) hearHellos(hellos []*mirrorpb.Hello, sent dating) {
 		}
 		if r := mr.refer(h.Shard); r != nil {
 			referrals = append(referrals, r)
-		} else if s := mr.stream(h.Shard); s != nil {
+		} else if s := mr.stream(h.Shard); s != nil && s.granted() {
 			s.hearHello(p, h, sent)
 		}
 	}

@@ -333,7 +333,9 @@ func (s *stream) ask(q *mirrorpb.SeedQuestion, next func(*shardpb.Seed)) {
 func (mr *Mirror) serveSeed(_ machine.Sender, q *mirrorpb.SeedQuestion, answer func(*mirrorpb.SeedAnswer)) {
 	s := mr.stream(q.Shard)
 	switch {
-	case s == nil || s.shard.ShardState().Term != q.Term || !s.shard.ShardState().ForkOpen() || !s.shard.ShardState().Writable():
+	case s == nil || !s.granted():
+		answer(&mirrorpb.SeedAnswer{Refused: true})
+	case s.shard.ShardState().Term != q.Term || !s.shard.ShardState().ForkOpen() || !s.shard.ShardState().Writable():
 		answer(&mirrorpb.SeedAnswer{Refused: true})
 	case q.Salvage != nil:
 		cost := admission.CostOf(len(q.Salvage.Entries), q.Salvage.SizeVT())

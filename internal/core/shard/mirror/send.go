@@ -40,8 +40,8 @@ type sender struct {
 	tailSize int
 	fetching bool
 	fetched  []*shardpb.Batch
-	// wanted is the size of a large batch that waits for room, and granted is what is reserved for one that is being fetched. See largebatches.go.
-	wanted, granted int
+	// wanted is the size of a large batch that waits for room, and allotted is what is reserved for one that is being fetched. See largebatches.go.
+	wanted, allotted int
 	waiters         []waiter
 	counted         counted
 }
@@ -214,7 +214,7 @@ func (s *stream) fetch() {
 	s.mirror.readers.read(func() { batch = s.shard.ReadBatch(first, fetchBytes) }, func() {
 		usable := batch != nil && s.flowing()
 		send := usable && attempt == s.attempt && first == s.next && s.hasTurnFor(batch.SizeVT())
-		if s.fetching, s.granted = false, 0; !usable {
+		if s.fetching, s.allotted = false, 0; !usable {
 			return
 		}
 		if send {

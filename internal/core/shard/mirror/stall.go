@@ -112,7 +112,7 @@ func (s *stream) peerName() string {
 // refer answers a hello that has come to a follower. A sender that hears only such answers knows
 // that the peer shard has a leader, and that the fault is on the path to it.
 func (mr *Mirror) refer(id uint32) *mirrorpb.Referral {
-	if k := mr.replicas[id]; k != nil {
+	if k := mr.replicas[id]; k != nil && mr.grant(k.shard).Held(mr.m.Now()) {
 		if leader := k.shard.Status().Leader; leader != "" && leader != mr.m.Self().Name {
 			return &mirrorpb.Referral{Shard: id, Leader: leader}
 		}
@@ -135,6 +135,7 @@ func (mr *Mirror) Alarms() []string {
 	alarms, stalled := mr.damageAlarms(), map[string][]uint32{}
 	for _, s := range mr.streams {
 		alarms = append(alarms, s.standInAlarms()...)
+		alarms = append(alarms, s.grantAlarms()...)
 		alarms = append(alarms, s.takeoverAlarms()...)
 		if s.setAsideFailedAt != 0 && s.needsSeed() {
 			alarms = append(alarms, fmt.Sprintf("shard %d waits for its re-seed, since %s cannot set aside the writes that only this region has; "+

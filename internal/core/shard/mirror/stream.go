@@ -19,6 +19,7 @@ type stream struct {
 	shard     *shard.Shard
 	raftTerm  uint64
 	began     machine.Instant
+	grantedAt machine.Instant // when it last held its grant, or else was made
 	ended     bool
 	lagProbes *lagProbes
 	// The shard as it was when last looked at, to notice a change.
@@ -69,7 +70,7 @@ func newStream(mr *Mirror, sh *shard.Shard) *stream {
 		mirror: mr, m: mr.m, shard: sh, lagProbes: mr.replicas[sh.ID],
 		raftTerm: sh.Status().RaftTerm, began: now, posture: postureOf(sh.ShardState()),
 	}
-	s.ticked = now
+	s.ticked, s.grantedAt = now, now
 	s.stall = stall{movedAt: now, fedAt: now}
 	s.resetSender()
 	return s
@@ -112,7 +113,7 @@ func (s *stream) flowing() bool {
 func (s *stream) settled() bool {
 	a := s.shard.ShardState()
 	return s.flowing() && a.Writable() && !a.ForkOpen() && a.Outbox.SpanAt(s.delivered).Term == a.Term && s.lossesShared() &&
-		s.shard.State().MatchFrom == nil && s.epochsRaised()
+		s.shard.State().MatchFrom == nil && s.epochsRaised() && s.grant().Served
 }
 
 // epochsRaised reports whether no epoch bump is still to change either log. A deposed region raises nothing until it is reinstated.
@@ -132,6 +133,9 @@ func (s *stream) applied(appended [][]byte) {
 		s.posture, s.agreed = now, false
 		s.drop()
 		s.greet()
+		if !s.grant().Served {
+			s.mirror.lease.AskForGrants()
+		}
 	} else {
 		s.keep(appended)
 	}
@@ -144,6 +148,13 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	if s.ended {
 		return
 	}
+	s.mirror.lease.ShardAt(ownership.Term(s.shard.ShardState().Term).Number())
+	s.mirror.lease.ShardRaisedFor(s.shard.ShardState().Outbox.EpochBumps)
+	if !s.granted() {
+		s.awaitGrant()
+		return
+	}
+	s.grantedAt = s.m.Now()
 	mayGiveWay := s.shard.CannotSeed() || s.shard.ShardState().HaltedBehind() // which only the answer to a hello can decide
 	if (!s.flowing() || !s.heardWithin(searchAfter) || !s.lossesShared() || mayGiveWay) && s.m.Now().Sub(s.greeted) >= helloPeriod {
 		s.greet()
@@ -153,8 +164,6 @@ func (s *stream) heartbeat(standing lease.Standing) {
 	s.watchFlights()
 	s.postMove()
 	s.feed()
-	s.mirror.lease.ShardAt(ownership.Term(s.shard.ShardState().Term).Number())
-	s.mirror.lease.ShardRaisedFor(s.shard.ShardState().Outbox.EpochBumps)
 	s.mirror.lease.WantEpochBumps(s.shard.ShardState().AwaitedEpochBumps)
 	s.tend(standing)
 	s.reseed()
@@ -168,7 +177,7 @@ func (s *stream) beat() *mirrorpb.Beat {
 		Shard: s.shard.ID, Term: a.Term, Open: a.Readable(), InboxKey: a.InboxKey,
 		OutboxEnd: a.Outbox.End, OutboxIncarnation: a.Outbox.Head().Incarnation, LedAt: int64(s.ledAt()), Starved: s.starved(),
 		InboxEnd: a.Inbox.End, InboxIncarnation: a.Inbox.Head().Incarnation, Attempt: s.attempt, Gap: s.gap, Holding: s.holding(),
-		Queued: s.wanted+s.granted > 0,
+		Queued: s.wanted+s.allotted > 0,
 	}
 	s.acknowledged, s.gap = a.Inbox.End, nil
 	return b

@@ -94,19 +94,15 @@ func (k *lagProbes) noticeRestart(now machine.Instant) {
 
 // lostItsDisks reports whether the shard has formed from nothing, though it had served.
 func (s *stream) lostItsDisks() bool {
-	served, _ := s.mirror.lease.HasServed(s.shard.ID)
-	return served && s.shard.ShardState().Hollow
+	return s.hasServed() && s.shard.ShardState().Hollow
 }
 
 func (s *stream) tend(standing lease.Standing) {
 	if standing.RestartEpochBumps != s.restartEpochBumps {
 		s.restartEpochBumps, s.restartSeen = standing.RestartEpochBumps, s.m.Now()
 	}
-	if !s.shard.ShardState().Hollow {
-		s.mirror.lease.ShardServes(s.shard.ID)
-	}
 	s.noteAfresh()
-	if s.noteLeftOut(standing); s.tending || s.ended {
+	if s.noteLeftOut(standing); s.tending || s.ended || !s.granted() {
 		return
 	}
 	if s.heardWithin(aloneAfter) {
@@ -152,24 +148,15 @@ func (s *stream) noteSuccessor(standing lease.Standing) bool {
 
 func (s *stream) facts(standing lease.Standing) failover.Facts {
 	a := s.shard.ShardState()
-	if s.mayBeReplaced(standing) {
-		standing.Vouched, standing.OldLeaseExpired = false, false
-	}
 	return failover.Facts{
 		Shard:          a,
-		Standing:       standing,
-		HoldsLease:     s.mirror.lease.Holds(standing.Term),
+		Standing:       s.withinAllowance(standing),
+		HoldsLease:     s.mirror.lease.Holds(standing.Term) && s.grant().Leased(s.m.Now()),
 		PeerSilent:     !s.heardWithin(aloneAfter) && s.m.Now().Sub(s.began) >= aloneAfter,
 		Opened:         s.lagProbes.opened,
 		DisksVouchedIn: s.vouchedFor,
 		UndoLost:       a.Phase == ownership.Phase_PHASE_UNDOING && s.shard.UndoLost(),
 	}
-}
-
-// mayBeReplaced reports whether the shard is from before its directory's restart, and has not been told that it is still the region's.
-// It then has no use of the region's lease, vouch or takeover. See lease/placed.go.
-func (s *stream) mayBeReplaced(standing lease.Standing) bool {
-	return s.shard.ShardState().Outbox.EpochBumps < standing.RestartEpochBumps && !s.mirror.lease.Places(s.shard.ID)
 }
 
 // takeoverAlarms says what keeps the shard from following its region's takeover or raising its epochs, if only the peer shard or an operator can end that.
@@ -209,7 +196,7 @@ func (s *stream) emptyAndAlone(standing lease.Standing) bool {
 // routine proposes the most urgent of the tasks that change no owner.
 func (s *stream) routine(standing lease.Standing) {
 	switch a := s.shard.ShardState(); {
-	case a.Writable() && a.Outbox.EpochBumps < standing.EpochBumps && standing.Deposed != a.Region && !s.awaitsFounding(standing):
+	case s.mayRaiseEpochs(standing):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_EpochBumps{EpochBumps: standing.EpochBumps}})
 	case a.Writable() && a.NeedsEpochBump && s.bumpedOrExcused(standing):
 		s.propose(&shardpb.Command{Body: &shardpb.Command_BumpedIncarnation{BumpedIncarnation: a.Incarnation}})
@@ -222,6 +209,12 @@ func (s *stream) routine(standing lease.Standing) {
 	case s.shard.EmptyingDue() && !s.shard.AwaitsItem():
 		s.step(shard.EmptyStep)
 	}
+}
+
+func (s *stream) mayRaiseEpochs(standing lease.Standing) bool {
+	a := s.shard.ShardState()
+	due := a.Outbox.EpochBumps < standing.EpochBumps && standing.EpochBumps <= s.grant().Allowance.GetEpochBumps()
+	return due && a.Writable() && standing.Deposed != a.Region && !s.awaitsFounding(standing)
 }
 
 // awaitsFounding reports whether the shard must put off an epoch bump, and so take no writes, until it has met its peer shard in the founding
@@ -242,8 +235,8 @@ func (s *stream) awaitsFounding(standing lease.Standing) bool {
 	if !a.Writable() || a.Outbox.EpochBumps >= standing.EpochBumps {
 		return false
 	}
-	if replaced := s.mayBeReplaced(standing); replaced || excused {
-		return replaced
+	if excused {
+		return false
 	}
 	metAfresh := s.metFounding != 0 && s.restartSeen.Sub(s.metAt) < limits.PeerShardLostAfter
 	return a.Outbox.EpochBumps < standing.RestartEpochBumps && !metAfresh ||
@@ -277,10 +270,12 @@ func (s *stream) holdReseedForEpochBump(m *shardpb.Reconcile) {
 // bumpedOrExcused reports whether a shard that may have forgotten writes has raised its epochs past theirs, and asks for that if not.
 // If the other region has fallen silent since it confirmed the shard, a vouch ends this wait as it would have ended that one.
 func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
-	if standing.Vouched && standing.VouchedAt > s.lagProbes.opened && !standing.RemoteDirectoryUp && !s.mayBeReplaced(standing) {
+	if standing.Vouched && standing.VouchedAt > s.lagProbes.opened && !standing.RemoteDirectoryUp {
 		return true
 	}
-	count, proposed := s.mirror.lease.EpochBumpSince(max(s.lagProbes.opened, s.afreshSeen), s.shard.ShardState().EpochBumpsAtLoss)
+	// Its predecessor may have run on after these replicas opened, and written under a bump of that time.
+	used := max(s.shard.ShardState().EpochBumpsAtLoss, s.grant().RetiredAllowance.GetEpochBumps())
+	count, proposed := s.mirror.lease.EpochBumpSince(max(s.lagProbes.opened, s.afreshSeen), used)
 	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count && !s.mirror.lease.FormerMachineMayWrite(replica.GroupID(s.shard.ID))
 }
 
@@ -320,7 +315,7 @@ func (s *stream) leftOut() bool {
 func (s *stream) takeOver(standing lease.Standing, takeover *shardpb.Takeover) {
 	takeover.Term, takeover.Reason = uint64(ownership.TermOf(standing.Term, standing.Survivor)), standing.Reason
 	takeover.Id, takeover.CountedFrom, takeover.OnOneScale = standing.Skip.ID, standing.Skip.From, true
-	takeover.MayBeRepeated = standing.DecidedAt <= s.lagProbes.opened
+	takeover.MayBeRepeated = standing.DecidedAt <= s.lagProbes.opened || standing.Term <= s.grant().RetiredAllowance.GetTerm()
 	takeover.EpochBumps, takeover.Recovers = standing.EpochBumps, standing.Skip.Recovers
 	s.takingOver = true
 	s.propose(&shardpb.Command{Body: &shardpb.Command_Takeover{Takeover: takeover}})

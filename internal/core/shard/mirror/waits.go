@@ -37,7 +37,7 @@ func (s *stream) waits() []*pb.Wait {
 	one := func(code, detail string) []*pb.Wait { return []*pb.Wait{s.mirror.wait(s.shard.ID, code, detail)} }
 	survivor := standing.Deposed == a.Region.Other()
 	switch {
-	case s.emptyAndAlone(standing):
+	case !s.granted(), s.emptyAndAlone(standing):
 		return nil // no word ends that
 	case a.Writable() && a.NeedsEpochBump && !standing.RemoteDirectoryUp:
 		return one(pb.WaitShardUnconfirmed,

@@ -326,7 +326,7 @@ type LeaseRecord struct {
 	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
 	// The last, if there has been one. See recovery.go.
 	Recovery *Recovery `protobuf:"bytes,540,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	// A bit for each of this region's shards that has ever served. See served.go.
+	// A bit for each of this region's shards that had served under disk format 16. It is only read.
 	ServedShards  []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1124,6 +1124,7 @@ type Envelope struct {
 	//	*Envelope_ShareAsk
 	//	*Envelope_Share
 	//	*Envelope_Nudge
+	//	*Envelope_Relay
 	//	*Envelope_Ping
 	//	*Envelope_Pong
 	Body isEnvelope_Body `protobuf_oneof:"body"`
@@ -1224,6 +1225,15 @@ func (x *Envelope) GetNudge() *Stamp {
 	return nil
 }
 
+func (x *Envelope) GetRelay() *Relay {
+	if x != nil {
+		if x, ok := x.Body.(*Envelope_Relay); ok {
+			return x.Relay
+		}
+	}
+	return nil
+}
+
 func (x *Envelope) GetPing() *Stamp {
 	if x != nil {
 		if x, ok := x.Body.(*Envelope_Ping); ok {
@@ -1279,6 +1289,10 @@ type Envelope_Nudge struct {
 	Nudge *Stamp `protobuf:"bytes,6,opt,name=nudge,proto3,oneof"`
 }
 
+type Envelope_Relay struct {
+	Relay *Relay `protobuf:"bytes,520,opt,name=relay,proto3,oneof"`
+}
+
 type Envelope_Ping struct {
 	// Between nodes of different regions. A ping also tells the witness that a node runs, and its pong that the node reaches it.
 	Ping *Stamp `protobuf:"bytes,7,opt,name=ping,proto3,oneof"`
@@ -1299,6 +1313,8 @@ func (*Envelope_ShareAsk) isEnvelope_Body() {}
 func (*Envelope_Share) isEnvelope_Body() {}
 
 func (*Envelope_Nudge) isEnvelope_Body() {}
+
+func (*Envelope_Relay) isEnvelope_Body() {}
 
 func (*Envelope_Ping) isEnvelope_Body() {}
 
@@ -1951,9 +1967,8 @@ type ShareAsk struct {
 	// The highest term that the node knows any shard to have.
 	ShardsTerm uint64 `protobuf:"varint,3,opt,name=shards_term,json=shardsTerm,proto3" json:"shards_term,omitempty"`
 	// The highest count of epoch bumps that the node knows any shard to have asked for.
-	WantedEpochBumps uint64 `protobuf:"varint,140,opt,name=wanted_epoch_bumps,json=wantedEpochBumps,proto3" json:"wanted_epoch_bumps,omitempty"`
-	// The shards that the node has seen serve, as in the lease record.
-	ServedShards []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
+	WantedEpochBumps uint64    `protobuf:"varint,140,opt,name=wanted_epoch_bumps,json=wantedEpochBumps,proto3" json:"wanted_epoch_bumps,omitempty"`
+	Grants           *GrantAsk `protobuf:"bytes,520,opt,name=grants,proto3" json:"grants,omitempty"`
 	// A node of the other region has just told this one that it holds a lease.
 	RemoteHoldsLease bool `protobuf:"varint,4,opt,name=remote_holds_lease,json=remoteHoldsLease,proto3" json:"remote_holds_lease,omitempty"`
 	// The node's own.
@@ -2024,9 +2039,9 @@ func (x *ShareAsk) GetWantedEpochBumps() uint64 {
 	return 0
 }
 
-func (x *ShareAsk) GetServedShards() []byte {
+func (x *ShareAsk) GetGrants() *GrantAsk {
 	if x != nil {
-		return x.ServedShards
+		return x.Grants
 	}
 	return nil
 }
@@ -2087,8 +2102,8 @@ type Share struct {
 	DecisionAge int64  `protobuf:"varint,311,opt,name=decision_age,json=decisionAge,proto3" json:"decision_age,omitempty"`
 	// The highest that any lease record of the region is known to have had. It goes wherever the lease does.
 	RestartEpochBumps uint64 `protobuf:"varint,174,opt,name=restart_epoch_bumps,json=restartEpochBumps,proto3" json:"restart_epoch_bumps,omitempty"`
-	// With a bulletin: the shards that the directory keeps on the node that asked. See placed.go.
-	PlacedShards []uint32 `protobuf:"varint,190,rep,packed,name=placed_shards,json=placedShards,proto3" json:"placed_shards,omitempty"`
+	// With a bulletin.
+	Grants *Grants `protobuf:"bytes,520,opt,name=grants,proto3" json:"grants,omitempty"`
 	// The digest of the members in the sender's cluster map. See readdressed.go.
 	Members       uint64 `protobuf:"fixed64,192,opt,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2230,9 +2245,9 @@ func (x *Share) GetRestartEpochBumps() uint64 {
 	return 0
 }
 
-func (x *Share) GetPlacedShards() []uint32 {
+func (x *Share) GetGrants() *Grants {
 	if x != nil {
-		return x.PlacedShards
+		return x.Grants
 	}
 	return nil
 }
@@ -2242,6 +2257,84 @@ func (x *Share) GetMembers() uint64 {
 		return x.Members
 	}
 	return 0
+}
+
+// Relay takes a GrantAsk to the directory's leader by way of another node, and the answer back.
+type Relay struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that asked. The last hop has neither.
+	Name          string    `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string    `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Asked         *Stamp    `protobuf:"bytes,3,opt,name=asked,proto3" json:"asked,omitempty"`
+	Ask           *GrantAsk `protobuf:"bytes,4,opt,name=ask,proto3" json:"ask,omitempty"`
+	Grants        *Grants   `protobuf:"bytes,5,opt,name=grants,proto3" json:"grants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Relay) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Relay) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Relay) GetAsked() *Stamp {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
+}
+
+func (x *Relay) GetAsk() *GrantAsk {
+	if x != nil {
+		return x.Ask
+	}
+	return nil
+}
+
+func (x *Relay) GetGrants() *Grants {
+	if x != nil {
+		return x.Grants
+	}
+	return nil
 }
 
 // Bulletin is the part of a standing that only the directory's leader knows.
@@ -2286,16 +2379,15 @@ type Bulletin struct {
 	// The witness answers the leader's pings, whether or not it is of use.
 	WitnessAnswers bool `protobuf:"varint,166,opt,name=witness_answers,json=witnessAnswers,proto3" json:"witness_answers,omitempty"`
 	// See Standing.
-	HasSuccessor       bool   `protobuf:"varint,126,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
-	WitnessKeepsNoFile bool   `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
-	ServedShards       []byte `protobuf:"bytes,470,opt,name=served_shards,json=servedShards,proto3" json:"served_shards,omitempty"`
+	HasSuccessor       bool `protobuf:"varint,126,opt,name=has_successor,json=hasSuccessor,proto3" json:"has_successor,omitempty"`
+	WitnessKeepsNoFile bool `protobuf:"varint,500,opt,name=witness_keeps_no_file,json=witnessKeepsNoFile,proto3" json:"witness_keeps_no_file,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Bulletin) Reset() {
 	*x = Bulletin{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2399,7 @@ func (x *Bulletin) String() string {
 func (*Bulletin) ProtoMessage() {}
 
 func (x *Bulletin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[16]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2412,7 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Bulletin) GetReaddressed() bool {
@@ -2526,13 +2618,6 @@ func (x *Bulletin) GetWitnessKeepsNoFile() bool {
 	return false
 }
 
-func (x *Bulletin) GetServedShards() []byte {
-	if x != nil {
-		return x.ServedShards
-	}
-	return nil
-}
-
 // Parcel goes from a node to one of the other region, by way of the witness. See mirror/parcel.go.
 type Parcel struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2546,7 +2631,7 @@ type Parcel struct {
 
 func (x *Parcel) Reset() {
 	*x = Parcel{}
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2558,7 +2643,7 @@ func (x *Parcel) String() string {
 func (*Parcel) ProtoMessage() {}
 
 func (x *Parcel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[17]
+	mi := &file_internal_core_region_lease_leasepb_lease_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2571,7 +2656,7 @@ func (x *Parcel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Parcel.ProtoReflect.Descriptor instead.
 func (*Parcel) Descriptor() ([]byte, []int) {
-	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Parcel) GetAddress() string {
@@ -2592,7 +2677,7 @@ var File_internal_core_region_lease_leasepb_lease_proto protoreflect.FileDescrip
 
 const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\n" +
-	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a\x1bproto/homeportv1/data.proto\"\xe9\x04\n" +
+	".internal/core/region/lease/leasepb/lease.proto\x12\x0ehomeport.lease\x1a/internal/core/region/lease/leasepb/grants.proto\x1a\x1bproto/homeportv1/data.proto\"\xe9\x04\n" +
 	"\fFailoverTerm\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12/\n" +
 	"\bsurvivor\x18\x02 \x01(\x0e2\x13.homeport.v1.RegionR\bsurvivor\x12\x16\n" +
@@ -2690,14 +2775,15 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x06behind\x18\x02 \x01(\bR\x06behind\":\n" +
 	"\x05Stamp\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x18\n" +
-	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\xda\x03\n" +
+	"\ainstant\x18\x02 \x01(\x03R\ainstant\"\x8a\x04\n" +
 	"\bEnvelope\x12'\n" +
 	"\x03ask\x18\x01 \x01(\v2\x13.homeport.lease.AskH\x00R\x03ask\x12C\n" +
 	"\rregion_answer\x18\x02 \x01(\v2\x1c.homeport.lease.RegionAnswerH\x00R\fregionAnswer\x12F\n" +
 	"\x0ewitness_answer\x18\x03 \x01(\v2\x1d.homeport.lease.WitnessAnswerH\x00R\rwitnessAnswer\x127\n" +
 	"\tshare_ask\x18\x04 \x01(\v2\x18.homeport.lease.ShareAskH\x00R\bshareAsk\x12-\n" +
 	"\x05share\x18\x05 \x01(\v2\x15.homeport.lease.ShareH\x00R\x05share\x12-\n" +
-	"\x05nudge\x18\x06 \x01(\v2\x15.homeport.lease.StampH\x00R\x05nudge\x12+\n" +
+	"\x05nudge\x18\x06 \x01(\v2\x15.homeport.lease.StampH\x00R\x05nudge\x12.\n" +
+	"\x05relay\x18\x88\x04 \x01(\v2\x15.homeport.lease.RelayH\x00R\x05relay\x12+\n" +
 	"\x04ping\x18\a \x01(\v2\x15.homeport.lease.StampH\x00R\x04ping\x12+\n" +
 	"\x04pong\x18\b \x01(\v2\x15.homeport.lease.StampH\x00R\x04pong\x12\x1f\n" +
 	"\vholds_lease\x18\t \x01(\bR\n" +
@@ -2782,18 +2868,18 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0eorder_recorded\x18\xf7\x03 \x01(\bR\rorderRecorded\x12=\n" +
 	"\x0eword_overrules\x18J \x01(\v2\x16.homeport.lease.ChoiceR\rwordOverrulesB\v\n" +
 	"\t_replacesB\x10\n" +
-	"\x0e_other_backlog\"\x90\x03\n" +
+	"\x0e_other_backlog\"\x9d\x03\n" +
 	"\bShareAsk\x12+\n" +
 	"\x05stamp\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05stamp\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1f\n" +
 	"\vshards_term\x18\x03 \x01(\x04R\n" +
 	"shardsTerm\x12-\n" +
-	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x12$\n" +
-	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\x12,\n" +
+	"\x12wanted_epoch_bumps\x18\x8c\x01 \x01(\x04R\x10wantedEpochBumps\x121\n" +
+	"\x06grants\x18\x88\x04 \x01(\v2\x18.homeport.lease.GrantAskR\x06grants\x12,\n" +
 	"\x12remote_holds_lease\x18\x04 \x01(\bR\x10remoteHoldsLease\x124\n" +
 	"\bsettings\x18( \x01(\v2\x18.homeport.lease.SettingsR\bsettings\x12\x13\n" +
 	"\x04disk\x18\xc0\x01 \x01(\x04R\x04disk\x12%\n" +
-	"\x0eholds_no_shard\x18\xc1\x01 \x01(\bR\fholdsNoShard\"\xdc\x05\n" +
+	"\x0eholds_no_shard\x18\xc1\x01 \x01(\bR\fholdsNoShard\"\xe7\x05\n" +
 	"\x05Share\x12+\n" +
 	"\x05asked\x18\x01 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12A\n" +
 	"\rfailover_term\x18\x02 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x1c\n" +
@@ -2810,11 +2896,17 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\x0fdisks_vouch_age\x18\xd3\x01 \x01(\x03R\rdisksVouchAge\x12\"\n" +
 	"\fdecided_term\x18\xb6\x02 \x01(\x04R\vdecidedTerm\x12\"\n" +
 	"\fdecision_age\x18\xb7\x02 \x01(\x03R\vdecisionAge\x12/\n" +
-	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x12$\n" +
-	"\rplaced_shards\x18\xbe\x01 \x03(\rR\fplacedShards\x12\x19\n" +
+	"\x13restart_epoch_bumps\x18\xae\x01 \x01(\x04R\x11restartEpochBumps\x12/\n" +
+	"\x06grants\x18\x88\x04 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\x12\x19\n" +
 	"\amembers\x18\xc0\x01 \x01(\x06R\amembersB\f\n" +
 	"\n" +
-	"_vouch_age\"\x91\t\n" +
+	"_vouch_age\"\xbe\x01\n" +
+	"\x05Relay\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12+\n" +
+	"\x05asked\x18\x03 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12*\n" +
+	"\x03ask\x18\x04 \x01(\v2\x18.homeport.lease.GrantAskR\x03ask\x12.\n" +
+	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xeb\b\n" +
 	"\bBulletin\x12!\n" +
 	"\vreaddressed\x18\xc0\x01 \x01(\bR\vreaddressed\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
@@ -2849,8 +2941,7 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\brecovery\x18\x9c\x04 \x01(\v2\x18.homeport.lease.RecoveryR\brecovery\x12(\n" +
 	"\x0fwitness_answers\x18\xa6\x01 \x01(\bR\x0ewitnessAnswers\x12#\n" +
 	"\rhas_successor\x18~ \x01(\bR\fhasSuccessor\x122\n" +
-	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\x12$\n" +
-	"\rserved_shards\x18\xd6\x03 \x01(\fR\fservedShards\":\n" +
+	"\x15witness_keeps_no_file\x18\xf4\x03 \x01(\bR\x12witnessKeepsNoFile\":\n" +
 	"\x06Parcel\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed*s\n" +
@@ -2873,7 +2964,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_core_region_lease_leasepb_lease_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_core_region_lease_leasepb_lease_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(VoteRequest)(0),           // 0: homeport.lease.VoteRequest
 	(*FailoverTerm)(nil),       // 1: homeport.lease.FailoverTerm
@@ -2892,12 +2983,15 @@ var file_internal_core_region_lease_leasepb_lease_proto_goTypes = []any{
 	(*WitnessAnswer)(nil),      // 14: homeport.lease.WitnessAnswer
 	(*ShareAsk)(nil),           // 15: homeport.lease.ShareAsk
 	(*Share)(nil),              // 16: homeport.lease.Share
-	(*Bulletin)(nil),           // 17: homeport.lease.Bulletin
-	(*Parcel)(nil),             // 18: homeport.lease.Parcel
-	(homeportv1.Region)(0),     // 19: homeport.v1.Region
+	(*Relay)(nil),              // 17: homeport.lease.Relay
+	(*Bulletin)(nil),           // 18: homeport.lease.Bulletin
+	(*Parcel)(nil),             // 19: homeport.lease.Parcel
+	(homeportv1.Region)(0),     // 20: homeport.v1.Region
+	(*GrantAsk)(nil),           // 21: homeport.lease.GrantAsk
+	(*Grants)(nil),             // 22: homeport.lease.Grants
 }
 var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
-	19, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
+	20, // 0: homeport.lease.FailoverTerm.survivor:type_name -> homeport.v1.Region
 	5,  // 1: homeport.lease.FailoverTerm.remote_founding:type_name -> homeport.lease.Founding
 	1,  // 2: homeport.lease.LeaseRecord.failover_term:type_name -> homeport.lease.FailoverTerm
 	8,  // 3: homeport.lease.LeaseRecord.reservation:type_name -> homeport.lease.Reservation
@@ -2915,39 +3009,45 @@ var file_internal_core_region_lease_leasepb_lease_proto_depIdxs = []int32{
 	15, // 15: homeport.lease.Envelope.share_ask:type_name -> homeport.lease.ShareAsk
 	16, // 16: homeport.lease.Envelope.share:type_name -> homeport.lease.Share
 	10, // 17: homeport.lease.Envelope.nudge:type_name -> homeport.lease.Stamp
-	10, // 18: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
-	10, // 19: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
-	10, // 20: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
-	2,  // 21: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
-	0,  // 22: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
-	10, // 23: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
-	5,  // 24: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
-	10, // 25: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
-	10, // 26: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 27: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	8,  // 28: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
-	5,  // 29: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
-	10, // 30: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
-	7,  // 31: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
-	10, // 32: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
-	1,  // 33: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
-	10, // 34: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
-	6,  // 35: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
-	10, // 36: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
-	1,  // 37: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
-	7,  // 38: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
-	10, // 39: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
-	1,  // 40: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
-	17, // 41: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
-	7,  // 42: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
-	5,  // 43: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
-	5,  // 44: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
-	9,  // 45: homeport.lease.Bulletin.recovery:type_name -> homeport.lease.Recovery
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	17, // 18: homeport.lease.Envelope.relay:type_name -> homeport.lease.Relay
+	10, // 19: homeport.lease.Envelope.ping:type_name -> homeport.lease.Stamp
+	10, // 20: homeport.lease.Envelope.pong:type_name -> homeport.lease.Stamp
+	10, // 21: homeport.lease.Ask.stamp:type_name -> homeport.lease.Stamp
+	2,  // 22: homeport.lease.Ask.lease_record:type_name -> homeport.lease.LeaseRecord
+	0,  // 23: homeport.lease.Ask.vote_request:type_name -> homeport.lease.VoteRequest
+	10, // 24: homeport.lease.Ask.echo:type_name -> homeport.lease.Stamp
+	5,  // 25: homeport.lease.Ask.founding:type_name -> homeport.lease.Founding
+	10, // 26: homeport.lease.Ask.remote_echo:type_name -> homeport.lease.Stamp
+	10, // 27: homeport.lease.RegionAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 28: homeport.lease.RegionAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	8,  // 29: homeport.lease.RegionAnswer.reservation:type_name -> homeport.lease.Reservation
+	5,  // 30: homeport.lease.RegionAnswer.founding:type_name -> homeport.lease.Founding
+	10, // 31: homeport.lease.RegionAnswer.stamp:type_name -> homeport.lease.Stamp
+	7,  // 32: homeport.lease.RegionAnswer.settings:type_name -> homeport.lease.Settings
+	10, // 33: homeport.lease.WitnessAnswer.asked:type_name -> homeport.lease.Stamp
+	1,  // 34: homeport.lease.WitnessAnswer.failover_term:type_name -> homeport.lease.FailoverTerm
+	10, // 35: homeport.lease.WitnessAnswer.stamp:type_name -> homeport.lease.Stamp
+	6,  // 36: homeport.lease.WitnessAnswer.word_overrules:type_name -> homeport.lease.Choice
+	10, // 37: homeport.lease.ShareAsk.stamp:type_name -> homeport.lease.Stamp
+	1,  // 38: homeport.lease.ShareAsk.failover_term:type_name -> homeport.lease.FailoverTerm
+	21, // 39: homeport.lease.ShareAsk.grants:type_name -> homeport.lease.GrantAsk
+	7,  // 40: homeport.lease.ShareAsk.settings:type_name -> homeport.lease.Settings
+	10, // 41: homeport.lease.Share.asked:type_name -> homeport.lease.Stamp
+	1,  // 42: homeport.lease.Share.failover_term:type_name -> homeport.lease.FailoverTerm
+	18, // 43: homeport.lease.Share.bulletin:type_name -> homeport.lease.Bulletin
+	22, // 44: homeport.lease.Share.grants:type_name -> homeport.lease.Grants
+	10, // 45: homeport.lease.Relay.asked:type_name -> homeport.lease.Stamp
+	21, // 46: homeport.lease.Relay.ask:type_name -> homeport.lease.GrantAsk
+	22, // 47: homeport.lease.Relay.grants:type_name -> homeport.lease.Grants
+	7,  // 48: homeport.lease.Bulletin.settings:type_name -> homeport.lease.Settings
+	5,  // 49: homeport.lease.Bulletin.founding:type_name -> homeport.lease.Founding
+	5,  // 50: homeport.lease.Bulletin.remote_founding:type_name -> homeport.lease.Founding
+	9,  // 51: homeport.lease.Bulletin.recovery:type_name -> homeport.lease.Recovery
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_region_lease_leasepb_lease_proto_init() }
@@ -2955,6 +3055,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 	if File_internal_core_region_lease_leasepb_lease_proto != nil {
 		return
 	}
+	file_internal_core_region_lease_leasepb_grants_proto_init()
 	file_internal_core_region_lease_leasepb_lease_proto_msgTypes[10].OneofWrappers = []any{
 		(*Envelope_Ask)(nil),
 		(*Envelope_RegionAnswer)(nil),
@@ -2962,6 +3063,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 		(*Envelope_ShareAsk)(nil),
 		(*Envelope_Share)(nil),
 		(*Envelope_Nudge)(nil),
+		(*Envelope_Relay)(nil),
 		(*Envelope_Ping)(nil),
 		(*Envelope_Pong)(nil),
 	}
@@ -2975,7 +3077,7 @@ func file_internal_core_region_lease_leasepb_lease_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_region_lease_leasepb_lease_proto_rawDesc), len(file_internal_core_region_lease_leasepb_lease_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

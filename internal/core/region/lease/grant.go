@@ -1,0 +1,198 @@
+package lease
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/limits"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// Grant is what the directory last told this node of a shard. It is never changed. See histories.go.
+type Grant struct {
+	history, directory uint64
+	// asked is when the node asked for it, and leasedAt when it last did so and was given a lease.
+	asked, leasedAt    machine.Instant
+	until, leasedUntil machine.Instant
+
+	// Confirmed says that the directory was.
+	Confirmed bool
+	// Served says that the directory has noted that the shard is no longer new.
+	Served bool
+	// Allowance is this history's, and RetiredAllowance the most that any of its predecessors had. Either may be nil.
+	Allowance, RetiredAllowance *leasepb.Allowance
+}
+
+// Held reports whether the history is the shard's present one, and no other holds a grant. The region need have no lease.
+func (g *Grant) Held(now machine.Instant) bool { return now < g.until }
+
+// Leased reports whether it also has its part of the lease that was given to its directory. That comes only once the
+// shard is noted to have served: one that then loses its disks in both regions cannot pass for new.
+func (g *Grant) Leased(now machine.Instant) bool { return now < g.leasedUntil }
+
+// LeasedSince reports whether the directory gave it a lease in answer to an ask from after that instant.
+func (g *Grant) LeasedSince(at machine.Instant) bool { return g.leasedAt > at }
+
+// Claimant is a node's shards. Its methods run on the loop.
+type Claimant interface {
+	// Claims lists them all, with a claim for each that the node leads.
+	Claims() *leasepb.GrantAsk
+	// Granted tells that a shard has been given a grant, and had none.
+	Granted(shard uint32)
+	// EndHistory has a shard begin a history, if it is still in this one.
+	EndHistory(shard uint32, history uint64)
+}
+
+// grantee is a node's part in the grants. They travel with its share of the lease, and so cost no packet.
+type grantee struct {
+	claimant Claimant
+	grants   [limits.Shards]atomic.Pointer[Grant]
+	askDue   bool
+	// reaskAt paces the asks that answers call for. Two directories may both answer each one.
+	reaskAt machine.Instant
+}
+
+var noGrant = &Grant{}
+
+// SetClaimant must be called before the loop's next turn, on a node that has shards.
+func (s *Service) SetClaimant(c Claimant) { s.claimant = c }
+
+// Grant implements Holder.
+func (s *Service) Grant(shard uint32, history uint64) *Grant {
+	if g := s.lastGrant(shard); g.history == history {
+		return g
+	}
+	return noGrant
+}
+
+func (s *Service) lastGrant(shard uint32) *Grant {
+	if g := s.grants[shard].Load(); g != nil {
+		return g
+	}
+	return noGrant
+}
+
+// AskForGrants has the node ask at once, instead of at its next turn. Call it on the loop.
+func (s *Service) AskForGrants() {
+	if s.askDue {
+		return
+	}
+	s.askDue = true
+	s.m.Soon(func() {
+		s.askDue = false
+		if l := s.leadership(); l != nil {
+			l.grantOwnShards()
+		} else if leader, known := s.directory.Leader(); known && leader != s.m.Self().Peer {
+			s.askShare(leader)
+		}
+	})
+}
+
+func (l *leadership) grantOwnShards() {
+	s, self := l.s, l.s.m.Self()
+	asked := s.m.Now()
+	s.acceptGrants(asked, l.grantor.answer(self.Name, self.Address, s.grantAsk()), func(d time.Duration) time.Duration { return d })
+}
+
+func (s *Service) grantAsk() *leasepb.GrantAsk {
+	if s.claimant == nil {
+		return nil
+	}
+	ask := s.claimant.Claims()
+	for _, claim := range ask.GetClaims() {
+		seen := s.lastGrant(claim.GetShard())
+		claim.SeenPresent, claim.SeenDirectory = seen.history, seen.directory
+	}
+	return ask
+}
+
+// lacksGrants reports whether some shard has much less of the lease than the node has.
+func (s *Service) lacksGrants() bool {
+	enough := s.view.share.expires.Add(-s.config.Length.beat())
+	return slices.ContainsFunc(s.grantAsk().GetShards(), func(shard uint32) bool {
+		return !s.lastGrant(shard).Leased(enough)
+	})
+}
+
+// acceptGrants takes the answer to an ask of this boot. onOwnClock converts a time that the leader has measured.
+func (s *Service) acceptGrants(asked machine.Instant, a *leasepb.Grants, onOwnClock func(time.Duration) time.Duration) {
+	end := func(left int64) machine.Instant {
+		if left <= 0 {
+			return 0
+		}
+		return asked.Add(onOwnClock(min(time.Duration(left), Longest.lasts())))
+	}
+	for _, given := range a.GetShards() {
+		g := &Grant{
+			history: given.GetPresent(), directory: a.GetDirectory(), asked: asked,
+			Confirmed: a.GetConfirmed(), Served: given.GetServed(),
+			Allowance: a.GetAllowance(), RetiredAllowance: given.GetRetiredAllowance(),
+		}
+		if !given.GetWithheld() {
+			g.until = end(a.GetRemaining())
+		}
+		if g.until != 0 && g.Served && a.GetLeased() > 0 {
+			g.leasedAt, g.leasedUntil = asked, end(a.GetLeased())
+		}
+		if given.GetShard() < limits.Shards {
+			s.keepGrant(given.GetShard(), g)
+		}
+	}
+	for _, claim := range a.GetEnded() {
+		s.claimant.EndHistory(claim.GetShard(), claim.GetHistory())
+	}
+}
+
+func (s *Service) keepGrant(shard uint32, g *Grant) {
+	was, now := s.lastGrant(shard), s.m.Now()
+	if g.asked < was.asked {
+		return
+	}
+	renews := g.history == was.history && g.directory == was.directory
+	if renews {
+		if g.until == 0 {
+			g.Allowance = was.Allowance // The history may be about to be retired, with the allowance that it has had.
+		}
+		g.until = max(g.until, was.until)
+		g.leasedAt = max(g.leasedAt, was.leasedAt)
+		g.leasedUntil = max(g.leasedUntil, was.leasedUntil)
+	}
+	s.grants[shard].Store(g)
+	switch {
+	case g.Held(now) && (!renews || !was.Held(now)):
+		s.claimant.Granted(shard)
+	case !renews && now >= s.reaskAt:
+		s.reaskAt = now.Add(s.config.Length.beat())
+		s.AskForGrants() // Its claim had not seen this page.
+	}
+}
+
+// relayAsk passes an ask on to the directory's leader, which the node may be unable to reach. Only the leader can grant.
+func (s *Service) relayAsk(from machine.Sender, ask *leasepb.ShareAsk) {
+	leader, known := s.directory.Leader()
+	if known && leader != from.Peer && leader != s.m.Self().Peer && len(ask.GetGrants().GetShards()) > 0 {
+		relay := &leasepb.Relay{Name: from.Name, Address: from.Address, Asked: ask.GetStamp(), Ask: ask.GetGrants()}
+		s.sendRelay(leader, relay)
+	}
+}
+
+// receiveRelay takes an ask at the leader, or its answer at the node between or at the one that asked.
+func (s *Service) receiveRelay(from machine.Sender, r *leasepb.Relay) {
+	switch l := s.leadership(); {
+	case r.GetAsk() != nil && l != nil:
+		grants := l.grantor.answer(r.GetName(), r.GetAddress(), r.GetAsk())
+		s.sendRelay(from.Peer, &leasepb.Relay{Address: r.GetAddress(), Asked: r.GetAsked(), Grants: grants})
+	case r.GetAsk() != nil:
+	case r.GetAddress() != "":
+		asker := machine.Peer{Site: from.Site, Address: r.GetAddress()}
+		s.sendRelay(asker, &leasepb.Relay{Asked: r.GetAsked(), Grants: r.GetGrants()})
+	case s.stamped(r.GetAsked()):
+		s.acceptGrants(machine.Instant(r.GetAsked().GetInstant()), r.GetGrants(), discount)
+	}
+}
+
+func (s *Service) sendRelay(to machine.Peer, r *leasepb.Relay) {
+	s.send(to, &leasepb.Envelope{Body: &leasepb.Envelope_Relay{Relay: r}})
+}

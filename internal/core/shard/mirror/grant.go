@@ -1,0 +1,118 @@
+package mirror
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewell.dev/homeport/internal/core/region/lease"
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	"tidewell.dev/homeport/internal/core/shard"
+	"tidewell.dev/homeport/internal/machine"
+)
+
+// A stream neither speaks, hears nor proposes unless its shard's history holds its grant (lease/histories.go).
+// It is not enough to keep a retired history from its own region's clients:
+//
+//  1. East's shard is cut off from its directory, and goes on in a new history on other machines. West confirms that.
+//  2. The former machines acknowledge one of West's entries, so West tells a client that both regions have it.
+//  3. West dies, and the successors take over without it.
+//
+// Or the former machines surrender, and West takes tenants over that their successors still write.
+// The silence also means that a new history is confirmed, by its peer shard or on a word, only after its predecessor has stopped.
+
+// grantAlarmAfter is longer than a new history waits for its predecessor.
+var grantAlarmAfter = 2 * lease.Longest.WaitOut()
+
+// claimant is what a replica must remember to make its claims.
+type claimant struct {
+	// restart is the shard's RestartSeen, which has been so since restartAt, or a moment longer.
+	restart   uint64
+	restartAt machine.Instant
+	// restarted says that it has had no lease since.
+	restarted bool
+	// peerHasEntries says that the peer shard has shown entries of this one's log. This region may have lost its disks,
+	// and the other may lose its own before the re-seed ends.
+	peerHasEntries bool
+}
+
+func (mr *Mirror) grant(sh *shard.Shard) *lease.Grant { return mr.lease.Grant(sh.ID, sh.History()) }
+
+func (s *stream) grant() *lease.Grant { return s.mirror.grant(s.shard) }
+
+func (s *stream) granted() bool { return s.grant().Held(s.m.Now()) }
+
+func (mr *Mirror) followRestarts(k *lagProbes) {
+	if restart := k.shard.RestartSeen(); restart > k.restart {
+		k.restart, k.restartAt = restart, mr.m.Now()
+		k.restarted = true
+	}
+	k.restarted = k.restarted && !mr.grant(k.shard).LeasedSince(k.restartAt)
+}
+
+// Claims implements lease.Claimant, as do Granted and EndHistory.
+func (mr *Mirror) Claims() *leasepb.GrantAsk {
+	ask := &leasepb.GrantAsk{Shards: slices.Sorted(maps.Keys(mr.replicas))}
+	for _, s := range mr.streams {
+		ask.Claims = append(ask.Claims, s.claim())
+	}
+	return ask
+}
+
+func (s *stream) claim() *leasepb.Claim {
+	a, k := s.shard.ShardState(), s.lagProbes
+	s.mirror.followRestarts(k)
+	claim := &leasepb.Claim{Shard: s.shard.ID, History: s.shard.History(), Served: !a.Hollow || k.peerHasEntries}
+	switch {
+	case a.Waiting && !a.Proved:
+		claim.Kind = leasepb.Claim_NEW
+	case a.Waiting || k.restarted:
+		claim.Kind = leasepb.Claim_RESTARTED
+	}
+	return claim
+}
+
+func (mr *Mirror) Granted(id uint32) {
+	if s := mr.stream(id); s != nil {
+		s.greet()
+	}
+}
+
+func (mr *Mirror) EndHistory(id uint32, history uint64) {
+	if s := mr.stream(id); s != nil && s.shard.History() == history && !s.granted() {
+		mr.m.Log().Warn("the shard may have gone on elsewhere since these disks last served; beginning a history", "shard", id)
+		s.shard.BeginHistory()
+	}
+}
+
+// awaitGrant is the heartbeat of a stream that has none. The peer shard's silence meanwhile says nothing of it.
+func (s *stream) awaitGrant() {
+	now := s.m.Now()
+	s.began, s.movedAt = now, now
+	s.agreed = false
+}
+
+// withinAllowance returns the standing, less a takeover that the shard's grant does not allow yet.
+// The directory can then tell the shard's successor which epochs it must pass.
+func (s *stream) withinAllowance(standing lease.Standing) lease.Standing {
+	if allowed := s.grant().Allowance; standing.Term > allowed.GetTerm() || standing.EpochBumps > allowed.GetEpochBumps() {
+		standing.OldLeaseExpired = false
+	}
+	return standing
+}
+
+// hasServed reports whether the shard is known not to be new, or the directory may have lost the note with its disks.
+// A shard that has lost its disks in both regions looks exactly like one of a new cluster.
+func (s *stream) hasServed() bool {
+	near := s.mirror.geography.Near()
+	return s.grant().Served || s.lagProbes.peerHasEntries || near != nil && near.Refounded
+}
+
+func (s *stream) grantAlarms() []string {
+	if s.m.Now().Sub(s.grantedAt) < grantAlarmAfter {
+		return nil
+	}
+	return []string{fmt.Sprintf("some shards that %s leads have stopped, since the directory does not grant them their lease. "+
+		"Start the directory's nodes, or mend the network to them. If another machine has taken this one's place, stop this one",
+		s.m.Self().Name)}
+}
