@@ -3,16 +3,14 @@ package core_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
-// awaitAVotersDisk has a shard lose power while one of its nodes cannot reach the directory's leader. West is in reach throughout.
-func awaitAVotersDisk(t *testing.T, apart int) (*cluster, string, *node) {
+// losePowerApartFromTheLeader has a shard lose power while one of its nodes cannot reach the directory's leader. West is in reach throughout.
+func losePowerApartFromTheLeader(t *testing.T, apart int) (*cluster, string) {
 	c := newClusterOf(t, 6)
 	c.useRightCalendar()
 	tenant, machines := c.tenantApartFromTheDirectory(east)
@@ -30,38 +28,22 @@ func awaitAVotersDisk(t *testing.T, apart int) (*cluster, string, *node) {
 		c.startNode(east, n, n.disk)
 	}
 	c.Run(20 * time.Second)
-	return c, tenant, voter
+	return c, tenant
 }
 
-func TestTheStatusNamesTheWaitForAVotersDisk(t *testing.T) {
-	for _, cure := range []string{"mend", "stop"} {
+// The directory has not recorded that node's new disk. Its grants come by way of the directory's followers.
+func TestAShardGoesOnThoughOneOfItsNodesCannotReachTheDirectorysLeader(t *testing.T) {
+	for _, westDies := range []bool{false, true} {
 		for apart := range 3 {
-			t.Run(fmt.Sprint(cure, apart), func(t *testing.T) {
-				c, tenant, voter := awaitAVotersDisk(t, apart)
-				alarms := strings.Join(c.status(east).GetAlarms(), "\n")
-				equal(c, "that the status names the wait", strings.Contains(alarms, "recorded the disks"), true)
-				equal(c, "that it advises a vouch", strings.Contains(alarms, "homeport vouch"), false)
-
-				if cure == "mend" {
-					c.heal()
-				} else {
-					voter.kill()
+			t.Run(fmt.Sprint(westDies, apart), func(t *testing.T) {
+				c, tenant := losePowerApartFromTheLeader(t, apart)
+				if westDies {
+					c.kill(west)
+					c.Run(20 * time.Second)
 				}
-				c.Run(15 * time.Second)
+				equal(c, "the waits for an operator", len(c.status(east).GetWaits()), 0)
 				c.must(east, put(tenant, "x", "1", ""))
 			})
 		}
 	}
-}
-
-func TestTheStatusStillNamesTheWaitForAVotersDiskOnceWestIsDead(t *testing.T) {
-	knownissue.Expect(t, 192, "that the status names the wait")
-	c, tenant, _ := awaitAVotersDisk(t, 1)
-	c.kill(west)
-	c.Run(20 * time.Second)
-	alarms := strings.Join(c.status(east).GetAlarms(), "\n")
-	c.heal()
-	c.Run(15 * time.Second)
-	c.must(east, put(tenant, "x", "1", "")) // so the link was the cause
-	equal(c, "that the status names the wait", strings.Contains(alarms, "recorded the disks"), true)
 }

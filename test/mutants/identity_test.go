@@ -113,11 +113,6 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
 	},
 	{
-		"identity: go on before a former machine's share of the lease is over",
-		[]edit{{"region/lease/readdressed.go", "a.formerUntil = now.Add(Longest.WaitOut())", "a.formerUntil = 0"}, {"region/lease/readdressed.go", "now.Add(stretch(expires.Sub(now)))", "0"}},
-		catcher{"internal/core", "TestAShardsFormerMachinesDoNotWriteBesideTheirSuccessors"},
-	},
-	{
 		"identity: share the lease with a machine that is no member",
 		[]edit{{"region/lease/service.go", "near.Lacks(from.Name, from.Address)", "false"}},
 		catcher{"internal/core", "TestFormerMachinesGetNoLeaseOnceTheirNodesAreRemoved"},
@@ -128,11 +123,6 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestANodeWithAnOldClusterMapGivesFormerMachinesNoLease"},
 	},
 	{
-		"identity: go on before the directory has recorded a successor's disk",
-		[]edit{{"region/directory/former.go", "m.Disk < s.host.DiskGeneration(name)", "m.Disk > s.host.DiskGeneration(name)"}},
-		catcher{"internal/core", "TestSuccessorsAtTheSameAddressesWaitUntilTheirDisksAreRecorded"},
-	},
-	{
 		"identity: judge who had successors by a checkpoint's voters",
 		[]edit{{"raft/replica/rival.go", "committed, pending := g.memberKeeper.committedMembership()", "committed, pending := g.membership(), []*replicapb.Membership{}"}},
 		catcher{"internal/core", "TestFormerMachinesThatHearTheDirectoryAsTheyStartDoNotWrite"},
@@ -140,11 +130,6 @@ var identityMutants = []mutant{
 	{
 		"identity: know a machine by its address alone",
 		[]edit{{"region/directory/topology.go", " || m.Disk > disk", ""}},
-		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},
-	},
-	{
-		"identity: go on before the share of a former machine at the same address is over",
-		[]edit{{"region/lease/readdressed.go", "was.Disk != m.Disk && now < expires", "now < expires && false"}},
 		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},
 	},
 	{

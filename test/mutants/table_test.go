@@ -840,7 +840,7 @@ var mutants = []mutant{
 	},
 	{
 		"take an empty shard for new though its peer shard had its entries",
-		[]edit{{"shard/mirror/hello.go", "if peerShard.Inbox.End > 0 {", "if peerShard.Inbox.End > 0 && !a.Hollow {"}},
+		[]edit{{"shard/mirror/hello.go", " || peerShard.Inbox.End > 0", ""}},
 		catcher{"internal/core", "TestAShardThatLosesItsDisksInBothRegionsListsALoss"},
 	},
 	{

@@ -114,7 +114,9 @@ func (f *fence) leaseCovers(s *shard.Shard, standing lease.Standing) bool {
 }
 
 // granted reports whether the lease is given to the shard's history. Other machines may have gone on without these.
-func (f *fence) granted(s *shard.Shard) bool { return f.lease.Grant(s.ID, s.History()).Leased(f.m.Now()) }
+func (f *fence) granted(s *shard.Shard) bool {
+	return f.lease.Grant(s.ID, s.History()).Leased(f.m.Now())
+}
 
 // covers also says whether a shard's reads are confirmed. The region's lease is not enough for that. A region can have one
 // again, by a reinstatement or by a takeover of its own, while a shard still shows writes that the other region's takeover has stranded.

@@ -42,7 +42,7 @@ func (r *statusReporter) status(q *pb.StatusRequest, reply func(*pb.Response)) {
 				report.Settled, report.StrandedComplete = false, false
 			}
 			states[report.GetState()]++
-			if report.GetState() == "waiting" && !slices.Contains(s.alarms, unrecordedDiskAlarm(report.Shard)) {
+			if report.GetState() == "waiting" {
 				awaitsOther = true
 			}
 			status.StrandedComplete = status.StrandedComplete && report.GetStrandedComplete()

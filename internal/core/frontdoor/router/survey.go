@@ -128,10 +128,6 @@ func (v *surveys) report() *routerpb.Answer {
 			report.StrandedComplete = report.StrandedComplete && v.fence.leaseCovers(s, standing) // or else it may have missed a takeover
 			report.Writable = s.Status().Leading && s.ShardState().Writable() && !report.Stalled && v.fence.admits(s, standing)
 			a.Shards = append(a.Shards, report)
-			// Followers say so too, since the leader may be the node that is out of reach.
-			if state := s.ShardState(); state.Writable() && state.NeedsEpochBump && standing.RemoteDirectoryUp && v.directory.LacksDiskOfVoter(replica.GroupID(s.ID)) {
-				a.Alarms = append(a.Alarms, unrecordedDiskAlarm(s.ID))
-			}
 		}
 	}
 	for _, c := range v.host.Replicas() {
@@ -172,12 +168,6 @@ func (v *surveys) report() *routerpb.Answer {
 		a.Alarms = append(a.Alarms, fmt.Sprintf("the disk of %s is nearly full, and writes other than deletes are refused", v.m.Self().Name))
 	}
 	return a
-}
-
-// unrecordedDiskAlarm is the alarm of a shard that has been confirmed, and waits for its own region's directory. No vouch ends that wait.
-func unrecordedDiskAlarm(id uint32) string {
-	return fmt.Sprintf("shard %d restarted, and takes no writes until the directory has recorded the disks of its nodes; "+
-		"if that lasts, mend the network between those nodes and the directory's leader", id)
 }
 
 // mostNamedLosses bounds a replica's alarms, since one bad file may have held thousands of records.

@@ -76,19 +76,6 @@ func (hs *historian) withdrawFork() {
 	}
 }
 
-// HeardVoters returns this node, and the voters of one of its groups that it hears.
-func (h *Host) HeardVoters(id GroupID) []string {
-	heard := []string{h.name}
-	if g := h.groups[id]; g != nil {
-		for _, name := range g.membership().GetVoters() {
-			if p := h.peers[raftID(name)]; p != nil && p.heard {
-				heard = append(heard, name)
-			}
-		}
-	}
-	return heard
-}
-
 // HoldsNoShard reports whether the node has no replica, other than the directory's.
 func (h *Host) HoldsNoShard() bool {
 	return !slices.ContainsFunc(h.sorted, func(g *Group) bool { return g.id != DirectoryGroup })

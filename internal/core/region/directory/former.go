@@ -1,11 +1,5 @@
 package directory
 
-import (
-	"slices"
-
-	"tidewell.dev/homeport/internal/core/raft/replica"
-)
-
 // The directory takes any machine for a member, once the one that it has on record is silent. That may be a former one:
 //
 //  1. Most of a shard's machines are cut off, and run on. Their nodes are started on others, where the shard goes on.
@@ -21,16 +15,6 @@ import (
 
 // Disk returns the generation of this node's disk.
 func (s *Service) Disk() uint64 { return s.host.DiskGeneration(s.name) }
-
-// LacksDiskOfVoter reports whether the cluster map has one of a shard's voters on an earlier disk than it runs on. A machine on that earlier
-// disk still gets the lease. A silent voter does not count, or one that died just after a reboot would stop the shard.
-func (s *Service) LacksDiskOfVoter(shard replica.GroupID) bool {
-	near := s.Near()
-	return slices.ContainsFunc(s.host.HeardVoters(shard), func(name string) bool {
-		m := near.Member(name)
-		return m.Peer.Address != "" && m.Disk < s.host.DiskGeneration(name)
-	})
-}
 
 // HoldsNoShard reports whether this node can only pass requests on. It then needs the lease just to leave its answers unmarked.
 func (s *Service) HoldsNoShard() bool { return s.host.HoldsNoShard() }
@@ -58,6 +42,3 @@ func (a *agent) noticeSuccessors(earlier *clusterMap) {
 	}, onRecord)
 	a.host.Outdate(max(is.Disk, a.Disk())) // or its successor would still be on the later disk
 }
-
-// DisksVouched reports whether an operator has lately said that the disks that run are all that is left. Call it on the loop.
-func (s *Service) DisksVouched() bool { return s.host.Vouched() }

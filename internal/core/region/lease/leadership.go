@@ -80,9 +80,7 @@ func (l *leadership) refresh() {
 	l.keeper.observe(now, leaseRecord, s.directory.Restart().Nonce)
 	whole := !l.keeper.waiting() || s.directory.PresumedWholeSince(leaseRecord.GetIncarnation())
 	l.keeper.presumedWhole = s.config.DisksNeverRestored && whole
-	s.addresses.follow(now, s.directory.Near(), s.view.share.expires, s.directory.DisksVouched())
 	bulletin := l.keeper.bulletin(now)
-	bulletin.Readdressed = now < s.addresses.formerUntil
 	if bulletin.GetOverlapped() && !s.view.share.bulletin.GetOverlapped() {
 		s.m.Log().Warn("this region held a lease after it had been taken over: its clocks had stopped, or an operator's word was false")
 	}

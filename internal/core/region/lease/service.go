@@ -65,7 +65,6 @@ type Service struct {
 	backlog         backlog
 	lapses          uint64
 
-	addresses addresses
 	proposals proposals
 	// witnessUnanswered counts the pings to the witness since it last answered one.
 	witnessUnanswered int
@@ -169,7 +168,6 @@ func (s *Service) publish() {
 func (s *Service) tick() {
 	now := s.m.Now()
 	s.proposals[s.m.Self().Name] = proposal{s.config.settings(), now}
-	s.addresses.follow(now, s.directory.Near(), s.view.share.expires, s.directory.DisksVouched())
 	s.logRefusal()
 	if l := s.leadership(); l != nil {
 		l.beat()

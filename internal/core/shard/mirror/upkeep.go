@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/core/region/failover"
 	"tidewell.dev/homeport/internal/core/region/lease"
 	"tidewell.dev/homeport/internal/core/shard"
@@ -276,7 +275,7 @@ func (s *stream) bumpedOrExcused(standing lease.Standing) bool {
 	// Its predecessor may have run on after these replicas opened, and written under a bump of that time.
 	used := max(s.shard.ShardState().EpochBumpsAtLoss, s.grant().RetiredAllowance.GetEpochBumps())
 	count, proposed := s.mirror.lease.EpochBumpSince(max(s.lagProbes.opened, s.afreshSeen), used)
-	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count && !s.mirror.lease.FormerMachineMayWrite(replica.GroupID(s.shard.ID))
+	return proposed && s.shard.ShardState().Outbox.EpochBumps >= count
 }
 
 // noteAfresh keeps afreshSeen. For a shard that is empty or old in both regions, a bump since its replicas opened is not enough:

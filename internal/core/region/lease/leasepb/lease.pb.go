@@ -2339,16 +2339,14 @@ func (x *Relay) GetGrants() *Grants {
 
 // Bulletin is the part of a standing that only the directory's leader knows.
 type Bulletin struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A member has changed its address so lately that its former machine may still hold the lease. See readdressed.go.
-	Readdressed     bool `protobuf:"varint,192,opt,name=readdressed,proto3" json:"readdressed,omitempty"`
-	OldLeaseExpired bool `protobuf:"varint,1,opt,name=old_lease_expired,json=oldLeaseExpired,proto3" json:"old_lease_expired,omitempty"`
-	Waiting         bool `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Vouched         bool `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`
-	WitnessUp       bool `protobuf:"varint,4,opt,name=witness_up,json=witnessUp,proto3" json:"witness_up,omitempty"`
-	RemoteUp        bool `protobuf:"varint,5,opt,name=remote_up,json=remoteUp,proto3" json:"remote_up,omitempty"`
-	Absent          bool `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
-	LinkCut         bool `protobuf:"varint,15,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	OldLeaseExpired bool                   `protobuf:"varint,1,opt,name=old_lease_expired,json=oldLeaseExpired,proto3" json:"old_lease_expired,omitempty"`
+	Waiting         bool                   `protobuf:"varint,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Vouched         bool                   `protobuf:"varint,3,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	WitnessUp       bool                   `protobuf:"varint,4,opt,name=witness_up,json=witnessUp,proto3" json:"witness_up,omitempty"`
+	RemoteUp        bool                   `protobuf:"varint,5,opt,name=remote_up,json=remoteUp,proto3" json:"remote_up,omitempty"`
+	Absent          bool                   `protobuf:"varint,6,opt,name=absent,proto3" json:"absent,omitempty"`
+	LinkCut         bool                   `protobuf:"varint,15,opt,name=link_cut,json=linkCut,proto3" json:"link_cut,omitempty"`
 	// From the lease record.
 	Settings *Settings `protobuf:"bytes,40,opt,name=settings,proto3" json:"settings,omitempty"`
 	// A takeover on an operator's word has been in the directory's log for seconds, and is not yet committed.
@@ -2413,13 +2411,6 @@ func (x *Bulletin) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Bulletin.ProtoReflect.Descriptor instead.
 func (*Bulletin) Descriptor() ([]byte, []int) {
 	return file_internal_core_region_lease_leasepb_lease_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *Bulletin) GetReaddressed() bool {
-	if x != nil {
-		return x.Readdressed
-	}
-	return false
 }
 
 func (x *Bulletin) GetOldLeaseExpired() bool {
@@ -2906,9 +2897,8 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12+\n" +
 	"\x05asked\x18\x03 \x01(\v2\x15.homeport.lease.StampR\x05asked\x12*\n" +
 	"\x03ask\x18\x04 \x01(\v2\x18.homeport.lease.GrantAskR\x03ask\x12.\n" +
-	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xeb\b\n" +
-	"\bBulletin\x12!\n" +
-	"\vreaddressed\x18\xc0\x01 \x01(\bR\vreaddressed\x12*\n" +
+	"\x06grants\x18\x05 \x01(\v2\x16.homeport.lease.GrantsR\x06grants\"\xc8\b\n" +
+	"\bBulletin\x12*\n" +
 	"\x11old_lease_expired\x18\x01 \x01(\bR\x0foldLeaseExpired\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\bR\awaiting\x12\x18\n" +
 	"\avouched\x18\x03 \x01(\bR\avouched\x12\x1d\n" +

@@ -646,7 +646,6 @@ func (m *Bulletin) CloneVT() *Bulletin {
 		return (*Bulletin)(nil)
 	}
 	r := new(Bulletin)
-	r.Readdressed = m.Readdressed
 	r.OldLeaseExpired = m.OldLeaseExpired
 	r.Waiting = m.Waiting
 	r.Vouched = m.Vouched
@@ -3065,18 +3064,6 @@ func (m *Bulletin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
-	if m.Readdressed {
-		i--
-		if m.Readdressed {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xc
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.WitnessAnswers {
 		i--
 		if m.WitnessAnswers {
@@ -4370,9 +4357,6 @@ func (m *Bulletin) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AgreedEpochBumps))
 	}
 	if m.WitnessAnswers {
-		n += 3
-	}
-	if m.Readdressed {
 		n += 3
 	}
 	if m.DisksVouchedIn != 0 {
@@ -10448,26 +10432,6 @@ func (m *Bulletin) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WitnessAnswers = bool(v != 0)
-		case 192:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Readdressed", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Readdressed = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisksVouchedIn", wireType)
