@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // A spare stands in for a node, while another voter reboots or moves. Then the whole shard may lose power, or leave the spare.
@@ -153,15 +152,12 @@ func TestAMachineWhoseShardHasMovedAwayReturnsWithoutOneVoter(t *testing.T) {
 }
 
 func TestAMachineWhoseShardHasMovedAwayReturnsAndReachesOnlyTheLeader(t *testing.T) {
-	knownissue.Expect(t, 192, "the loss windows")
 	r := awayForRepair(t, true)
 	r.returnApartFrom(r.followers)()
 	r.demandNoStop()
 }
 
-// The fork is on disk, but that it may be withdrawn is not.
 func TestAMachineReturnsFromRepairAndRestartsBeforeTheVotersAnswer(t *testing.T) {
-	knownissue.Expect(t, 192, "the loss windows")
 	r := awayForRepair(t, false)
 	reach := r.returnApartFrom(r.followers)
 	r.machine.crash()

@@ -123,11 +123,6 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestANodeWithAnOldClusterMapGivesFormerMachinesNoLease"},
 	},
 	{
-		"identity: judge who had successors by a checkpoint's voters",
-		[]edit{{"raft/replica/rival.go", "committed, pending := g.memberKeeper.committedMembership()", "committed, pending := g.membership(), []*replicapb.Membership{}"}},
-		catcher{"internal/core", "TestFormerMachinesThatHearTheDirectoryAsTheyStartDoNotWrite"},
-	},
-	{
 		"identity: know a machine by its address alone",
 		[]edit{{"region/directory/topology.go", " || m.Disk > disk", ""}},
 		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},
@@ -136,31 +131,6 @@ var identityMutants = []mutant{
 		"identity: let a former machine take the session of its successor at the same address",
 		[]edit{{"region/directory/contacts.go", " || h.Disk < c.holdings.Disk", ""}},
 		catcher{"internal/core", "TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses"},
-	},
-	{
-		"identity: let a machine take its name back below its successor's disk",
-		[]edit{{"region/directory/former.go", "a.host.Outdate(max(is.Disk, a.Disk()))", ""}},
-		catcher{"internal/core", "TestMachinesAtTheSameAddressesThatReturnInTurnDoNotWrite"},
-	},
-	{
-		"identity: count only the successors that a former machine's last cluster map lacked",
-		[]edit{{"region/directory/former.go", " || is.Disk != a.host.DiskGeneration(name)", ""}},
-		catcher{"internal/core", "TestFormerMachinesThatWereReplacedInTurnDoNotWrite"},
-	},
-	{
-		"identity: withdraw a fork on the word of former machines",
-		[]edit{{"region/directory/former.go", "is != nil && is.Peer == address && is.Disk == a.host.DiskGeneration(name)", "is != nil"}},
-		catcher{"internal/core", "TestFormerMachinesThatReturnInTurnDoNotWrite"},
-	},
-	{
-		"identity: take former machines back as if they had had no successors",
-		[]edit{{"region/directory/agent.go", "a.noticeSuccessors(earlier)", ""}},
-		catcher{"internal/core", "TestFormerMachinesDoNotWriteOnceTheirSuccessorsAreDown"},
-	},
-	{
-		"identity: let former machines catch up from each other",
-		[]edit{{"raft/replica/rival.go", "g.historian.noteFork(nil)", ""}},
-		catcher{"internal/core", "TestFormerMachinesThatReturnInTurnDoNotWrite"},
 	},
 	{
 		"identity: take over for the surrender of former machines",

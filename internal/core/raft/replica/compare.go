@@ -60,8 +60,6 @@ type verifier struct {
 	disputed bool
 	// forkedSince is what the replica's reports say of its fork, if it has moved away. See rival.go.
 	forkedSince *uint64
-	// onRecord is set while the replica is Forked only by HadSuccessors, and has not compared logs since. See withdrawFork.
-	onRecord func(node, address string) bool
 }
 
 // suspect takes the replica out of Raft until it has compared logs.
@@ -172,7 +170,7 @@ func (vf *verifier) conclude(p picture, others []string) {
 	}
 	vf.logger().Debug("compared logs", "term", term, "best", bestLog.index, "last", vf.log.last().index, "suspects_loss", suspectsLoss)
 	vf.stopRaft()
-	vf.compared, vf.renamed, vf.onRecord = true, false, nil
+	vf.compared, vf.renamed = true, false
 	vf.log.adoptTerm(term)
 	vf.startRaft()
 	for _, node := range others {

@@ -223,7 +223,7 @@ func (er *eraser) closeLog(why string) (next storedReplica, inherits bool) {
 func (er *eraser) makeWayFor(next storedReplica, inherits bool) *Group {
 	h := er.host
 	if h.remove(er.Group); inherits {
-		h.openGroup(next).verifier.onRecord = er.verifier.onRecord
+		h.openGroup(next)
 	}
 	h.Place(er.id, er.placement)
 	return h.groups[er.id]

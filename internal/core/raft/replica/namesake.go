@@ -125,9 +125,6 @@ func (h *Host) ownDisk() diskID { return h.disks.latest[h.name].diskID }
 // went back and nobody remembered the earlier one.
 func (h *Host) DiskGeneration(node string) uint64 { return h.disks.latest[node].generation }
 
-// Outdate says that a disk of that generation has run under this node's name since this one did.
-func (h *Host) Outdate(generation uint64) { h.outdate(diskID{generation: generation}, false, "") }
-
 // renameDisk gives this node's disk an ID above another. The calendar only makes it likely that no peer knows a higher one:
 // a peer that did, and came back later, would have this node compare all its logs again.
 func (h *Host) renameDisk(above diskID) {

@@ -98,7 +98,6 @@ func (vf *verifier) receiveReport(from *peer, r *replicapb.Report) {
 	if r.Echo == vf.nonce || known.GetEcho() != vf.nonce || known.GetNonce() != r.Nonce {
 		vf.reports[from.name] = r
 	}
-	vf.historian.withdrawFork()
 	if r.Ask {
 		vf.sendReport(from, !vf.compared && r.Echo != vf.nonce)
 	}

@@ -21,57 +21,6 @@ func (hs *historian) noteFork(winner *replicapb.Report) {
 	}
 	if committed, _ := hs.lineage(); !hs.eraser.erasing && (winner == nil || !holdsRestartID(winner, lastRestartID(committed))) {
 		hs.log.head.Forked = true
-		hs.verifier.onRecord = nil
-		hs.log.saveHead()
-	}
-}
-
-// HadSuccessors says that some nodes, this one among them, have run on other machines. A shard of which they are a majority may have gone on
-// there, so this replica counts again only after a Lossy Restart. To compare logs would not do, since the other voters may be former machines too.
-// That can be taken back, given a test of whether a node that is heard at an address is the machine on the directory's record: see withdrawFork.
-func (h *Host) HadSuccessors(hadOne func(node string) bool, onRecord func(node, address string) bool) {
-	mostHadOne := func(m *replicapb.Membership) bool {
-		stayed := slices.DeleteFunc(slices.Clone(m.GetVoters()), hadOne)
-		return slices.Contains(m.GetVoters(), h.name) && 2*len(stayed) < len(m.GetVoters())
-	}
-	for _, g := range h.sorted {
-		// A replica that has just opened has applied only what its checkpoint has, so its log must say who votes.
-		committed, pending := g.memberKeeper.committedMembership()
-		if g.id == DirectoryGroup || g.eraser.erasing || !mostHadOne(committed) && !slices.ContainsFunc(pending, mostHadOne) {
-			continue
-		}
-		knownFork := g.log.head.Forked && g.verifier.onRecord == nil
-		g.historian.noteFork(nil)
-		if !knownFork {
-			g.verifier.onRecord = onRecord
-		}
-		if g.verifier.compared && !g.eraser.occupied() {
-			g.verifier.compareAgain()
-		}
-	}
-}
-
-// withdrawFork takes back what HadSuccessors noted, if all the other voters turn out to be the machines on record, and to have forgotten nothing.
-// The cluster map alone cannot tell a voter that has rebooted or moved from one that was replaced. Without this, a machine that came back
-// from repair would force a Lossy Restart on a healthy shard, and so stop it for the rest of a cut.
-//
-// A replica that has moved away would ask for that Restart without waiting for a silent voter. It counts in no quorum, so a majority's word is enough for it.
-func (hs *historian) withdrawFork() {
-	vf := &hs.verifier
-	if vf.onRecord == nil || vf.compared {
-		return
-	}
-	voters := vf.picture().voters
-	others := without(voters, hs.host.name)
-	mayBeFormer := func(node string) bool {
-		return !proved(vf.answer(node)) || !vf.onRecord(node, hs.host.peer(node).heardAt.Address)
-	}
-	needed := len(others)
-	if vf.unplaced() && !slices.Contains(voters, hs.host.name) {
-		needed = len(voters)/2 + 1
-	}
-	if current := len(slices.DeleteFunc(others, mayBeFormer)); current > 1 && current >= needed {
-		vf.onRecord, vf.forkedSince, hs.log.head.Forked = nil, nil, false
 		hs.log.saveHead()
 	}
 }

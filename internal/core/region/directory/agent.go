@@ -111,7 +111,6 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 	if from.Name != a.name {
 		a.near.follow(u.Near)
 		a.remote.follow(u.Remote)
-		a.noticeSuccessors(earlier)
 	}
 	a.clusterMapsChanged()
 	near, remote := u.Editions.GetNear(), u.Editions.GetRemote()

@@ -165,6 +165,12 @@ func (s *Service) LeaderIsSilent() bool {
 // Status returns that of this node's replica of the directory. It is zero if the node has none.
 func (s *Service) Status() replica.Status { return s.status }
 
+// Disk returns the generation of this node's disk.
+func (s *Service) Disk() uint64 { return s.host.DiskGeneration(s.name) }
+
+// HoldsNoShard reports whether this node can only pass requests on. It then needs the lease just to leave its answers unmarked.
+func (s *Service) HoldsNoShard() bool { return s.host.HoldsNoShard() }
+
 // VoterAddresses returns where the voters of this node's replica of the directory are, sorted.
 func (s *Service) VoterAddresses() (addresses []string) {
 	own, _ := s.bootstrapper.ownReplica()

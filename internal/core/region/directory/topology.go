@@ -27,7 +27,7 @@ type Topology struct {
 type Member struct {
 	Name string
 	Peer machine.Peer
-	// Disk is the generation of its disk's ID. See former.go.
+	// Disk is the generation of its disk's ID, which tells it from a former machine at the same address.
 	Disk uint64
 	GRPC string
 	HTTP string

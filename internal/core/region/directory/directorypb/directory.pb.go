@@ -1052,7 +1052,7 @@ type Holdings struct {
 	NewestLevel uint32 `protobuf:"varint,8,opt,name=newest_level,json=newestLevel,proto3" json:"newest_level,omitempty"`
 	// The feature level of its data folder.
 	RecordedLevel uint32 `protobuf:"varint,9,opt,name=recorded_level,json=recordedLevel,proto3" json:"recorded_level,omitempty"`
-	// The generation of its disk's ID, which tells it from a former machine at the same address. See former.go.
+	// The generation of its disk's ID, which tells it from a former machine at the same address.
 	Disk          uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -237,7 +237,7 @@ type Hello struct {
 	CannotSeed bool `protobuf:"varint,60,opt,name=cannot_seed,json=cannotSeed,proto3" json:"cannot_seed,omitempty"`
 	// The incarnation of the directory that the sender follows, or zero if it has yet to hear from one.
 	Founding uint64 `protobuf:"fixed64,70,opt,name=founding,proto3" json:"founding,omitempty"`
-	// The generation of the ID of the sender's disk. See directory/former.go.
+	// The generation of the ID of the sender's disk.
 	Disk uint64 `protobuf:"varint,192,opt,name=disk,proto3" json:"disk,omitempty"`
 	// The sender is hollow, and its directory knows that it has served.
 	LostItsDisks bool `protobuf:"varint,470,opt,name=lost_its_disks,json=lostItsDisks,proto3" json:"lost_its_disks,omitempty"`
