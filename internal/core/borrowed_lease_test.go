@@ -10,7 +10,6 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // demandNoBorrowedLease has West take a tenant over, to re-seed the second East. The first East's machines then reach the second's, but not West.
@@ -178,7 +177,6 @@ func formerMachinesRejoinASurvivor(t *testing.T) (c *cluster, tenant string) {
 }
 
 func TestASurvivorGoesOnWhenAShardsFormerMachinesReturn(t *testing.T) {
-	knownissue.Expect(t, 190, "that the survivor refuses a write")
 	c, tenant := formerMachinesRejoinASurvivor(t)
 	equal(c, "that the survivor refuses a write", c.do(east, put(tenant, "x", "2", "")).GetError() != nil, false)
 }

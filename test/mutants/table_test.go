@@ -1283,7 +1283,7 @@ var mutants = []mutant{
 	},
 	{
 		"erase a rival history and report no loss",
-		[]edit{{"raft/replica/rival.go", "hs.log.head.Forked = true", "hs.log.head.Forked = false"}},
+		[]edit{{"raft/replica/rival.go", "hs.log.head.Forked || !grantee", "false && grantee"}},
 		catcher{"internal/core/raft/replica", "TestErasingARivalHistoryReportsALoss"},
 	},
 	{

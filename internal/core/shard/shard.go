@@ -271,6 +271,9 @@ func (s *Shard) Report() *pb.ShardStatus {
 // History returns that of the shard's Raft group, or zero if none has begun. Safe from any goroutine.
 func (s *Shard) History() uint64 { return s.behind.Load().history }
 
+// ServesOnlyUnderGrant implements replica.Grantee. See router/fence.go and mirror/grant.go.
+func (*Shard) ServesOnlyUnderGrant() {}
+
 // BeginHistory has the leader begin a new one, as after a power loss.
 func (s *Shard) BeginHistory() { s.group.BeginHistory() }
 

@@ -18,6 +18,8 @@ type eraser struct {
 	*Group
 
 	erasing bool
+	// rival says that the replica has a history which the group lacks, and was not only behind.
+	rival bool
 	// setAside says that the replica has set aside what these keys owed.
 	setAside bool
 	// failure is why the keys could not be destroyed, and retryAt is when that may next be tried.
@@ -122,7 +124,8 @@ func (er *eraser) erase(why string) { er.abandon(why, false) }
 // one acknowledged and the group kept, so its successor has forgotten nothing that counts, as long as it remembers the term.
 // If that passed for an emptied disk, one node that boots late would void the standing word (absent.go).
 func (er *eraser) eraseOutdated(why string) {
-	er.abandon(why, er.log.head.CaughtUp && !er.holder.stateless && !er.log.head.Forked && !er.verifier.unplaced())
+	forked := er.rival || er.log.head.Forked
+	er.abandon(why, er.log.head.CaughtUp && !er.holder.stateless && !forked && !er.verifier.unplaced())
 }
 
 func (er *eraser) abandon(why string, caughtUp bool) {

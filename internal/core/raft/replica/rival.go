@@ -10,6 +10,15 @@ import (
 // A Lossy Restart reports what the group lost before it. A rival history with a Restart of its own may have acknowledged
 // writes later than that, so to erase it is a further loss, which needs a further Restart. Only the replica that is erased
 // knows of it. So its log's head says that it is Forked, from before the first entry is dropped until that Restart is applied.
+//
+// None of that is needed for a Grantee.
+
+// Grantee is a state machine that serves only while an authority outside its group grants that to its history. The
+// authority retires one history before it grants the next, so a rival has acknowledged nothing since the winner's Restart
+// took effect. Or else the winner is the retired one, and must begin a history anyway.
+type Grantee interface {
+	ServesOnlyUnderGrant()
+}
 
 // noteFork must precede any erasure in favour of another replica's history. The report is nil if nothing is known of that.
 //
@@ -20,7 +29,9 @@ func (hs *historian) noteFork(winner *replicapb.Report) {
 		return
 	}
 	if committed, _ := hs.lineage(); !hs.eraser.erasing && (winner == nil || !holdsRestartID(winner, lastRestartID(committed))) {
-		hs.log.head.Forked = true
+		_, grantee := hs.state.(Grantee)
+		hs.eraser.rival = true
+		hs.log.head.Forked = hs.log.head.Forked || !grantee
 		hs.log.saveHead()
 	}
 }
