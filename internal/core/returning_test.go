@@ -324,6 +324,7 @@ func TestTheLossOfARivalThatHasMovedAwayIsListed(t *testing.T) {
 	oldShared, oldSpare := shared.synced(), spare.synced()
 	goOnWith(winner, shared.disk, spare.disk)
 	c.converge()
+	listed := c.status(east).LossesOpen
 	c.kill(east)
 	newShared, newSpare := shared.synced(), spare.synced()
 
@@ -337,13 +338,13 @@ func TestTheLossOfARivalThatHasMovedAwayIsListed(t *testing.T) {
 
 	goOnWith(winner, newShared, newSpare)
 	c.Run(3 * time.Minute)
+	equal(c, "that a loss is listed as the rival is retired", c.status(east).LossesOpen > listed, true)
 	c.must(east, clearLosses(c.losses(east)...))
 	c.putBack(rival, rival.disk)
 	c.Run(time.Minute)
 	c.wantInForceOrFiled(west, "acme", "x")
-	equal(c, "that a loss is listed", c.status(east).LossesOpen > 0, true)
+	equal(c, "that the write awaits a decision", c.status(east).StrandedOpen > 0, true)
 	equal(c, "that the rival's node still has a replica", hasShard(rival), false)
-	c.must(east, clearLosses(c.losses(east)...))
 	c.Run(time.Minute)
 	equal(c, "the losses that are listed again", c.status(east).LossesOpen, 0)
 	c.must(east, put("acme", "y", "1", ""))

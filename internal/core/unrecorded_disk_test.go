@@ -42,7 +42,8 @@ func TestAShardGoesOnThoughOneOfItsNodesCannotReachTheDirectorysLeader(t *testin
 					c.Run(20 * time.Second)
 				}
 				equal(c, "the waits for an operator", len(c.status(east).GetWaits()), 0)
-				c.must(east, put(tenant, "x", "1", ""))
+				_, machines := c.tenantApartFromTheDirectory(east)
+				equal(c, "the refusal", c.doAt(machines[apart], put(tenant, "x", "1", "")).GetError(), nil)
 			})
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 )
 
-// A stream neither speaks, hears nor proposes unless its shard's history holds its grant (lease/histories.go).
+// A stream says and decides nothing unless its shard's history holds its grant (lease/histories.go). It only takes entries.
 // It is not enough to keep a retired history from its own region's clients:
 //
 //  1. East's shard is cut off from its directory, and goes on in a new history on other machines. West confirms that.
@@ -73,8 +73,13 @@ func (s *stream) claim() *leasepb.Claim {
 }
 
 func (mr *Mirror) Granted(id uint32) {
-	if s := mr.stream(id); s != nil {
-		s.greet()
+	s := mr.stream(id)
+	if s == nil {
+		return
+	}
+	s.greet()
+	if s.flowing() {
+		s.peer.data.Kick()
 	}
 }
 
@@ -89,7 +94,6 @@ func (mr *Mirror) EndHistory(id uint32, history uint64) {
 func (s *stream) awaitGrant() {
 	now := s.m.Now()
 	s.began, s.movedAt = now, now
-	s.agreed = false
 }
 
 // withinAllowance returns the standing, less a takeover that the shard's grant does not allow yet.

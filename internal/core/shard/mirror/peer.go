@@ -164,7 +164,7 @@ func (mr *Mirror) receive(from machine.Sender, body []byte) {
 		}
 	}
 	for _, b := range e.Beats {
-		if s := mr.stream(b.Shard); s != nil && s.peer == p && s.granted() {
+		if s := mr.stream(b.Shard); s != nil && s.peer == p {
 			s.hearBeat(b, sent)
 			s.hearEcho(echo)
 		}
