@@ -1,0 +1,41 @@
+package lease
+
+import (
+	"testing"
+	"time"
+
+	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
+	pb "tidewell.dev/homeport/proto/homeportv1"
+)
+
+func TestOnlyANewHistoryReplacesOneThatTheDirectoryTook(t *testing.T) {
+	const retired, present, unknown, directory, later = 11, 13, 15, 1, 3
+	page := admit(admit(nil, retired, directory, nil), present, directory, nil)
+	for _, row := range []struct {
+		history, directory        uint64
+		running, restarted, isNew ruling
+	}{
+		{present, directory, upheld, upheld, upheld},
+		{retired, directory, superseded, superseded, superseded},
+		{unknown, directory, superseded, superseded, admitted},
+		{present, later, admitted, doubted, admitted},
+		{retired, later, superseded, superseded, superseded},
+		{unknown, later, admitted, doubted, admitted},
+	} {
+		for kind, want := range []ruling{row.running, row.restarted, row.isNew} {
+			claim := &leasepb.Claim{History: row.history, Kind: leasepb.Claim_Kind(kind)}
+			if got := judge(page, claim, row.directory); got != want {
+				t.Errorf("directory %d rules %d on %v, want %d", row.directory, got, claim, want)
+			}
+		}
+	}
+}
+
+// The other node may belong to a directory that has replaced this one.
+func TestABorrowedLeaseGoesIntoNoGrant(t *testing.T) {
+	s := share{region: pb.East}
+	s.accept(&leasepb.Share{Asked: &leasepb.Stamp{Instant: 1}, Remaining: int64(time.Second)})
+	if !s.holds(2, 1) || s.earned != 0 {
+		t.Fatalf("the lease ends at %d, and may be granted until %d", s.expires, s.earned)
+	}
+}

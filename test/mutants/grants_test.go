@@ -1,0 +1,67 @@
+package mutants
+
+// grantMutants break the rule that a lease is given to one history of a shard.
+var grantMutants = []mutant{
+	{
+		"grants: write without a grant",
+		[]edit{{"frontdoor/router/fence.go", "return f.lease.Grant(s.ID, s.History()).Leased(f.m.Now())", "return true"}},
+		catcher{"internal/core", "TestFormerMachinesAtTheSameAddressesDoNotWriteThoughTheyHaveRebooted"},
+	},
+	{
+		"grants: grant a new history beside its predecessor",
+		[]edit{{"region/lease/histories.go", "next.PredecessorLingers = true", ""}},
+		catcher{"internal/core", "TestANewHistoryWaitsOutItsPredecessorsGrant"},
+	},
+	{
+		"grants: forget the wait for a predecessor with the directory's leader",
+		[]edit{{"region/lease/grantor.go", "outstanding: g.earlierGrantsEnd(), ", ""}},
+		catcher{"internal/core", "TestANewHistoryWaitsOutItsPredecessorsGrant"},
+	},
+	{
+		"grants: count an epoch bump that a retired history has used",
+		[]edit{{"region/lease/histories.go", "next.RetiredAllowance = allowance", ""}},
+		catcher{"internal/core", "TestANewHistoryPassesAnEpochBumpThatItsPredecessorUsed"},
+	},
+	{
+		"grants: let a retired history speak to its peer shard",
+		[]edit{{"shard/mirror/grant.go", "return s.grant().Held(s.m.Now())", "return true"}},
+		catcher{"internal/core", "TestARetiredHistoryDoesNotStandForItsRegionInAWriteToBoth"},
+	},
+	{
+		"grants: act on a claim that was held up",
+		[]edit{{"region/lease/grantor.go", " || claim.GetSeenPresent() != p.GetPresent()", ""}},
+		catcher{"internal/core", "TestAClaimThatWasHeldUpRetiresNoLaterHistory"},
+	},
+	{
+		"grants: trust an old page for a shard that has restarted",
+		[]edit{{"region/lease/histories.go", "return doubted", "return admitted"}},
+		catcher{"internal/core", "TestAShardThatRestartedUnderADirectoryWithAnOldPageListsALoss"},
+	},
+	{
+		"grants: write before the directory has noted that the shard serves",
+		[]edit{{"region/lease/grant.go", " && g.Served", ""}},
+		catcher{"internal/core", "TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss"},
+	},
+	{
+		"grants: relay no ask for grants",
+		[]edit{{"region/lease/service.go", "s.relayAsk(from, body.ShareAsk)", ""}},
+		catcher{"internal/core", "TestAGrantReachesANodeThatIsCutOffFromTheDirectorysLeader"},
+	},
+	{
+		"grants: leave a retired history waiting though its successor is dead",
+		[]edit{{"region/lease/grantor.go", " || now.Sub(p.ledAt) >= Longest.Silence()", ""}},
+		catcher{"internal/core", "TestFormerMachinesThatReturnInTurnDoNotWrite"},
+	},
+	{
+		"grants: grant a retired history again",
+		[]edit{{"region/lease/histories.go", "slices.Contains(page.GetRetired(), claim.GetHistory())", "false"}},
+		catcher{"internal/core/region/lease", "TestOnlyANewHistoryReplacesOneThatTheDirectoryTook"},
+	},
+	{
+		"grants: grant a lease that was given to another directory",
+		[]edit{{"region/lease/share.go", "s.borrow(asked, discount", "s.extend(asked, discount"}},
+		catcher{"internal/core/region/lease", "TestABorrowedLeaseGoesIntoNoGrant"},
+	},
+}
+
+func init() { mutants = append(mutants, grantMutants...) }
