@@ -335,6 +335,8 @@ func haltedWhileBehind(t *testing.T) (*cluster, string) {
 	c.dropFrom(east, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicMirror })
 	c.restartWith(west, old)
 	c.Run(3 * time.Second)
+	c.eventually("West's shard has met East's", func() bool { return c.status(west).Shards[0].Linked })
+	c.Run(time.Second)
 	c.adoptDictionary(west, "sku-66427") // which has the same ID
 	c.heal()
 	c.awaitHaltInWest()

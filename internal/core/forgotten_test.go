@@ -204,6 +204,7 @@ func TestNoEpochFallsThoughAnEpochBumpIsForgottenWithItsTakeover(t *testing.T) {
 	c.Run(time.Second)
 	c.must(west, confirmDown(east))
 	c.Run(10 * time.Second)
+	c.must(west, vouch("disks")) // East died before it could confirm West's shards.
 	forgotten := c.demandHigherEpochs(west, nil)
 	c.restartWith(west, nil)
 	c.start(east)

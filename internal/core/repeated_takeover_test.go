@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -133,16 +134,18 @@ func TestATakeoverThatAnEmptyShardLostIsPassedAfterTheReinstatement(t *testing.T
 	c.demandFirstWriteAbove(last)
 }
 
-// East's shard confirms West's, and dies again. East's directory never returns, so only a new term can pass the lost takeover.
+// East's shard confirms West's, and dies again. East's directory never reaches West's, so only a new term can pass the lost takeover.
 func TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm(t *testing.T) {
 	c := newLostTakeover(t)
 	_, peers := c.tenantApartFromTheDirectory(east)
 	c.crash(east)
 	last := c.takeOver(true)
 	c.goBack()
-	for _, n := range peers {
-		c.startNode(east, n, n.disk)
+	seats := without(c.nodes[east], peers)
+	c.Blocked = func(from, to machine.Peer) bool {
+		return from.Site != to.Site && (isAt(seats, from) || isAt(seats, to))
 	}
+	c.start(east)
 	c.eventually("the shard asks for a failover", func() bool {
 		if epoch := c.do(west, put(c.tenant, "a", "1", "")).GetCommit().GetEpoch(); epoch != 0 {
 			t.Fatalf("the tenant was written under epoch %d, and without that write under %d", last, epoch)
