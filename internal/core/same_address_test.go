@@ -165,13 +165,22 @@ func TestMachinesAtTheSameAddressesThatReturnInTurnDoNotWrite(t *testing.T) {
 
 	reached = slices.Concat(seats, c.nodes[west])
 	c.Run(30 * time.Second)
-	c.must(west, put(tenant, "x", `"newer"`, ""))
+	epoch := c.must(west, put(tenant, "x", `"newer"`, "")).GetCommit().GetEpoch()
 	equal(c, "that the former machines have the lease", holdsLease(former), true)
 	for _, n := range successors {
 		n.machine.Resume()
 	}
-	c.Run(10 * time.Second)
-	equal(c, "that their successors have the lease", holdsLease(successors), false)
+	var acknowledged, confirmed bool
+	for end := c.Now() + 20*time.Second; c.Now() < end; c.Run(50 * time.Millisecond) {
+		for _, n := range successors {
+			n.core.Submit("test", []*pb.Request{put(tenant, "y", "2", ""), get(tenant, "x", "")}, func(r *pb.Response) {
+				acknowledged = acknowledged || r.GetCommit() != nil && r.GetCommit().GetEpoch() < epoch
+				confirmed = confirmed || r.GetGet() != nil && string(r.GetGet().GetValue()) != `"newer"` && !r.GetUnconfirmed()
+			})
+		}
+	}
+	equal(c, "that their successors acknowledged a write under an older epoch", acknowledged, false)
+	equal(c, "that they gave a confirmed read of their old history", confirmed, false)
 }
 
 // Only the former machines reach West. They surrender, while their successors have the tenant and the witness's lease.

@@ -47,10 +47,9 @@ func (s *stream) hello(isReply bool) *mirrorpb.Hello {
 
 // founding returns the founding for which the shard speaks. When two foundings of a region meet, a node may hear from the
 // winner's directory while it still leads a shard of the loser's. That shard's surrender names no founding, so no takeover answers it.
-// Nor does a surrender name one until its directory is confirmed, since an earlier directory may still be granting another history.
 func (s *stream) founding() uint64 {
 	if a := s.shard.ShardState(); a.Phase == ownership.Phase_PHASE_SURRENDERED && !a.Damaged {
-		if placed, _ := s.mirror.placed(); !slices.Contains(placed, replica.GroupID(s.shard.ID)) || !s.mirror.lease.FoundingIsNear() || !s.grant().Confirmed {
+		if placed, _ := s.mirror.placed(); !slices.Contains(placed, replica.GroupID(s.shard.ID)) || !s.mirror.lease.FoundingIsNear() {
 			return 0
 		}
 	}
