@@ -10,6 +10,7 @@ import (
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/machine/sim"
 	"tidewell.dev/homeport/internal/vfs/memfs"
+	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
 // replaceAtTheSameAddresses is replaceRunningMachines for addresses that are DNS names. Whoever reaches both machines of a name answers both.
