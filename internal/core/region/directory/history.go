@@ -29,3 +29,13 @@ func (s *Service) PresumedWholeSince(history uint64) bool {
 func (s *Service) BeginHistory(done func(error)) {
 	s.propose(&directorypb.Command{BeginHistory: s.m.Random() | 1}, done)
 }
+
+// PredatesGrants reports whether the directory's history began under disk format 16, whose IDs are half a nonce.
+func (s *Service) PredatesGrants() bool {
+	return s.state != nil && s.state.group.History() == uint64(uint32(s.state.counters.RestartNonce))
+}
+
+// FollowsRetirement reports whether it came from BeginHistory, and not from a Restart of its group.
+func (s *Service) FollowsRetirement() bool {
+	return s.state != nil && s.state.group.History() != s.state.counters.RestartNonce && !s.PredatesGrants()
+}

@@ -205,11 +205,6 @@ func (s *Service) Restart() replica.Restart {
 	return replica.Restart{Nonce: s.state.counters.RestartNonce, Whole: true, Lossy: true}
 }
 
-// PredatesGrants reports whether the directory's history began under disk format 16, whose IDs are half a nonce.
-func (s *Service) PredatesGrants() bool {
-	return s.state != nil && s.state.group.History() == uint64(uint32(s.state.counters.RestartNonce))
-}
-
 // changed starts and stops the controller. One controller lasts for one Raft term at most.
 func (s *Service) changed(status replica.Status) {
 	old := s.controller

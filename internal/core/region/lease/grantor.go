@@ -119,10 +119,7 @@ func (g *grantor) answer(name, address string, ask *leasepb.GrantAsk) *leasepb.G
 // Safety does not rest on where the shard is placed. That only keeps machines which it has left from stopping it.
 func (g *grantor) hear(now machine.Instant, claim *leasepb.Claim, placed func() bool) (ended bool) {
 	p, directory := g.page(claim.GetShard()), g.l.keeper.incarnation
-	verdict := judge(p.Histories, claim, directory)
-	if verdict == doubted && g.l.s.directory.PredatesGrants() {
-		verdict = admitted // The page is missing because no release has written one yet.
-	}
+	verdict := judge(p.Histories, claim, directory, g.trustIn(p))
 	displacesNobody := claim.GetKind() == leasepb.Claim_NEW && p.GetDirectory() != directory
 	switch {
 	case verdict == upheld:
@@ -136,6 +133,17 @@ func (g *grantor) hear(now machine.Instant, claim *leasepb.Claim, placed func() 
 		return verdict == doubted || now.Sub(p.ledAt) >= Longest.Silence()
 	}
 	return false
+}
+
+func (g *grantor) trustIn(p *page) trust {
+	switch d := g.l.s.directory; {
+	case d.PredatesGrants(), d.PresumedWholeSince(p.GetDirectory()):
+		return notOld
+	case d.FollowsRetirement():
+		return knownOld
+	default:
+		return mayBeOld
+	}
 }
 
 // update notes that the present history has served, and that its predecessor is waited out. A later leader would

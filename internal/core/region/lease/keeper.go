@@ -64,6 +64,7 @@ type keeper struct {
 // newKeeper begins a leadership. An earlier leader granted only what was asked before a quorum last
 // followed it, so every lease that it gave counts from before now. Nobody knows how long those were.
 func newKeeper(c Config, v *view, now machine.Instant) *keeper {
+	v.share.earned = 0
 	return &keeper{
 		config: c, region: v.share.region, share: &v.share, link: &v.link,
 		began: now, awake: now, lastBeat: now, outstanding: now.Add(Longest.WaitOut()), remoteLength: Longest, vouched: now,

@@ -51,7 +51,6 @@ func (s *Service) leadership() *leadership {
 	if s.leading == nil {
 		s.leading = &leadership{s: s, keeper: newKeeper(s.config, &s.view, s.m.Now()), raftTerm: status.RaftTerm}
 		s.leading.grantor = newGrantor(s.leading)
-		s.view.share.earned = 0
 		s.leading.keeper.followsDisksVouch = s.m.Now() < s.disksVouchLasts
 		s.leading.refresh()
 		s.leading.keeper.hearEarly(s.m.Now(), s.early)
