@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // returnBesideAWitness cuts West's machines off, and leaves them running. Both regions go on from old disks with the witness, share
@@ -69,7 +68,6 @@ func TestFormerMachinesThatTheWitnessHasDisownedUndoNoLaterWrite(t *testing.T) {
 }
 
 func TestFormerMachinesThatCannotHearTheWitnessUndoNoLaterWrite(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	newCluster(t).returnBesideAWitness(false)
 }
 

@@ -584,7 +584,6 @@ func TestFormerMachinesThatWereLeftRunningUndoNoLaterWrite(t *testing.T) {
 }
 
 func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteOfTheOtherRegion(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t, twoSites)
 	c.returnToMachinesThatWereLeftRunning(c.shareAWriteOfEast)
 	c.wantTheWriteOfEastInForce()
@@ -649,13 +648,11 @@ func (c *cluster) returnToTheNetworkOfMachinesThatWereLeftRunning(alsoLost, mean
 }
 
 func TestFormerMachinesThatWereLeftRunningAtTheSameAddressesUndoNoLaterWrite(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	nothing := func(*cluster) {}
 	newCluster(t, twoSites).returnToTheNetworkOfMachinesThatWereLeftRunning(nothing, nothing)
 }
 
 func TestFormerMachinesThatWereLeftRunningUndoNoLaterWriteByTheirDates(t *testing.T) {
-	knownissue.Expect(t, 126, "is in force is false")
 	c := newCluster(t, twoSites)
 	c.useRightCalendar()
 	c.returnToTheNetworkOfMachinesThatWereLeftRunning(func(*cluster) {}, func(c *cluster) { c.Run(15 * time.Second) })
