@@ -54,6 +54,8 @@ type process struct {
 	boots     int
 	// founders, if set, replaces the usual ones, which are all the nodes of its region.
 	founders []*process
+	// startedWith is the founders that the settings of this boot have.
+	startedWith []string
 	// misconfigure, if set, changes the settings that it starts with.
 	misconfigure func(*core.Config)
 
@@ -118,13 +120,7 @@ func (r *run) config(p *process) core.Config {
 	if r.damaging {
 		c.MemoryBytes = damagedMemoryBytes
 	}
-	founders := p.founders
-	if founders == nil {
-		founders = r.nodes[p.region()]
-	}
-	for _, near := range founders {
-		c.Founders = append(c.Founders, near.name+"="+near.peer.Address)
-	}
+	c.Founders = r.foundersOf(p)
 	for _, remote := range r.nodes[p.region().Other()] {
 		c.Remote = append(c.Remote, remote.peer.Address)
 	}
@@ -135,6 +131,17 @@ func (r *run) config(p *process) core.Config {
 		p.misconfigure(&c)
 	}
 	return c
+}
+
+func (r *run) foundersOf(p *process) (setting []string) {
+	founders := p.founders
+	if founders == nil {
+		founders = r.nodes[p.region()]
+	}
+	for _, near := range founders {
+		setting = append(setting, near.name+"="+near.peer.Address)
+	}
+	return setting
 }
 
 // start begins a boot. Clocks are mostly as far off as is allowed.
@@ -158,6 +165,7 @@ func (r *run) start(p *process) {
 			witness.New(m)
 			return
 		}
+		p.startedWith = r.foundersOf(p)
 		var err error
 		if p.core, err = core.Start(tapped{m, r, p, r.log.With("node", p.label)}, r.config(p)); err != nil {
 			r.failf("%s did not start: %w", p.label, err)

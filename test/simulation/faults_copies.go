@@ -31,6 +31,33 @@ func (r *run) sufferCopies(plan *rand.Rand) {
 	r.clients.start()
 	r.watchLag(rand.New(rand.NewPCG(r.seed, 82)))
 	r.overlapFaults(eager)
+	for _, region := range regions {
+		r.replaceDestroyed(region)
+		r.correctFounders(region)
+	}
+}
+
+// replaceDestroyed starts a destroyed node on an empty disk, if its region has lost other disks too. That is the runbook's
+// advice, and no word stands in for it: a group with no replica left is founded only by all its nodes.
+func (r *run) replaceDestroyed(region pb.Region) {
+	p := r.destroyed[region]
+	if p != nil && r.mayHaveForgotten(region) && slices.Contains(r.nodes[region], p) {
+		r.log.Warn("STEP", "does", "replace "+p.label)
+		delete(r.destroyed, region)
+		p.swapDisk(true)
+		r.revive(p)
+	}
+}
+
+// correctFounders restarts the nodes that are not ready, and whose settings give a neighbour an address that it has left.
+func (r *run) correctFounders(region pb.Region) {
+	for _, p := range r.running(region) {
+		if !p.core.Ready() && !slices.Equal(p.startedWith, r.foundersOf(p)) {
+			r.log.Warn("STEP", "does", "correct the founders of "+p.label)
+			r.kill(p, false)
+			r.revive(p)
+		}
+	}
 }
 
 // startCopies opens a rift in the region, or in both, and later powers one side of it off.
