@@ -69,6 +69,7 @@ func (t *tenant) checkSlotsUsedOnce() {
 		switch rival := users[w.slot]; {
 		case rival == nil:
 			users[w.slot] = ack
+		case w.intent != nil && slices.Contains(w.intent.attempts, rival): // see oldDisksMayRevive
 		case t.during(FalseWord, min(rival.Start, ack.Start), max(rival.End, ack.End)) == nil:
 			t.violate(ruleOneWriter, "two writes were acknowledged with one epoch and seq", rival, ack)
 		}

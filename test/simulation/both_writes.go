@@ -24,6 +24,8 @@ func (t truth) keptIn(region pb.Region, write *history.Call) bool {
 
 // checkBothWrites demands that such a write is in force if both regions kept it, and at least in the ledger if one did.
 func (r *run) checkBothWrites() {
+	// A trimmed write is filed from its records, and has none if it was overwritten.
+	keepsLogs := r.logRetention == time.Hour && r.logBudgetBytes != tinyBudgetBytes
 	fates := map[string]pb.Code{}
 	for _, call := range r.history.Calls {
 		if call.Final {
@@ -36,7 +38,8 @@ func (r *run) checkBothWrites() {
 		}
 		east, west := r.truth.keptIn(pb.East, call), r.truth.keptIn(pb.West, call)
 		fate := fates[call.Response.GetCommit().GetToken()]
-		if fate == pb.Code_CODE_LOST && (east || west) || fate == pb.Code_CODE_STRANDED && east && west {
+		lost, stranded := fate == pb.Code_CODE_LOST, fate == pb.Code_CODE_STRANDED
+		if (lost || stranded) && east && west || lost && (east || west) && keepsLogs {
 			r.failf("a both write ends as %v, though East kept it: %t, and West: %t: %v", fate, east, west, call)
 			return
 		}

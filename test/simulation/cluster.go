@@ -162,7 +162,7 @@ func (r *run) start(p *process) {
 	}
 	m.Post(func() {
 		if p == r.witness {
-			witness.New(m)
+			r.startWitness()
 			return
 		}
 		p.startedWith = r.foundersOf(p)
@@ -171,6 +171,18 @@ func (r *run) start(p *process) {
 			r.failf("%s did not start: %w", p.label, err)
 		}
 	})
+}
+
+func (r *run) startWitness() {
+	p := r.witness
+	if !r.witnessHasFolder {
+		witness.New(p.machine)
+		return
+	}
+	_, err := witness.Open(p.machine, p.disk.files, dataDir)
+	if err != nil {
+		r.failf("the witness did not start: %w", err)
+	}
 }
 
 // kill ends the boot, if there is one, and keeps the process down until revive. With powerLoss, what

@@ -57,6 +57,9 @@ func (r *run) planFaults() {
 	for at := between(r.plan, 0, 2*time.Second); at < r.duration; at += between(r.plan, 0, 2*r.faultGap) {
 		r.schedule(r.plan, at, pick(r.plan, r.kinds...))
 	}
+	if r.witness != nil {
+		r.witness.backUp(r.world.Now())
+	}
 	for _, region := range regions {
 		// The copies of one region's disks are from one moment, or each from its own.
 		at, spread := between(r.plan, 0, r.duration/2), pick(r.plan, 0, 3*time.Second)

@@ -41,6 +41,9 @@ func (f *fault) upsetWitness() {
 	switch how {
 	case "kill":
 		f.down(f.witness)
+		if f.chance(0.3) {
+			f.witness.swapDisk(f.chance(0.5))
+		}
 	case "pause":
 		f.freeze(f.witness)
 	default:

@@ -130,8 +130,8 @@ func (r *run) replicas(region pb.Region) (replicas []*shard.Shard) {
 // in its inbox or its ledger, or nil.
 func (r *run) oldestLacked(region pb.Region, replicas []*shard.Shard) []*history.Call {
 	origin, oldest := region.Other(), make([]*history.Call, r.shards)
-	if r.mayHaveForgotten(origin) && len(r.formerMachines(origin)) > 0 {
-		return oldest // one side's writes will be lost with its disks, and it is not yet known which
+	if r.mayHaveForgotten(origin) && len(r.rifts) > 0 {
+		return oldest // the writes of one side of a rift never cross the link, and no answer says which side made it
 	}
 	for id := range uint32(r.shards) {
 		for _, w := range r.truth.written[logName{origin, id}] {

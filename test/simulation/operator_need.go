@@ -50,7 +50,8 @@ func (r *run) mayHaveNewHistory(region pb.Region) bool {
 		if p.sinceRest.restarted || p == r.destroyed[region] {
 			upset++
 		}
-		unproved = unproved || p.sinceRest.unproved
+		// Only the missing machine or the witness could tell that the others have not run elsewhere meanwhile.
+		unproved = unproved || p.sinceRest.unproved || r.twoSites && p == r.destroyed[region]
 	}
 	return upset > 1 && unproved
 }

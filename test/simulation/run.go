@@ -181,6 +181,7 @@ func newRun(seed uint64, logs slog.Handler, draw func(*rand.Rand) setting) *run 
 		r.undoStepEntries = drawUndoStep(rand.New(rand.NewPCG(seed, 4)))
 	}
 	r.pieceBytes = drawPieceBytes(rand.New(rand.NewPCG(seed, 20)))
+	r.witnessHasFolder = rand.New(rand.NewPCG(seed, 83)).IntN(4) != 0
 	r.leasePlan = rand.New(rand.NewPCG(seed, 42))
 	r.leases = drawLeases(r.leasePlan)
 	r.network = newNetwork(r.world)

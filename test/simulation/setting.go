@@ -30,6 +30,9 @@ type setting struct {
 	// vouchAfter is zero unless the operator has given the standing word that no disk is ever an old copy.
 	vouchAfter time.Duration
 
+	// witnessHasFolder says that the witness keeps its list of histories in a file.
+	witnessHasFolder bool
+
 	// damaging says that the disks damage what they hold.
 	damaging bool
 
@@ -83,6 +86,9 @@ func (s setting) String() string {
 		mode = "two sites"
 	} else if s.manualFailover {
 		mode = "a witness, manual failover"
+	}
+	if !s.twoSites && !s.witnessHasFolder {
+		mode += ", no folder for the witness"
 	}
 	if s.undoStepEntries != 0 {
 		mode += fmt.Sprintf(", undo in steps of %d", s.undoStepEntries)
