@@ -4,6 +4,7 @@ import (
 	"tidewell.dev/homeport/internal/core/shard/ownership"
 	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/storage/compression"
+	"tidewell.dev/homeport/internal/limits"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -274,7 +275,7 @@ func (r *reading) listRecords(q *pb.ListRequest) *pb.Response {
 func (r *reading) pageOfRecords(q *pb.ListRequest) *pb.ListResponse {
 	list, p, skip := &pb.ListResponse{}, newPage(q.Limit), len(r.record(q.Tenant, ""))
 	r.scan(r.record(q.Tenant, max(q.Prefix, q.Cursor)), past(r.record(q.Tenant, q.Prefix)), func(key, value []byte) bool {
-		if !p.take(compression.Size(parseRecord(value).compressed)) {
+		if !p.takeWhole(compression.Size(parseRecord(value).compressed) + len(key) + limits.DecodedItemBytes) {
 			list.Next = string(key[skip:])
 			return false
 		}

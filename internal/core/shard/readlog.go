@@ -153,7 +153,7 @@ func (r *reading) readLog(q *pb.ReadLogRequest) *pb.Response {
 		for _, op := range e.Ops {
 			op.Value = r.decompress(op.Value)
 		}
-		if !room.take(e.SizeVT() + limits.DecodedItemBytes*(len(e.Ops)+len(e.Handovers))) {
+		if !room.takeWhole(e.SizeVT() + limits.DecodedItemBytes*(1+len(e.Ops)+len(e.Handovers))) {
 			break
 		}
 		by, _ := log.StrandedBy(offset)
