@@ -181,7 +181,7 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 		// Or else two machines that are both restarted whenever they stop would keep replacing each other.
 		if h.now >= h.disks.warnAt {
 			h.disks.warnAt = h.now + 60*second
-			h.m.Log().Warn("two nodes have one name; the second is not heard while the first runs", "node", p.name, "at", p.heardAt.Address, "and_at", from.Address)
+			h.m.Log().Warn("two nodes have one name; the second is not heard while the first runs", "member", p.name, "at", p.heardAt.Address, "and_at", from.Address)
 		}
 		return false
 	default:

@@ -86,7 +86,7 @@ func (st *controller) callRoll(now machine.Instant) {
 			}
 		}
 		if !c.down && now > c.deadline {
-			st.m.Log().Warn("a node is down", "node", m.Name)
+			st.m.Log().Warn("a node is down", "member", m.Name)
 			c.down = true
 			st.noticed()
 		}
@@ -123,7 +123,7 @@ func (st *controller) hello(from machine.Sender, h *directorypb.Hello) {
 	c := st.contact(from.Name, from.Address)
 	if st.reporting(c.name) != nil && (c.peer != from.Peer || h.Disk < c.holdings.Disk) {
 		if st.warning.due(st.m.Now(), time.Minute) {
-			st.m.Log().Warn("two nodes have one name", "node", c.name, "at", c.peer.Address, "and_at", from.Address)
+			st.m.Log().Warn("two nodes have one name", "member", c.name, "at", c.peer.Address, "and_at", from.Address)
 		}
 		return
 	}
@@ -197,7 +197,7 @@ func (st *controller) report(from machine.Sender, r *directorypb.Report) bool {
 	c.instant = machine.Instant(r.Instant)
 	st.finishSpreading()
 	if c.down {
-		st.m.Log().Info("a node is up", "node", c.name)
+		st.m.Log().Info("a node is up", "member", c.name)
 		c.down = false
 		st.noticed()
 	}

@@ -95,7 +95,7 @@ func (a *agent) recordLevel() {
 		// Every node that has recorded the level refuses this one, so it can do no harm by running on.
 		if a.reminding.due(a.m.Now(), time.Minute) {
 			a.m.Log().Error(release.MismatchAlarm+"the cluster has finished an upgrade to a feature level that this binary does not know; "+
-				"run the release that the other nodes run", "level", required, "knows", a.config.NewestLevel)
+				"run the release that the other nodes run", "feature_level", required, "knows", a.config.NewestLevel)
 		}
 	case required > a.host.Level() && !a.recording:
 		a.recording = true
@@ -104,7 +104,7 @@ func (a *agent) recordLevel() {
 				a.recording = false
 				return
 			}
-			a.m.Log().Warn("cannot record the cluster's feature level", "level", required, "error", err)
+			a.m.Log().Warn("cannot record the cluster's feature level", "feature_level", required, "error", err)
 			a.m.After(time.Second, func() { a.recording = false })
 		})
 	}

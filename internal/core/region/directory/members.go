@@ -31,14 +31,14 @@ func (st *controller) reviewMembers() *clusterMap {
 		c := st.contact(m.Name, m.Peer)
 		switch {
 		case m.Duty == directorypb.Duty_DUTY_LEAVING && len(st.groupsOn(m.Name)) == 0:
-			st.m.Log().Info("a node has left", "node", m.Name)
+			st.m.Log().Info("a node has left", "member", m.Name)
 			change.Removed = append(change.Removed, m.Name)
 		case st.reporting(m.Name) != nil:
 			if described := c.describe(m); !sameMember(m, described) {
 				change.Members = append(change.Members, described)
 			}
 		case c.down && !m.Away && now.Sub(c.heard) > st.config.ReplaceAfter:
-			st.m.Log().Warn("a node has stayed away; its replicas will be rebuilt on others", "node", m.Name)
+			st.m.Log().Warn("a node has stayed away; its replicas will be rebuilt on others", "member", m.Name)
 			away := m.CloneVT()
 			away.Away = true
 			change.Members = append(change.Members, away)
