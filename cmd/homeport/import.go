@@ -5,6 +5,8 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"tidewell.dev/homeport/internal/system/userfile"
 )
 
 func importCommand() *cobra.Command {
@@ -17,7 +19,7 @@ key puts a record, over any that is there. Nothing is deleted, and it is safe to
   {"tenant": "acme", "home": "east"}
   {"tenant": "acme", "key": "order-1", "value": {"crates": 12}}
 
-It is fastest with each tenant's lines together.`,
+It is fastest with each tenant's lines together. The input may be gzipped.`,
 		Example: "  homeport import acme.jsonl\n  homeport export acme --cluster old.json | homeport import --cluster new.json",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -31,7 +33,11 @@ It is fastest with each tenant's lines together.`,
 			defer file.Close()
 			input = file
 		}
-		totals, err := s.archive().Import(s.ctx, input)
+		text, err := userfile.Text(input)
+		if err != nil {
+			return fmt.Errorf("nothing was imported: %w", err)
+		}
+		totals, err := s.archive().Import(s.ctx, text)
 		if err != nil {
 			return fmt.Errorf("the import stopped after %s; mend the cause and run it again: %w", count(totals.Records, "record"), err)
 		}

@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/go-json-experiment/json"
 
 	"tidewell.dev/homeport/internal/certs"
+	"tidewell.dev/homeport/internal/system/userfile"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -44,7 +44,7 @@ type Node struct {
 
 // Read reads a cluster.json.
 func Read(path string) (*Layout, error) {
-	content, err := os.ReadFile(path)
+	content, err := userfile.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

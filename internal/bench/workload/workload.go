@@ -9,11 +9,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"time"
 
 	jsonv2 "github.com/go-json-experiment/json"
+
+	"tidewell.dev/homeport/internal/system/userfile"
 )
 
 // Workload is a data set and the phases of traffic to run against it.
@@ -79,7 +80,7 @@ type Sizes struct {
 
 // Read parses the file at path.
 func Read(path string) (*Workload, error) {
-	data, err := os.ReadFile(path)
+	data, err := userfile.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

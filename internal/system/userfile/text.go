@@ -1,0 +1,53 @@
+package userfile
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+)
+
+// Text returns the UTF-8 in a file as people save it: perhaps gzipped, perhaps with a byte order mark.
+// It names the other usual wrappings, which a parser would blame on the first character.
+func Text(file io.Reader) (io.Reader, error) {
+	const mark = "\xef\xbb\xbf"
+	text := bufio.NewReader(file)
+	if begins(text, "\x1f\x8b") {
+		unzipped, err := gzip.NewReader(text)
+		if err != nil {
+			return nil, err
+		}
+		text = bufio.NewReader(unzipped)
+	}
+	switch {
+	case begins(text, "\xff\xfe") || begins(text, "\xfe\xff"):
+		return nil, errors.New("the text is UTF-16; save it as UTF-8")
+	case begins(text, "\x28\xb5\x2f\xfd"):
+		return nil, errors.New("the file is compressed with Zstandard; a backup is for `homeport restore`")
+	case begins(text, mark):
+		_, err := text.Discard(len(mark))
+		return text, err
+	}
+	return text, nil
+}
+
+func begins(text *bufio.Reader, with string) bool {
+	start, _ := text.Peek(len(with)) // The next read meets the same error.
+	return bytes.Equal(start, []byte(with))
+}
+
+// ReadText returns all the Text of a file.
+func ReadText(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	text, err := Text(bytes.NewReader(content))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return io.ReadAll(text)
+}
