@@ -9,7 +9,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
+
+	"tidewell.dev/homeport/internal/system/userfile"
 )
 
 // Keys is what one process proves itself with, and whom it trusts.
@@ -19,6 +22,10 @@ type Keys struct {
 	pair        tls.Certificate
 	authorities *x509.CertPool
 	expiry      time.Time
+
+	// load reads the same folder again, and renewed is what Reload last took from it.
+	load    func() (*Keys, error)
+	renewed atomic.Pointer[Keys]
 }
 
 // Load reads a folder that Issue wrote, or one laid out alike.
@@ -35,18 +42,24 @@ func Load(dir string) (*Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Keys{Identity: identity, pair: pair, authorities: authorities, expiry: ChainExpiry(dir, pair)}, nil
+	return &Keys{
+		Identity: identity, pair: pair, authorities: authorities, expiry: chainExpiry(dir, pair),
+		load: func() (*Keys, error) { return Load(dir) },
+	}, nil
 }
 
 // LoadServer reads the folder of a process that is shown to clients and is no peer, such as a gateway. Any certificate will do.
-func LoadServer(dir string) (*tls.Config, error) {
+func LoadServer(dir string) (*Keys, error) {
 	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile))
-	return (&Keys{pair: pair}).ForClients(), err
+	if err != nil {
+		return nil, err
+	}
+	return &Keys{pair: pair, expiry: chainExpiry(dir, pair), load: func() (*Keys, error) { return LoadServer(dir) }}, nil
 }
 
 // ReadAuthorities reads the certificates to trust. There are two while one replaces the other.
 func ReadAuthorities(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path)
+	content, err := userfile.ReadText(path)
 	if err != nil {
 		return nil, err
 	}
@@ -58,10 +71,13 @@ func ReadAuthorities(path string) (*x509.CertPool, error) {
 }
 
 // Expiry is when the process's certificate ends, or any that it rests on.
-func (k *Keys) Expiry() time.Time { return k.expiry }
+func (k *Keys) Expiry() time.Time { return k.current().expiry }
 
-// ChainExpiry returns when the first certificate of a chain ends. That includes its authority, if the folder has that.
-func ChainExpiry(dir string, pair tls.Certificate) time.Time {
+// Expired reports whether no new connection can be made with these keys. Nil keys never expire.
+func (k *Keys) Expired() bool { return k != nil && time.Now().After(k.Expiry()) }
+
+// chainExpiry returns when the first certificate of a chain ends. That includes its authority, if the folder has that.
+func chainExpiry(dir string, pair tls.Certificate) time.Time {
 	top, ends := pair.Leaf, []time.Time{pair.Leaf.NotAfter}
 	for _, raw := range pair.Certificate[1:] {
 		if c, err := x509.ParseCertificate(raw); err == nil {
@@ -84,8 +100,8 @@ func ChainExpiry(dir string, pair tls.Certificate) time.Time {
 // ForClients is the configuration of a listener for clients, who prove themselves with tokens.
 func (k *Keys) ForClients() *tls.Config {
 	return &tls.Config{
-		Certificates: []tls.Certificate{k.pair},
-		MinVersion:   tls.VersionTLS12,
+		GetCertificate: certificateFor[*tls.ClientHelloInfo](k),
+		MinVersion:     tls.VersionTLS12,
 		// Every TLS library has one of these. With the larger curves a stranger could make a handshake take ten times as long.
 		CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256},
 	}
@@ -95,7 +111,8 @@ func (k *Keys) ForClients() *tls.Config {
 // certificate that the authority signed; the caller then compares IdentityOf with what it expects.
 func (k *Keys) ForPeers() *tls.Config {
 	return &tls.Config{
-		Certificates:                []tls.Certificate{k.pair},
+		GetCertificate:              certificateFor[*tls.ClientHelloInfo](k),
+		GetClientCertificate:        certificateFor[*tls.CertificateRequestInfo](k),
 		MinVersion:                  tls.VersionTLS13,
 		CurvePreferences:            []tls.CurveID{tls.X25519MLKEM768}, // or a stranger could choose one that takes ten times as long
 		ClientAuth:                  tls.RequireAnyClientCert,
@@ -113,7 +130,7 @@ func (k *Keys) verify(state tls.ConnectionState) error {
 	if len(state.PeerCertificates) > longestChain {
 		return fmt.Errorf("a chain may have %d certificates", longestChain)
 	}
-	options := x509.VerifyOptions{Roots: k.authorities, Intermediates: x509.NewCertPool()}
+	options := x509.VerifyOptions{Roots: k.current().authorities, Intermediates: x509.NewCertPool()}
 	for _, intermediate := range slices.Backward(state.PeerCertificates[1:]) {
 		if _, err := intermediate.Verify(options); err == nil {
 			options.Intermediates.AddCert(intermediate)
@@ -126,7 +143,7 @@ func (k *Keys) verify(state tls.ConnectionState) error {
 // ReadToken reads a bearer token from a file of one line.
 func ReadToken(path string) (string, error) {
 	const shortest = 16
-	content, err := os.ReadFile(path)
+	content, err := userfile.ReadText(path)
 	if err != nil {
 		return "", err
 	}

@@ -71,15 +71,18 @@ func Run(ctx context.Context, c Config) error {
 	registry, log := prometheus.NewRegistry(), slog.New(slog.NewTextHandler(logs, nil))
 	slog.SetDefault(log)
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), api.BuildInfo())
+	var keys *certs.Keys
 	var security *tls.Config
 	if c.Certs != "" {
-		if security, err = certs.LoadServer(c.Certs); err != nil {
+		keys, err = certs.LoadServer(c.Certs)
+		if err != nil {
 			return fmt.Errorf("certs: %w", err)
 		}
-		expiry := certs.ChainExpiry(c.Certs, security.Certificates[0])
+		security = keys.ForClients()
+		go keys.Watch(ctx, log)
 		registry.MustRegister(prometheus.NewGaugeFunc(
 			prometheus.GaugeOpts{Name: "homeport_certificate_expiry_timestamp_seconds", Help: "When this process's certificate or its authority ends."},
-			func() float64 { return float64(expiry.Unix()) }))
+			func() float64 { return float64(keys.Expiry().Unix()) }))
 	}
 	httpListener, err := c.listen("http", c.HTTP)
 	if err != nil {
@@ -106,7 +109,8 @@ func Run(ctx context.Context, c Config) error {
 	cluster := newUpstream(nodes, bulkNodes, region, registry)
 	// There is no store, so requests and connections may each have twice the share of the budget that they have at a node.
 	server := api.New(api.Config{
-		Backend: cluster, Upstream: cluster, Region: region, MemoryBytes: int(2 * memory.Callers(c.Memory)), TLS: security, Registry: registry, Log: log,
+		Backend: cluster, Upstream: cluster, Region: region, MemoryBytes: int(2 * memory.Callers(c.Memory)),
+		TLS: security, Keys: keys, Registry: registry, Log: log,
 	})
 	go cluster.review(ctx)
 	go reportMislabelled(ctx, nodes, log)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -29,7 +30,7 @@ type base struct {
 	keys     *certs.Keys // nil without certs
 }
 
-func newBase(c Common, site machine.Site) (*base, error) {
+func newBase(ctx context.Context, c Common, site machine.Site) (*base, error) {
 	b := &base{Common: c, site: site, logs: &logqueue.Queue{To: os.Stderr}, registry: prometheus.NewRegistry()}
 	b.log = c.logger(b.logs)
 	slog.SetDefault(b.log)
@@ -49,6 +50,7 @@ func newBase(c Common, site machine.Site) (*base, error) {
 	b.registry.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "homeport_certificate_expiry_timestamp_seconds", Help: "When this process's certificate or its authority ends."},
 		func() float64 { return float64(b.keys.Expiry().Unix()) }))
+	go b.keys.Watch(ctx, b.log)
 	return b, nil
 }
 

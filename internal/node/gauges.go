@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica"
 	"tidewell.dev/homeport/internal/machine/process"
@@ -19,14 +20,15 @@ const (
 	readyHelp   = "1 if /readyz would answer 200."
 
 	// Anyone may scrape, and asking costs the region messages, so an answer is reused for this long.
-	answerBootID = time.Second
-	answerWait   = 2 * time.Second
+	answerLife = time.Second
+	answerWait = 2 * time.Second
 )
 
 // gauges reports what the core knows, as of the scrape.
 type gauges struct {
 	process *process.Process
 	core    *core.Core
+	keys    *certs.Keys
 
 	mutex  sync.Mutex
 	asked  time.Time
@@ -39,7 +41,7 @@ func (g *gauges) Describe(chan<- *prometheus.Desc) {}
 
 func (g *gauges) Collect(metrics chan<- prometheus.Metric) {
 	out := sink(metrics)
-	out.gauge(readyMetric, readyHelp, truth(g.core.Ready() && !g.core.Avoided()))
+	out.gauge(readyMetric, readyHelp, truth(g.core.Ready() && !g.core.Avoided() && !g.keys.Expired()))
 	vitals, status := g.ask()
 	if vitals != nil {
 		out.node(vitals)
@@ -52,7 +54,7 @@ func (g *gauges) Collect(metrics chan<- prometheus.Metric) {
 func (g *gauges) ask() (*core.Vitals, *pb.StatusResponse) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if time.Since(g.asked) < answerBootID {
+	if time.Since(g.asked) < answerLife {
 		return g.vitals, g.status
 	}
 	g.status = nil
@@ -87,6 +89,10 @@ type sink chan<- prometheus.Metric
 
 func (s sink) gauge(name, help string, value float64) {
 	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.GaugeValue, value)
+}
+
+func (s sink) counter(name, help string, value float64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, nil), prometheus.CounterValue, value)
 }
 
 // byState gives every state a series, so that none appears and disappears.
@@ -150,7 +156,7 @@ func (s sink) node(v *core.Vitals) {
 	}
 	s.damage(v)
 	s.gauge("homeport_lease_held", "1 while this node may acknowledge writes.", truth(v.HoldsLease))
-	s.gauge("homeport_lease_lapses", "Times since this node started that its lease ran out and was then renewed.", float64(v.LeaseLapses))
+	s.counter("homeport_lease_lapses", "Times since this node started that its lease ran out and was then renewed.", float64(v.LeaseLapses))
 	s.gauge("homeport_copies", "Copies on this node, the directory's included.", float64(len(v.Replicas)))
 	s.gauge("homeport_copies_behind", "Those that are not current, or do not vote yet.", float64(behind))
 	s.gauge("homeport_shards_led", "Shards that this node leads.", float64(len(v.Led)))
@@ -171,7 +177,7 @@ func (s sink) damage(v *core.Vitals) {
 	}
 	s.gauge("homeport_values_damaged", "Values that this node cannot read from its disk, and one for each damaged index.", damaged)
 	s.gauge("homeport_values_unrepairable", "Those that no replica within reach has supplied.", lost)
-	s.gauge("homeport_values_repaired", "Damaged values that this node has got rid of since it started.", float64(v.Repaired))
+	s.counter("homeport_values_repaired", "Damaged values that this node has got rid of since it started.", float64(v.Repaired))
 	s.gauge("homeport_copies_held", "Copies that apply nothing until their damage is repaired.", held)
 }
 

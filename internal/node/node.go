@@ -52,7 +52,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	n := &node{config: c}
 	n.region, _ = pb.ParseRegion(c.Region)
-	if n.base, err = newBase(c.Common, machine.Site(n.region)); err != nil {
+	if n.base, err = newBase(ctx, c.Common, machine.Site(n.region)); err != nil {
 		return err
 	}
 	defer n.logs.Flush()
@@ -80,7 +80,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	n.core.Store(running)
-	n.registry.MustRegister(&gauges{process: p, core: running})
+	n.registry.MustRegister(&gauges{process: p, core: running, keys: n.keys})
 	err = n.serve(ctx, running, p.YieldToLoop)
 	p.Close(func() { err = errors.Join(err, running.Close()) })
 	return err
@@ -130,6 +130,7 @@ func (n *node) serve(ctx context.Context, running *core.Core, yield func()) erro
 	server := api.New(api.Config{
 		Backend: running, Usage: running.Usage(), Node: n.Name, Region: n.region, AdminToken: n.token,
 		MemoryBytes: int(memory.Callers(n.config.Memory)), TLS: n.forClients(), Registry: n.registry, Log: n.log, RemoteURLs: running.RemoteURLs,
+		Keys: n.keys,
 	})
 	n.traffic.server.Store(server)
 	go threads.Govern(ctx) // only now: the parts above size themselves by GOMAXPROCS, which this lowers

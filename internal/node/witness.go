@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core/region/witness"
 	"tidewell.dev/homeport/internal/limits"
 	"tidewell.dev/homeport/internal/machine"
@@ -31,7 +32,7 @@ func RunWitness(ctx context.Context, c WitnessConfig) error {
 	if err := errors.Join(c.problems()...); err != nil {
 		return err
 	}
-	b, err := newBase(c.Common, machine.Witness)
+	b, err := newBase(ctx, c.Common, machine.Witness)
 	if err != nil {
 		return err
 	}
@@ -54,7 +55,7 @@ func RunWitness(ctx context.Context, c WitnessConfig) error {
 	}
 
 	server := &http.Server{
-		Handler:        witnessRoutes(w, b.registry),
+		Handler:        witnessRoutes(w, b.keys, b.registry),
 		MaxHeaderBytes: limits.HeaderBytes,
 		ReadTimeout:    limits.HeaderTime,
 		WriteTimeout:   limits.HeaderTime,
@@ -80,14 +81,18 @@ func startWitness(m machine.Machine, folder string) (*witness.Witness, error) {
 	return witness.Open(m, osfs.FS{}, folder)
 }
 
-func witnessRoutes(w *witness.Witness, registry *prometheus.Registry) http.Handler {
+func witnessRoutes(w *witness.Witness, keys *certs.Keys, registry *prometheus.Registry) http.Handler {
 	registry.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: readyMetric, Help: readyHelp},
-		func() float64 { return truth(w.Ready()) }))
+		func() float64 { return truth(w.Ready() && !keys.Expired()) }))
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
-	routes.HandleFunc("GET /healthz", func(answer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(answer, "ok") })
-	routes.HandleFunc("GET /readyz", func(answer http.ResponseWriter, _ *http.Request) {
+	routes.HandleFunc("/healthz", func(answer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(answer, "ok") })
+	routes.HandleFunc("/readyz", func(answer http.ResponseWriter, _ *http.Request) {
+		if keys.Expired() {
+			http.Error(answer, "its certificate has expired", http.StatusServiceUnavailable)
+			return
+		}
 		if !w.Ready() {
 			http.Error(answer, "not yet registered with both regions", http.StatusServiceUnavailable)
 			return

@@ -53,6 +53,7 @@ func (s *Server) newGRPC() *grpc.Server {
 	}
 	server := grpc.NewServer(append(options, grpc.Creds(countingCredentials{security, s}))...)
 	server.RegisterService(s.service(), nil)
+	server.RegisterService(s.healthService(), nil)
 	reflection.Register(guardedRegistrar{server})
 	return server
 }

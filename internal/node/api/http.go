@@ -109,7 +109,3 @@ func (s overHTTP) Call(ctx context.Context, caller *pb.Credential, request *pb.R
 func (s overHTTP) Refused(request *pb.Request, refusal *pb.Error) {
 	s.meter.tallyOf(request).count(refusal.Code)
 }
-
-func (s overHTTP) Ready() bool {
-	return s.config.Backend.Ready() && !s.config.Backend.Avoided() && s.draining.Err() == nil
-}

@@ -145,7 +145,8 @@ func (m *meter) Collect(out chan<- prometheus.Metric) {
 		if code != 0 {
 			name = code.Name()
 		}
-		if count > 0 || code == 0 {
+		// A rate misses the first rise of a series that appears only with it. The rarer operations would fill the page.
+		if count > 0 || code == 0 || t == m.writes.tally || t == m.reads.tally {
 			out <- prometheus.MustNewConstMetric(m.requests, prometheus.CounterValue, float64(count), t.operation, name)
 		}
 	})

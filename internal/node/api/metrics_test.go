@@ -32,3 +32,12 @@ func TestAGatewayShowsNobodyHowManyBytesItSent(t *testing.T) {
 		t.Errorf("the page is\n%s", page)
 	}
 }
+
+// Prometheus does not see the first rise of a series that appears only with it.
+func TestCountsOfReadsAndWritesStartAtZero(t *testing.T) {
+	s, _ := start(t, &script{})
+	page := serveHTTP(s, httptest.NewRequest(http.MethodGet, "/metrics", nil)).Body.String()
+	if !strings.Contains(page, `homeport_requests_total{code="unavailable",operation="commit"} 0`) {
+		t.Error(page)
+	}
+}

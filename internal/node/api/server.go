@@ -39,6 +39,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/core/frontdoor/quota"
 	"tidewell.dev/homeport/internal/node/api/gate"
 	"tidewell.dev/homeport/internal/node/api/lean"
@@ -87,6 +88,8 @@ type Config struct {
 	MemoryBytes int
 	// TLS secures both protocols. Nil means plain text.
 	TLS *tls.Config
+	// Keys, if the process has any, make it unready once they have expired.
+	Keys *certs.Keys
 	// Registry gets the server's own metrics, and is served at /metrics.
 	Registry *prometheus.Registry
 	Log      *slog.Logger

@@ -31,8 +31,8 @@ type Node interface {
 	Call(ctx context.Context, caller *pb.Credential, request *pb.Request, deliver func(*pb.Response))
 	// Refused is told of a request that cannot be given to Call.
 	Refused(request *pb.Request, refusal *pb.Error)
-	// Ready is what /readyz says.
-	Ready() bool
+	// Unready is what /readyz says, or nil.
+	Unready() *pb.Error
 }
 
 type server struct{ node Node }
@@ -49,10 +49,15 @@ func Handler(node Node, metrics, console http.Handler) http.Handler {
 	for _, route := range routes {
 		handle(route.method, route.path, s.serve(route))
 	}
+	alive, ready := probe(func() *pb.Error { return nil }), probe(node.Unready)
+	// HAProxy checks with OPTIONS unless it is told otherwise, and by default for "/".
+	handle("OPTIONS", "/healthz", taking(nil, alive))
+	handle("OPTIONS", "/readyz", taking(nil, ready))
+	handle("OPTIONS", "/{$}", taking(nil, ready))
 	for path, handler := range map[string]http.Handler{
 		"/openapi.json": fixed(openAPI(routes)),
-		"/healthz":      probe(func() bool { return true }),
-		"/readyz":       probe(node.Ready),
+		"/healthz":      alive,
+		"/readyz":       ready,
 		"/metrics":      metrics,
 		"/{$}":          console,
 		"/console/":     console,
@@ -127,10 +132,10 @@ func fixed(document []byte) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) { respond(w, http.StatusOK, jsonType, document) }
 }
 
-func probe(good func() bool) http.HandlerFunc {
+func probe(trouble func() *pb.Error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if !good() {
-			refuse(w, r, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node or its region is catching up, or the node is stopping; use another"))
+		if refusal := trouble(); refusal != nil {
+			refuse(w, r, refusal)
 			return
 		}
 		respond(w, http.StatusOK, "text/plain; charset=utf-8", []byte("ok\n"))

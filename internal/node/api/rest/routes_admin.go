@@ -32,7 +32,7 @@ func adminRoutes() []*route {
 		gives: ok(message(&pb.RoutesResponse{})), request: getRoutes,
 	}, {
 		method: "PUT", path: "/v1/credentials/{name}", id: "putCredential", summary: "Make a credential, or give one a new secret in place of the old.",
-		parameters: []*parameter{credentialParameter}, takes: newCredential{}, gives: ok(goType(secret{})),
+		parameters: []*parameter{credentialParameter}, takes: credentialToPut{}, gives: ok(goType(secret{})),
 		request: putCredential, answer: answerSecret,
 	}, {
 		method: "DELETE", path: "/v1/credentials/{name}", id: "revokeCredential", summary: "Revoke a credential. Its name cannot be used again.",
@@ -45,7 +45,7 @@ func adminRoutes() []*route {
 			&pb.Request{Body: &pb.Request_ListCredentials{ListCredentials: &pb.ListCredentialsRequest{}}}, &pb.ListCredentialsResponse{}),
 		orRemote(shortList("/v1/nodes", "listNodes", "List this region's nodes.",
 			&pb.Request{Body: &pb.Request_ListNodes{ListNodes: &pb.ListNodesRequest{}}}, &pb.ListNodesResponse{})),
-		changeNode("add", "Let a new node join this region.", newNode{}),
+		changeNode("add", "Let a new node join this region.", nodeToAdd{}),
 		changeNode("drain", "Move a node's copies to the others.", nil),
 		changeNode("remove", "Take a node out of this region.", nil),
 		{
@@ -75,7 +75,7 @@ func finishUpgrade(*input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_FinishUpgrade{FinishUpgrade: &pb.FinishUpgradeRequest{}}}
 }
 
-type newNode struct {
+type nodeToAdd struct {
 	Peer string `json:"peer,omitempty" nullable:"true" doc:"The node's peer address. Not needed if it is running." example:"10.0.0.7:7102"`
 }
 
@@ -84,7 +84,7 @@ func changeNode(change, summary string, takes any) *route {
 		method: "POST", path: "/v1/nodes/{name}/" + change, id: change + "Node", summary: summary,
 		parameters: []*parameter{nodeParameter}, takes: takes, gives: ok(message(&pb.Done{})),
 		request: func(in *input) *pb.Request {
-			var body newNode
+			var body nodeToAdd
 			if takes != nil {
 				in.decode(smallBody, &body)
 			}
@@ -93,13 +93,13 @@ func changeNode(change, summary string, takes any) *route {
 	}
 }
 
-type newCredential struct {
+type credentialToPut struct {
 	Role   string  `json:"role" enum:"admin,application,tenant"`
 	Tenant string  `json:"tenant,omitempty" nullable:"true" doc:"The one tenant that the role tenant may use."`
 	Secret *string `json:"secret,omitempty" nullable:"true" pattern:"^[!-~]{20,256}$" doc:"The bearer token. Leave it out to get a random one."`
 }
 
-func (newCredential) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
+func (credentialToPut) TransformSchema(_ huma.Registry, s *huma.Schema) *huma.Schema {
 	s.OneOf = []*huma.Schema{
 		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Tenant), "tenant": nameSchema("acme")}, Required: []string{"tenant"}},
 		{Properties: map[string]*huma.Schema{"role": enumSchema(auth.Admin, auth.Application), "tenant": {Enum: []any{nil, ""}}}},
@@ -115,7 +115,7 @@ type secret struct {
 }
 
 func putCredential(in *input) *pb.Request {
-	var body newCredential
+	var body credentialToPut
 	in.decode(smallBody, &body)
 	in.secret = *cmp.Or(body.Secret, new("hp_"+rand.Text()))
 	in.refuse(validate.That(secretPattern.MatchString(in.secret), "a secret must be 20 to 256 visible ASCII characters"))

@@ -46,7 +46,7 @@ func dataRoutes() []*route {
 	made := withHeaders(message(&pb.Tenant{}), tokenHeader)
 	return []*route{{
 		method: "PUT", path: tenant, id: "createTenant", summary: "Create a tenant. Safe to repeat.",
-		parameters: []*parameter{tenantParameter, creationKeyParameter}, takes: newTenant{},
+		parameters: []*parameter{tenantParameter, creationKeyParameter}, takes: tenantToCreate{},
 		gives:   map[int]shape{http.StatusOK: made, http.StatusCreated: made},
 		request: createTenant, answer: answerCreation,
 	}, orRemote(&route{
@@ -79,12 +79,12 @@ func dataRoutes() []*route {
 	}}
 }
 
-type newTenant struct {
+type tenantToCreate struct {
 	Home string `json:"home" enum:"east,west"`
 }
 
 func createTenant(in *input) *pb.Request {
-	var body newTenant
+	var body tenantToCreate
 	in.decode(smallBody, &body)
 	return &pb.Request{Body: &pb.Request_CreateTenant{CreateTenant: &pb.CreateTenantRequest{
 		Tenant: in.text(tenantParameter), Home: in.region("home", body.Home), IdempotencyKey: in.condition(creationKeyParameter)}}}
