@@ -26,6 +26,7 @@ type agent struct {
 	leader   machine.Peer
 	sequence uint64
 	heard    machine.Instant // zero if the session is over
+	updated  machine.Instant // when any controller last spoke
 
 	beating   cooldown
 	holdings  *directorypb.Holdings
@@ -107,6 +108,7 @@ func (a *agent) update(from machine.Sender, u *directorypb.Update) {
 		return // A controller's feeds are its own. One of the two is about to resign.
 	}
 	a.sequence, a.heard, a.confirmed = u.Sequence, a.m.Now(), u.Revision
+	a.updated = a.heard
 	earlier := a.near.clusterMap
 	if from.Name != a.name {
 		a.near.follow(u.Near)

@@ -15,7 +15,7 @@ import (
 // that lives on elsewhere, so the bootstrapper first asks the region.
 type bootstrapper struct {
 	*Service
-	placed    bool
+	placedAt  machine.Instant
 	answers   map[string]*directorypb.Tell
 	asking    cooldown
 	learning  cooldown
@@ -27,9 +27,22 @@ type bootstrapper struct {
 func (c *bootstrapper) needed() bool {
 	own, exists := c.ownReplica()
 	if exists {
-		return len(own.Voters) == 0 && !c.placed && !c.agent.informed()
+		return len(own.Voters) == 0 && c.isForsaken()
 	}
 	return !c.agent.informed() || slices.Contains(c.seats(), c.name)
+}
+
+// forsakenAfter is how long an empty replica waits under the placement that it has, before the region is asked again.
+const forsakenAfter = 10 * time.Second
+
+// isForsaken reports whether nobody has lately placed this node's replica. A directory can vanish under running nodes:
+//
+//  1. Two directories of one region meet. The replicas of one are erased, to be filled from the other.
+//  2. The other's machines are powered off before that.
+//  3. Each empty replica keeps the placement that it was last given, if any, and only those that agree found a group.
+func (c *bootstrapper) isForsaken() bool {
+	placed := max(c.placedAt, c.agent.updated)
+	return placed == 0 || c.m.Now().Sub(placed) >= forsakenAfter
 }
 
 // ownReplica describes this node's replica of the directory. An empty one knows of no voters.
@@ -44,7 +57,7 @@ func (c *bootstrapper) ownReplica() (_ replica.ReplicaReport, exists bool) {
 
 // place holds only until a controller next speaks, when the agent puts the cluster map's placement in its stead.
 func (c *bootstrapper) place(nodes []string) {
-	c.placed, c.agent.obeyed = true, 0
+	c.placedAt, c.agent.obeyed = c.m.Now(), 0
 	c.host.Place(replica.DirectoryGroup, nodes)
 }
 

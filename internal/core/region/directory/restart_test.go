@@ -374,3 +374,16 @@ func TestANodeGivesUpAReplicaOfTheDirectoryThatItCreatedInVain(t *testing.T) {
 	outsider.bootstrapper.place([]string{seats[0], seats[1], outsider.name})
 	r.settle()
 }
+
+// Each node was given an empty replica by a controller that is gone, and no two have the same placement.
+func TestEmptyReplicasThatDisagreeOnTheirPlacementFoundADirectory(t *testing.T) {
+	r := settledRegion(t, "...", 2)
+	r.wipe(r.nodes...)
+	clear(r.formed)
+	r.start(r.nodes...)
+	r.world.Run(tick)
+	for _, n := range r.nodes {
+		n.bootstrapper.place(withFirst(n.seats(), n.name))
+	}
+	r.settle()
+}
