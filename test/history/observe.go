@@ -179,7 +179,7 @@ func (o *observer) tokens(h *History) {
 			last[call.Tenant()] = call
 			at := slot{call.Tenant(), ack.Epoch, ack.Seq}
 			rolledBack := slices.ContainsFunc(h.Faults, func(f *Fault) bool {
-				return f.Kind == OldDisks && f.Target == writerOf(ack.Epoch).Name() && f.Start >= call.Start
+				return f.Kind == OldDisks && f.Target == writerOf(ack.Epoch).Name() && f.overlaps(call.Start, forever)
 			})
 			if rolledBack || o.logged[at] != contentOf(call.Request.GetCommit().Ops) {
 				probes[ack.Token] = call

@@ -343,7 +343,7 @@ func (r *run) checkRepaired() {
 		r.kill(p, false)
 		r.revive(p)
 		r.world.Run(3 * time.Second)
-		r.await("every copy's recovery", r.allReady)
+		r.awaitWithOperator("every copy's recovery", r.allReady)
 	}
 	r.await("the repair of all damage", func() error { return cmp.Or(r.allRepaired(), r.noneLeftBehind()) })
 	r.awaitRest("the restarts")

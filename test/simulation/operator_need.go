@@ -45,7 +45,7 @@ func (r *run) mayMissVoter(region pb.Region) bool {
 
 // mayHaveNewHistory reports whether the region has had more than a fault of one machine, or restarts of processes.
 func (r *run) mayHaveNewHistory(region pb.Region) bool {
-	upset, unproved := 0, false
+	upset, unproved := 0, r.damaging // a damaged log proves nothing
 	for _, p := range r.nodes[region] {
 		if p.sinceRest.restarted || p == r.destroyed[region] {
 			upset++
