@@ -68,14 +68,8 @@ func writeOnAFormerMachine(t *testing.T, moveOther func(*cluster, *node) (start 
 	c.eventually("a possible loss is listed", func() bool { return len(c.losses(west)) > 0 })
 }
 
-// keepDisksFromTheWitness is for the stories in which a region must do without the witness's word of a later disk. It still grants leases.
-func (c *cluster) keepDisksFromTheWitness() {
-	c.witness.Handle(machine.TopicDisks, func(machine.Sender, []byte) {})
-}
-
 func TestAnEmptyDiskDoesNotSpeakForAFormerMachine(t *testing.T) {
 	writeOnAFormerMachine(t, func(c *cluster, n *node) func() {
-		c.keepDisksFromTheWitness()
 		return func() { c.startNode(east, n, memfs.NewCrashable()) }
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/region/witness"
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // East runs for a moment with calendars that are ahead, so its disks take high IDs. The witness hears of those only once
@@ -19,12 +18,11 @@ func TestALateWordOfALostDiskDoesNotStopATakeover(t *testing.T) {
 
 // The witness has just restarted, and the late word is the first that it hears of each node.
 func TestALateWordOfALostDiskToARestartedWitnessDoesNotStopATakeover(t *testing.T) {
-	knownissue.Expect(t, 169, "never: east owns acme")
 	c := newCluster(t, func(c *core.Config) { c.Shards = 1 })
-	late := map[machine.Peer][]byte{}
+	late := map[machine.Peer][][]byte{}
 	c.Sent = func(from machine.Sender, to machine.Peer, topic machine.Topic, body []byte) {
-		if topic == machine.TopicDisks && from.Site == machine.East && c.Delay(from.Peer, to) > time.Second {
-			late[from.Peer] = bytes.Clone(body)
+		if topic == machine.TopicGrant && from.Site == machine.East && c.Delay(from.Peer, to) > time.Second {
+			late[from.Peer] = append(late[from.Peer], bytes.Clone(body))
 		}
 	}
 	c.takeOverAfterALateWordOfALostDisk(func() {
@@ -32,7 +30,9 @@ func TestALateWordOfALostDiskToARestartedWitnessDoesNotStopATakeover(t *testing.
 		c.witness = c.Start("witness", c.witness.Self().Peer, 0)
 		witness.New(c.witness)
 		for _, n := range c.nodes[east] {
-			n.machine.Send(c.witness.Self().Peer, machine.TopicDisks, late[n.peer]) // the simulator brings a new process nothing that was sent to the last
+			for _, message := range late[n.peer] { // The simulator brings a new process nothing that was sent to the last.
+				n.machine.Send(c.witness.Self().Peer, machine.TopicGrant, message)
+			}
 		}
 		c.Run(10 * time.Second)
 	})

@@ -14,7 +14,6 @@ import (
 // A node runs for a while on a copy of its folder, and is then started on the original, beside the watermark that was left there.
 func TestAFormerFolderDoesNotPassForCurrent(t *testing.T) {
 	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
-	c.keepDisksFromTheWitness()
 	c.create("acme", east)
 	leader, followers := c.leaderOf(east, "acme")
 	moved, third := followers[0], followers[1]
@@ -57,7 +56,6 @@ func TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor(t *
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
-			c.keepDisksFromTheWitness()
 			c.create("acme", east)
 			leader, followers := c.leaderOf(east, "acme")
 			moved, third := followers[0], followers[1]

@@ -12,7 +12,6 @@ import (
 // A node runs on another machine while a voter is paused, and is then started on its former one as that voter wakes.
 func sleepThroughASuccessor(t *testing.T, clockStops bool) {
 	c := newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
-	c.keepDisksFromTheWitness()
 	c.create("acme", east)
 	leader, followers := c.leaderOf(east, "acme")
 	moved, third := followers[0], followers[1]

@@ -66,7 +66,6 @@ const (
 	TopicRepair      Topic = 30 // values that a replica cannot read, from either region
 	TopicGap         Topic = 31 // entries that a replica's log has lost to damage
 	TopicParcel      Topic = 25 // sealed moves, which the witness passes on during a cut
-	TopicDisks       Topic = 27 // the IDs of nodes' disks, which the witness remembers
 	TopicStopping    Topic = 18 // a node's notice to its region that it is about to stop
 	TopicLeaseRaft   Topic = 24 // as TopicRaft, for the directory, on which the lease depends
 )
@@ -110,7 +109,7 @@ func (t Topic) Allowed(from, to Site) bool {
 	switch t {
 	case TopicGrant:
 		return true
-	case TopicParcel, TopicDisks:
+	case TopicParcel:
 		return (from == Witness) != (to == Witness)
 	case TopicRepair:
 		return from != Witness && to != Witness

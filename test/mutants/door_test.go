@@ -178,16 +178,6 @@ var doorMutants = []mutant{
 		catcher{"internal/core", "TestRetriesOfQuotasKeepThePlacesOfTheirFirstAttempts"},
 	},
 	{
-		"door: go on under a lower disk ID than that which the witness told of",
-		[]edit{{"raft/replica/witnessed.go", "h.outrank(w.reserved)", ""}},
-		catcher{"internal/core", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
-	},
-	{
-		"door: tell the witness of a return to a former machine only once every replica has listed its loss",
-		[]edit{{"raft/replica/witnessed.go", "told = w.reserved", ""}},
-		catcher{"internal/core", "TestTwoMachinesThatWereLeftForFormerOnesDoNotPassForCurrentThoughOtherShardsWereDown"},
-	},
-	{
 		"door: drop a stranded move that found its home right",
 		[]edit{{"shard/decisions.go", "!changed[s.Tenant] && s.Decision.Home.Valid()", "false"}},
 		catcher{"internal/core/shard", "TestAStrandedMoveThatFoundItsHomeRightIsMadeAgain"},

@@ -8,11 +8,6 @@ var identityMutants = []mutant{
 		catcher{"internal/core", "TestAFormerFolderDoesNotPassForCurrent"},
 	},
 	{
-		"identity: take a raised disk ID for a restart",
-		[]edit{{"raft/replica/namesake.go", " && id.name != h.disks.latest[node].name", ""}},
-		catcher{"internal/core", "TestOneVouchEndsTheWaitOfMachinesThatTheWitnessHasDisputed"},
-	},
-	{
 		"identity: let the witness serve a founding that was replaced",
 		[]edit{{"region/witness/witness.go", "if retired || w.boot.disowned(region, ask)", "if false"}},
 		catcher{"internal/core", "TestOnlyOneFoundingOfARegionHoldsTheLease"},

@@ -1501,26 +1501,6 @@ var mutants = []mutant{
 		catcher{"internal/core", "TestAWriteOfALaterTermIsNotCalledLostBecauseItsOffsetIsTaken"},
 	},
 	{
-		"let the witness record a disk whose claim was held up",
-		[]edit{{"raft/replica/witnessed.go", "recorded != nil && diskIDOf(claim.GetSeen()) != diskIDOf(recorded) || ", ""}},
-		catcher{"internal/core", "TestALateWordOfALostDiskDoesNotStopATakeover"},
-	},
-	{
-		"pay no heed to the witness's word of a later disk",
-		[]edit{{"raft/replica/witnessed.go", "w.reserved = diskID{min", "_ = diskID{min"}},
-		catcher{"internal/core", "TestTwoFormerMachinesDoNotPassForCurrent"},
-	},
-	{
-		"go on by a proof before the witness has answered",
-		[]edit{{"raft/replica/report.go", "if vf.awaitsWitness() {", "if false {"}},
-		catcher{"internal/core", "TestTwoFormerMachinesWaitForTheWitness"},
-	},
-	{
-		"suspect no loss when the witness tells of a later disk late",
-		[]edit{{"raft/replica/witnessed.go", "vf.hadSuccessor() && vf.compared &&", "false &&"}},
-		catcher{"internal/core", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
-	},
-	{
 		"make the repeat of a change of quota again",
 		[]edit{{"shard/quota.go", "quotaKey(e)); first == nil {", "quotaKey(e)); true {"}},
 		catcher{"internal/core", "TestARepeatedChangeOfQuotaDoesNotUndoALaterOne"},

@@ -29,7 +29,6 @@ var topicNames = [...]string{
 	machine.TopicRemotePage:  "far_page",
 	machine.TopicLeaseRaft:   "lease_raft",
 	machine.TopicParcel:      "parcel",
-	machine.TopicDisks:       "disks",
 }
 
 // known folds the topics of later versions into one, to bound the labels.

@@ -105,8 +105,7 @@ func (vf *verifier) mayHaveLost(voters []string) bool {
 // presumedWhole reports whether the standing word rules out the loss that no proof does.
 func (vf *verifier) presumedWhole(voters []string) bool {
 	doubted := len(vf.lacking(presumed, voters))
-	contradicted := vf.log.head.Forked || vf.hadSuccessor()
-	return vf.host.config.VouchAfter > 0 && doubted <= 1 && doubted < len(voters) && !contradicted
+	return vf.host.config.VouchAfter > 0 && doubted <= 1 && doubted < len(voters) && !vf.log.head.Forked
 }
 
 // canSpare reports whether the group needs no operator to go on without this voter.

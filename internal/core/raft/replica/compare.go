@@ -20,7 +20,7 @@ type comparison struct {
 	hurried       bool          // a voter was silent when an operator last ended such waits
 	outsider      bool          // it is suspect and no voter, so it waits to be sent whole
 	vouched       bool          // another replica has gone on with it, on an operator's word
-	renamed       bool          // it had compared logs, and does so again only because it has heard of a later disk (namesake.go, witnessed.go)
+	renamed       bool          // it had compared logs, and does so again only because it has heard of a later disk (namesake.go)
 	unheard       []string      // the voters that it went on without
 	bestLog       position      // the best log that any voter reported
 	suspectedLoss suspectedLoss // its own
@@ -56,8 +56,6 @@ type verifier struct {
 
 	comparison
 	intact bool // the watermark proved, as it opened, that it had forgotten nothing
-	// disputed says that the witness knows of a later disk, and no Lossy Restart has followed yet. See witnessed.go.
-	disputed bool
 	// forkedSince is what the replica's reports say of its fork, if it has moved away. See rival.go.
 	forkedSince *uint64
 }
@@ -152,7 +150,7 @@ func (vf *verifier) conclude(p picture, others []string) {
 		}
 	}
 	vf.bestLog, vf.unheard = bestLog, without(without(p.voters, vf.host.name), others...)
-	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked || vf.mayHaveHadSuccessor(p.voters) || vf.hadSuccessor()
+	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked || vf.mayHaveHadSuccessor(p.voters)
 	suspectsLoss := vf.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
 	// The best log may have gone with its disk since the last comparison, which still ruled a loss out.
 	suspectsLoss = suspectsLoss || lossy && !vf.suspectedLoss.lossy
@@ -215,7 +213,6 @@ func (vf *verifier) owe(d suspectedLoss) {
 func (vf *verifier) checkSound() {
 	vf.historian.reportFork()
 	if vf.suspectedLoss.term <= vf.applied.RestartTerm {
-		vf.disputed = vf.disputed && !vf.suspectedLoss.lossy
 		vf.suspectedLoss = suspectedLoss{}
 	}
 	if vf.owed.term <= vf.applied.RestartTerm {

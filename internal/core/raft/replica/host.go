@@ -66,8 +66,6 @@ type Config struct {
 	VouchAfter time.Duration
 	// Isolated, if set, reports whether a group that suspected a loss now would take no writes until an operator spoke. See absent.go.
 	Isolated func() bool
-	// Witness, if set, is the address of a process that remembers the latest disk of each node. See witnessed.go.
-	Witness string
 }
 
 // Host holds all of a node's replicas. Its methods run on the loop unless they say otherwise.
@@ -172,8 +170,6 @@ func Open(m machine.Machine, c Config) (*Host, error) {
 	h.rollCalls = call.NewLine(m, machine.TopicRollCall, h.answerRoll)
 	h.repairs = call.NewLine(m, machine.TopicRepair, h.answerRepair)
 	h.gaps = call.NewLine(m, machine.TopicGap, h.answerGap)
-	machine.Receive(m, machine.TopicDisks, h.hearWitness)
-	h.tellWitness()
 	h.probeDisk()
 	m.After(tick, h.tick)
 	return h, nil
@@ -281,7 +277,6 @@ func (h *Host) tick() {
 	h.newlyUnfiled.run()
 	h.saveLargest()
 	h.tendDiskRecords()
-	h.tellWitness()
 	h.armWatermark()
 	h.watchSpeed()
 	for _, g := range h.sorted {

@@ -54,8 +54,6 @@ type diskRecords struct {
 	// silentUntil is the sync which records that its own disk was outdated.
 	silentUntil uint64
 	warnAt      ticks
-
-	witness witnessRecord
 }
 
 type diskRecord struct {
@@ -201,12 +199,11 @@ func (p *peer) admits(from machine.Sender, heartbeat *replicapb.NodeHeartbeat) b
 }
 
 // recordDisk notes a node's disk, if it is the latest, and stops hearing the process that runs on an earlier one.
-// An ID that was only raised (witnessed.go) is of the same disk. To drop its process would depose leaders, and make a vouch look too old.
 func (h *Host) recordDisk(node string, id diskID) {
 	if !h.disks.latest[node].before(id) {
 		return
 	}
-	if p := h.peers[raftID(node)]; p != nil && id.name != h.disks.latest[node].name {
+	if p := h.peers[raftID(node)]; p != nil {
 		p.reborn(0)
 	}
 	h.disks.set(node, id)

@@ -31,9 +31,6 @@ func (vf *verifier) sendReport(to *peer, ask bool) {
 	if vf.log.hasGap() {
 		return // it does not know yet how long its log is
 	}
-	if vf.awaitsWitness() {
-		return
-	}
 	r := vf.report()
 	r.Ask, r.Echo = ask, vf.reports[to.name].GetNonce()
 	if r.Leading && !isMember(r.Membership, to.name) {

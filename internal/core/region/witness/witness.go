@@ -17,8 +17,6 @@ import (
 	"sync/atomic"
 
 	"tidewell.dev/homeport/internal/codec"
-	"tidewell.dev/homeport/internal/core/raft/replica"
-	"tidewell.dev/homeport/internal/core/raft/replica/replicapb"
 	"tidewell.dev/homeport/internal/core/region/lease/leasepb"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs"
@@ -31,13 +29,6 @@ type Witness struct {
 	ready atomic.Bool
 	// histories outlasts a boot.
 	histories *histories
-	// disks has the latest disk that each node has told of. See replica/witnessed.go.
-	disks map[nodeName]*replicapb.Disk
-}
-
-type nodeName struct {
-	site machine.Site
-	name string
 }
 
 // Open starts a witness that keeps its list of histories in a folder. Call it on the loop.
@@ -53,10 +44,9 @@ func Open(m machine.Machine, disk vfs.FS, dir string) (*Witness, error) {
 func New(m machine.Machine) *Witness { return start(m, newHistories(m)) }
 
 func start(m machine.Machine, h *histories) *Witness {
-	w := &Witness{m: m, boot: newBoot(m.Random()), histories: h, disks: map[nodeName]*replicapb.Disk{}}
+	w := &Witness{m: m, boot: newBoot(m.Random()), histories: h}
 	machine.Receive(m, machine.TopicGrant, w.receive)
 	machine.Receive(m, machine.TopicParcel, w.passOn)
-	machine.Receive(m, machine.TopicDisks, w.recordDisk)
 	return w
 }
 
@@ -67,13 +57,6 @@ func (w *Witness) Ready() bool { return w.ready.Load() }
 func (w *Witness) passOn(from machine.Sender, p *leasepb.Parcel) {
 	to := machine.Peer{Site: machine.Site(from.Site.Region().Other()), Address: p.GetAddress()}
 	w.m.Send(to, machine.TopicParcel, codec.Encode(&leasepb.Parcel{Address: from.Address, Sealed: p.GetSealed()}))
-}
-
-// recordDisk answers a node with the latest disk that has run under its name.
-func (w *Witness) recordDisk(from machine.Sender, claim *replicapb.DiskClaim) {
-	node := nodeName{from.Site, from.Name}
-	w.disks[node] = replica.JudgeClaim(w.disks[node], claim)
-	w.m.Send(from.Peer, machine.TopicDisks, codec.Encode(w.disks[node]))
 }
 
 func (w *Witness) receive(from machine.Sender, e *leasepb.Envelope) {

@@ -125,7 +125,7 @@ func (x Reply_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Reply_Verdict.Descriptor instead.
 func (Reply_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Membership is a group's members, by node name.
@@ -1324,60 +1324,6 @@ func (x *Disk) GetHeard() bool {
 	return false
 }
 
-// DiskClaim is what a node tells the witness, which answers with the latest Disk that it knows under that name. See witnessed.go.
-type DiskClaim struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Disk  *Disk                  `protobuf:"bytes,1,opt,name=disk,proto3" json:"disk,omitempty"`
-	// The witness's last answer to this process, if any.
-	Seen          *Disk `protobuf:"bytes,470,opt,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DiskClaim) Reset() {
-	*x = DiskClaim{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DiskClaim) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DiskClaim) ProtoMessage() {}
-
-func (x *DiskClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DiskClaim.ProtoReflect.Descriptor instead.
-func (*DiskClaim) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *DiskClaim) GetDisk() *Disk {
-	if x != nil {
-		return x.Disk
-	}
-	return nil
-}
-
-func (x *DiskClaim) GetSeen() *Disk {
-	if x != nil {
-		return x.Seen
-	}
-	return nil
-}
-
 // Disks is the file in which a node keeps its own disk's ID, and the latest of each other node.
 type Disks struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1389,7 +1335,7 @@ type Disks struct {
 
 func (x *Disks) Reset() {
 	*x = Disks{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1347,7 @@ func (x *Disks) String() string {
 func (*Disks) ProtoMessage() {}
 
 func (x *Disks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1360,7 @@ func (x *Disks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Disks.ProtoReflect.Descriptor instead.
 func (*Disks) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Disks) GetRevision() uint64 {
@@ -1450,7 +1396,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1408,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1421,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Standing) GetGroup() uint32 {
@@ -1542,7 +1488,7 @@ type Handicap struct {
 
 func (x *Handicap) Reset() {
 	*x = Handicap{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1500,7 @@ func (x *Handicap) String() string {
 func (*Handicap) ProtoMessage() {}
 
 func (x *Handicap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1513,7 @@ func (x *Handicap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handicap.ProtoReflect.Descriptor instead.
 func (*Handicap) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Handicap) GetGroup() uint32 {
@@ -1621,7 +1567,7 @@ type RollCall struct {
 
 func (x *RollCall) Reset() {
 	*x = RollCall{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1579,7 @@ func (x *RollCall) String() string {
 func (*RollCall) ProtoMessage() {}
 
 func (x *RollCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1592,7 @@ func (x *RollCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollCall.ProtoReflect.Descriptor instead.
 func (*RollCall) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{14}
 }
 
 // RollAnswer lists those groups, and the term of each.
@@ -1660,7 +1606,7 @@ type RollAnswer struct {
 
 func (x *RollAnswer) Reset() {
 	*x = RollAnswer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1618,7 @@ func (x *RollAnswer) String() string {
 func (*RollAnswer) ProtoMessage() {}
 
 func (x *RollAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1631,7 @@ func (x *RollAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollAnswer.ProtoReflect.Descriptor instead.
 func (*RollAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RollAnswer) GetGroups() []uint32 {
@@ -1720,7 +1666,7 @@ type Transfer struct {
 
 func (x *Transfer) Reset() {
 	*x = Transfer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1678,7 @@ func (x *Transfer) String() string {
 func (*Transfer) ProtoMessage() {}
 
 func (x *Transfer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1691,7 @@ func (x *Transfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transfer.ProtoReflect.Descriptor instead.
 func (*Transfer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Transfer) GetGroup() uint32 {
@@ -1844,7 +1790,7 @@ type Offer struct {
 
 func (x *Offer) Reset() {
 	*x = Offer{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1856,7 +1802,7 @@ func (x *Offer) String() string {
 func (*Offer) ProtoMessage() {}
 
 func (x *Offer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1869,7 +1815,7 @@ func (x *Offer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Offer.ProtoReflect.Descriptor instead.
 func (*Offer) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Offer) GetRecoveryGeneration() *RecoveryGeneration {
@@ -1933,7 +1879,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +1891,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +1904,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Chunk) GetSequence() uint64 {
@@ -2015,7 +1961,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +1973,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +1986,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reply) GetVerdict() Reply_Verdict {
@@ -2076,7 +2022,7 @@ type RepairRequest struct {
 
 func (x *RepairRequest) Reset() {
 	*x = RepairRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +2034,7 @@ func (x *RepairRequest) String() string {
 func (*RepairRequest) ProtoMessage() {}
 
 func (x *RepairRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +2047,7 @@ func (x *RepairRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairRequest.ProtoReflect.Descriptor instead.
 func (*RepairRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RepairRequest) GetGroup() uint32 {
@@ -2165,7 +2111,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2123,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2136,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PieceRequest) GetStart() []byte {
@@ -2231,7 +2177,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2189,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2202,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Piece) GetPairs() []byte {
@@ -2298,7 +2244,7 @@ type ProposalID struct {
 
 func (x *ProposalID) Reset() {
 	*x = ProposalID{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2256,7 @@ func (x *ProposalID) String() string {
 func (*ProposalID) ProtoMessage() {}
 
 func (x *ProposalID) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2269,7 @@ func (x *ProposalID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposalID.ProtoReflect.Descriptor instead.
 func (*ProposalID) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ProposalID) GetIndex() uint64 {
@@ -2354,7 +2300,7 @@ type Wanted struct {
 
 func (x *Wanted) Reset() {
 	*x = Wanted{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2312,7 @@ func (x *Wanted) String() string {
 func (*Wanted) ProtoMessage() {}
 
 func (x *Wanted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2325,7 @@ func (x *Wanted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wanted.ProtoReflect.Descriptor instead.
 func (*Wanted) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Wanted) GetKey() []byte {
@@ -2439,7 +2385,7 @@ type RepairReply struct {
 
 func (x *RepairReply) Reset() {
 	*x = RepairReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2451,7 +2397,7 @@ func (x *RepairReply) String() string {
 func (*RepairReply) ProtoMessage() {}
 
 func (x *RepairReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2464,7 +2410,7 @@ func (x *RepairReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairReply.ProtoReflect.Descriptor instead.
 func (*RepairReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RepairReply) GetValues() [][]byte {
@@ -2589,7 +2535,7 @@ type GapRequest struct {
 
 func (x *GapRequest) Reset() {
 	*x = GapRequest{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2547,7 @@ func (x *GapRequest) String() string {
 func (*GapRequest) ProtoMessage() {}
 
 func (x *GapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2560,7 @@ func (x *GapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapRequest.ProtoReflect.Descriptor instead.
 func (*GapRequest) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GapRequest) GetGroup() uint32 {
@@ -2703,7 +2649,7 @@ type GivenUp struct {
 
 func (x *GivenUp) Reset() {
 	*x = GivenUp{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +2661,7 @@ func (x *GivenUp) String() string {
 func (*GivenUp) ProtoMessage() {}
 
 func (x *GivenUp) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +2674,7 @@ func (x *GivenUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GivenUp.ProtoReflect.Descriptor instead.
 func (*GivenUp) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{28}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GivenUp) GetEntry() *Position {
@@ -2780,7 +2726,7 @@ type GapReply struct {
 
 func (x *GapReply) Reset() {
 	*x = GapReply{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2738,7 @@ func (x *GapReply) String() string {
 func (*GapReply) ProtoMessage() {}
 
 func (x *GapReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2751,7 @@ func (x *GapReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GapReply.ProtoReflect.Descriptor instead.
 func (*GapReply) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{29}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GapReply) GetEntries() [][]byte {
@@ -2870,7 +2816,7 @@ type Extent struct {
 
 func (x *Extent) Reset() {
 	*x = Extent{}
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2828,7 @@ func (x *Extent) String() string {
 func (*Extent) ProtoMessage() {}
 
 func (x *Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[30]
+	mi := &file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2841,7 @@ func (x *Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Extent.ProtoReflect.Descriptor instead.
 func (*Extent) Descriptor() ([]byte, []int) {
-	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{30}
+	return file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Extent) GetStart() []byte {
@@ -3050,10 +2996,7 @@ const file_internal_core_raft_replica_replicapb_replica_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\x06R\x04name\x12\x14\n" +
-	"\x05heard\x18\x04 \x01(\bR\x05heard\"d\n" +
-	"\tDiskClaim\x12*\n" +
-	"\x04disk\x18\x01 \x01(\v2\x16.homeport.replica.DiskR\x04disk\x12+\n" +
-	"\x04seen\x18\xd6\x03 \x01(\v2\x16.homeport.replica.DiskR\x04seen\"S\n" +
+	"\x05heard\x18\x04 \x01(\bR\x05heard\"S\n" +
 	"\x05Disks\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12.\n" +
 	"\x06latest\x18\x02 \x03(\v2\x16.homeport.replica.DiskR\x06latest\"\xd0\x01\n" +
@@ -3209,7 +3152,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_rawDescGZIP() []byt
 }
 
 var file_internal_core_raft_replica_replicapb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_core_raft_replica_replicapb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(Kept_Reason)(0),           // 0: homeport.replica.Kept.Reason
 	(Reply_Verdict)(0),         // 1: homeport.replica.Reply.Verdict
@@ -3224,32 +3167,31 @@ var file_internal_core_raft_replica_replicapb_replica_proto_goTypes = []any{
 	(*NodeHeartbeat)(nil),      // 10: homeport.replica.NodeHeartbeat
 	(*Room)(nil),               // 11: homeport.replica.Room
 	(*Disk)(nil),               // 12: homeport.replica.Disk
-	(*DiskClaim)(nil),          // 13: homeport.replica.DiskClaim
-	(*Disks)(nil),              // 14: homeport.replica.Disks
-	(*Standing)(nil),           // 15: homeport.replica.Standing
-	(*Handicap)(nil),           // 16: homeport.replica.Handicap
-	(*RollCall)(nil),           // 17: homeport.replica.RollCall
-	(*RollAnswer)(nil),         // 18: homeport.replica.RollAnswer
-	(*Transfer)(nil),           // 19: homeport.replica.Transfer
-	(*Offer)(nil),              // 20: homeport.replica.Offer
-	(*Chunk)(nil),              // 21: homeport.replica.Chunk
-	(*Reply)(nil),              // 22: homeport.replica.Reply
-	(*RepairRequest)(nil),      // 23: homeport.replica.RepairRequest
-	(*PieceRequest)(nil),       // 24: homeport.replica.PieceRequest
-	(*Piece)(nil),              // 25: homeport.replica.Piece
-	(*ProposalID)(nil),         // 26: homeport.replica.ProposalID
-	(*Wanted)(nil),             // 27: homeport.replica.Wanted
-	(*RepairReply)(nil),        // 28: homeport.replica.RepairReply
-	(*GapRequest)(nil),         // 29: homeport.replica.GapRequest
-	(*GivenUp)(nil),            // 30: homeport.replica.GivenUp
-	(*GapReply)(nil),           // 31: homeport.replica.GapReply
-	(*Extent)(nil),             // 32: homeport.replica.Extent
+	(*Disks)(nil),              // 13: homeport.replica.Disks
+	(*Standing)(nil),           // 14: homeport.replica.Standing
+	(*Handicap)(nil),           // 15: homeport.replica.Handicap
+	(*RollCall)(nil),           // 16: homeport.replica.RollCall
+	(*RollAnswer)(nil),         // 17: homeport.replica.RollAnswer
+	(*Transfer)(nil),           // 18: homeport.replica.Transfer
+	(*Offer)(nil),              // 19: homeport.replica.Offer
+	(*Chunk)(nil),              // 20: homeport.replica.Chunk
+	(*Reply)(nil),              // 21: homeport.replica.Reply
+	(*RepairRequest)(nil),      // 22: homeport.replica.RepairRequest
+	(*PieceRequest)(nil),       // 23: homeport.replica.PieceRequest
+	(*Piece)(nil),              // 24: homeport.replica.Piece
+	(*ProposalID)(nil),         // 25: homeport.replica.ProposalID
+	(*Wanted)(nil),             // 26: homeport.replica.Wanted
+	(*RepairReply)(nil),        // 27: homeport.replica.RepairReply
+	(*GapRequest)(nil),         // 28: homeport.replica.GapRequest
+	(*GivenUp)(nil),            // 29: homeport.replica.GivenUp
+	(*GapReply)(nil),           // 30: homeport.replica.GapReply
+	(*Extent)(nil),             // 31: homeport.replica.Extent
 }
 var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	2,  // 0: homeport.replica.Applied.membership:type_name -> homeport.replica.Membership
 	5,  // 1: homeport.replica.Applied.marker:type_name -> homeport.replica.Position
 	4,  // 2: homeport.replica.Applied.term_ends:type_name -> homeport.replica.Source
-	32, // 3: homeport.replica.Applied.extents:type_name -> homeport.replica.Extent
+	31, // 3: homeport.replica.Applied.extents:type_name -> homeport.replica.Extent
 	4,  // 4: homeport.replica.Applied.settled_ends:type_name -> homeport.replica.Source
 	4,  // 5: homeport.replica.Applied.unsettled_ends:type_name -> homeport.replica.Source
 	8,  // 6: homeport.replica.Head.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
@@ -3260,35 +3202,33 @@ var file_internal_core_raft_replica_replicapb_replica_proto_depIdxs = []int32{
 	8,  // 11: homeport.replica.Report.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
 	2,  // 12: homeport.replica.Report.membership:type_name -> homeport.replica.Membership
 	2,  // 13: homeport.replica.Report.pending:type_name -> homeport.replica.Membership
-	16, // 14: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
-	15, // 15: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
+	15, // 14: homeport.replica.NodeHeartbeat.handicaps:type_name -> homeport.replica.Handicap
+	14, // 15: homeport.replica.NodeHeartbeat.standings:type_name -> homeport.replica.Standing
 	12, // 16: homeport.replica.NodeHeartbeat.disk:type_name -> homeport.replica.Disk
 	12, // 17: homeport.replica.NodeHeartbeat.peer_disks:type_name -> homeport.replica.Disk
 	11, // 18: homeport.replica.NodeHeartbeat.room:type_name -> homeport.replica.Room
-	12, // 19: homeport.replica.DiskClaim.disk:type_name -> homeport.replica.Disk
-	12, // 20: homeport.replica.DiskClaim.seen:type_name -> homeport.replica.Disk
-	12, // 21: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
-	20, // 22: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
-	21, // 23: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
-	22, // 24: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
-	8,  // 25: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
-	3,  // 26: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
-	27, // 27: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
-	1,  // 28: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
-	27, // 29: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
-	26, // 30: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
-	24, // 31: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
-	26, // 32: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
-	3,  // 33: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
-	25, // 34: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
-	30, // 35: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
-	5,  // 36: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
-	4,  // 37: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	12, // 19: homeport.replica.Disks.latest:type_name -> homeport.replica.Disk
+	19, // 20: homeport.replica.Transfer.offer:type_name -> homeport.replica.Offer
+	20, // 21: homeport.replica.Transfer.chunk:type_name -> homeport.replica.Chunk
+	21, // 22: homeport.replica.Transfer.reply:type_name -> homeport.replica.Reply
+	8,  // 23: homeport.replica.Offer.recovery_generation:type_name -> homeport.replica.RecoveryGeneration
+	3,  // 24: homeport.replica.Offer.applied:type_name -> homeport.replica.Applied
+	26, // 25: homeport.replica.Chunk.damaged:type_name -> homeport.replica.Wanted
+	1,  // 26: homeport.replica.Reply.verdict:type_name -> homeport.replica.Reply.Verdict
+	26, // 27: homeport.replica.RepairRequest.values:type_name -> homeport.replica.Wanted
+	25, // 28: homeport.replica.RepairRequest.voidable:type_name -> homeport.replica.ProposalID
+	23, // 29: homeport.replica.RepairRequest.piece:type_name -> homeport.replica.PieceRequest
+	25, // 30: homeport.replica.RepairReply.voidable:type_name -> homeport.replica.ProposalID
+	3,  // 31: homeport.replica.RepairReply.saved:type_name -> homeport.replica.Applied
+	24, // 32: homeport.replica.RepairReply.piece:type_name -> homeport.replica.Piece
+	29, // 33: homeport.replica.GapRequest.given_up:type_name -> homeport.replica.GivenUp
+	5,  // 34: homeport.replica.GivenUp.entry:type_name -> homeport.replica.Position
+	4,  // 35: homeport.replica.GivenUp.source:type_name -> homeport.replica.Source
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_core_raft_replica_replicapb_replica_proto_init() }
@@ -3297,7 +3237,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 		return
 	}
 	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[7].OneofWrappers = []any{}
-	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[17].OneofWrappers = []any{
+	file_internal_core_raft_replica_replicapb_replica_proto_msgTypes[16].OneofWrappers = []any{
 		(*Transfer_Offer)(nil),
 		(*Transfer_Chunk)(nil),
 		(*Transfer_Reply)(nil),
@@ -3308,7 +3248,7 @@ func file_internal_core_raft_replica_replicapb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc), len(file_internal_core_raft_replica_replicapb_replica_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
