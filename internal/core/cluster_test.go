@@ -34,6 +34,8 @@ type cluster struct {
 	// started has the machine of every node that may be running, and attended says that an operator is. See attend.
 	started  []*sim.Machine
 	attended bool
+	// witnessDisk is nil while the witness has no folder.
+	witnessDisk *memfs.FS
 }
 
 type node struct {

@@ -91,6 +91,8 @@ func TestAnOrderEndsASurvivorsShardsWaitForAnEpochBump(t *testing.T) {
 			lost := c.must(east, put(tenant, "lost", "1", "")).GetCommit()
 			putBack()
 			c.dropFrom(west, func(topic machine.Topic, _ []byte) bool { return topic == machine.TopicGrant })
+			dropped := c.Blocked
+			c.Blocked = func(from, to machine.Peer) bool { return to.Site == machine.East && dropped(from, to) }
 			c.start(west)
 			c.awaitConfirmationWithoutABump(machines)
 			c.Run(5 * time.Second)

@@ -7,22 +7,15 @@ import (
 	"time"
 
 	"tidewell.dev/homeport/internal/machine"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
-// loseAMachineDuringARefill has a node of West miss a lossy restart, and so erase its replicas. Before they are refilled, a second
-// node's machine dies, and the third's process restarts. No machine reboots, and the third's disk has every write.
-func (c *cluster) loseAMachineDuringARefill() {
+// loseAMachineAfterAMissedRestart has a node of West miss a restart of the other two. Just as it is back, a second node's machine
+// dies, and the third's process restarts. The third's disk has every write. It reports whether the first had erased a replica.
+func (c *cluster) loseAMachineAfterAMissedRestart(restart func(nodes ...*node)) (erased bool) {
 	c.create("shop", west)
 	c.must(west, put("shop", "x", "1", ""))
 	c.Run(5 * time.Second)
 	dying, holder, late := c.nodes[west][0], c.nodes[west][1], c.nodes[west][2]
-	restart := func(nodes ...*node) {
-		for _, n := range nodes {
-			n.crash()
-			c.startNode(west, n, n.disk)
-		}
-	}
 	c.Blocked = func(from, to machine.Peer) bool { return from == late.peer || to == late.peer }
 	restart(dying, holder, late)
 	c.Run(20 * time.Second)
@@ -30,22 +23,38 @@ func (c *cluster) loseAMachineDuringARefill() {
 	var logs strings.Builder
 	c.Logs = slog.NewTextHandler(&logs, nil)
 	c.heal()
-	equal(c, "that a replica was erased", c.RunUntil(time.Minute, func() bool { return strings.Contains(logs.String(), "erasing the replica") }), true)
+	erased = c.RunUntil(time.Minute, func() bool { return strings.Contains(logs.String(), "erasing the replica") })
 	dying.kill()
-	restart(holder)
+	c.restartProcessesOfWest(holder)
 	c.Run(time.Minute)
+	return erased
 }
 
+func (c *cluster) restartProcessesOfWest(nodes ...*node) {
+	for _, n := range nodes {
+		n.crash()
+		c.startNode(west, n, n.disk)
+	}
+}
+
+// No machine reboots, so no history begins, and there is nothing to erase.
 func TestAMachineMayDieWhileAReplicaThatMissedARestartIsRefilled(t *testing.T) {
-	knownissue.Expect(t, 208, "West's shards without a leader")
 	c := newCluster(t)
-	c.loseAMachineDuringARefill()
+	equal(c, "that a replica was erased", c.loseAMachineAfterAMissedRestart(c.restartProcessesOfWest), false)
 	equal(c, "West's shards without a leader", c.status(west).GetShardsSilent(), 0)
+	c.must(west, put("shop", "y", "1", ""))
 }
 
+// The two went on by an operator's word, after a power loss. In the end only one voter has anything.
 func TestAVouchEndsTheWaitOfAReplicaThatWasNotRefilled(t *testing.T) {
 	c := newCluster(t)
-	c.loseAMachineDuringARefill()
+	erased := c.loseAMachineAfterAMissedRestart(func(nodes ...*node) {
+		for _, n := range nodes {
+			c.restartNode(west, n)
+		}
+		c.doAt(nodes[0], vouch("disks"))
+	})
+	equal(c, "that a replica was erased", erased, true)
 	c.must(west, vouch("disks"))
 	c.Run(30 * time.Second)
 	c.must(west, put("shop", "y", "1", ""))

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,10 +10,10 @@ import (
 
 	"tidewell.dev/homeport/internal/core"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/region/witness"
 	"tidewell.dev/homeport/internal/machine"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // moveAway starts a node on a copy of its disk on another machine, and returns a function that starts it on its former one.
@@ -26,10 +27,21 @@ func (c *cluster) moveAway(region pb.Region, n *node) (moveBack func()) {
 	}
 }
 
+// rebootWitnessOnItsDisk cuts the witness's power, and starts it with a folder, as it is shipped.
+func (c *cluster) rebootWitnessOnItsDisk() {
+	c.witness.Kill()
+	c.witnessDisk = cmp.Or(c.witnessDisk, memfs.NewCrashable()).CrashClone(memfs.Crash{})
+	c.witness = c.Start("witness", c.witness.Self().Peer, 0)
+	_, err := witness.Open(c.witness, c.witnessDisk, "witness")
+	equal(c, "the witness's error", err, nil)
+}
+
 // writeOnASuccessor has two voters acknowledge a write in a cut, one of them on a new machine, while the third is down. Both die.
 // start starts all three together, and none on a disk that has the write. moveOther says what becomes of the second voter.
 func writeOnASuccessor(t *testing.T, moveOther func(*cluster, *node) (start func())) (c *cluster, start func(), first *pb.CommitResponse) {
 	c = newCluster(t, manualFailover, func(c *core.Config) { c.Shards = 1 })
+	c.rebootWitnessOnItsDisk()
+	c.Run(10 * time.Second)
 	c.create("acme", east)
 	other, moved, third := c.nodes[east][0], c.nodes[east][1], c.nodes[east][2]
 	c.cut()
@@ -217,17 +229,16 @@ func (c *cluster) leaveLaterMachinesForFormerOnes(tenant string, moved, others [
 
 // Every process that heard the other machines has ended. All is as after a restart of East's three processes and of the witness.
 func TestTwoFormerMachinesDoNotPassForCurrentOnceTheWitnessHasRestarted(t *testing.T) {
-	knownissue.Expect(t, 3, "without it")
 	writeOnAFormerMachine(t, func(c *cluster, n *node) func() {
 		moveBack := c.moveAway(east, n)
 		return func() {
-			c.bootWitnessAgain()
+			c.rebootWitnessOnItsDisk()
+			c.attend() // The new boot cannot tell that the successors have stopped.
 			moveBack()
 		}
 	})
 }
 
-// That counts as a possible loss, but with the link up it costs no more than an alarm and an epoch bump.
 func TestARestartBesideADeadMachineNeedsNoOperator(t *testing.T) {
 	c := newCluster(t)
 	c.create("acme", east)
@@ -239,7 +250,8 @@ func TestARestartBesideADeadMachineNeedsNoOperator(t *testing.T) {
 	c.Run(time.Second)
 	c.startNode(east, restarted, restarted.disk)
 	c.Run(10 * time.Second)
-	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), before+epochsPerBump)
+	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), before)
+	equal(c, "the losses", len(c.losses(east)), 0)
 	equal(c, "the takeovers", len(c.takeovers(west)), 0)
 }
 
@@ -286,7 +298,6 @@ func TestProcessesThatRestartSecondsApartInACutNeedNoOperator(t *testing.T) {
 }
 
 func TestProcessesThatRestartSecondsApartWithTheLinkUpListNoLoss(t *testing.T) {
-	knownissue.Expect(t, 124, "the losses")
 	c := newCluster(t)
 	c.create("acme", east)
 	c.restartApart(c.nodes[east][:2])
@@ -336,12 +347,26 @@ func TestOneVouchEndsTheWaitOfAShardForADeadMachine(t *testing.T) {
 	}
 }
 
+func TestARestartBesideADeadMachineInACutNeedsNoOperator(t *testing.T) {
+	c := newCluster(t, manualFailover)
+	c.create("acme", east)
+	c.cut()
+	c.nodes[east][0].kill()
+	c.restartApart(c.nodes[east][1:2])
+	equal(c, "the epoch", c.epochOfAWrite(east, "acme"), 1)
+	equal(c, "the losses", len(c.losses(east)), 0)
+}
+
+// With no witness, nothing can tell the directory whether it has had a successor.
 func TestTheWaitForADeadMachineInACutEnds(t *testing.T) {
 	word := func(c *cluster, what string) {
 		equal(c, "the refusal of the word", c.doAt(c.nodes[east][2], vouch(what)).GetError(), nil)
 	}
 	for name, end := range map[string]func(*cluster){
-		"with the cut":             (*cluster).heal,
+		"with the cut": func(c *cluster) {
+			c.heal()
+			c.attend()
+		},
 		"on a word for the region": func(c *cluster) { word(c, "region") },
 		"on a word for the disks, and then the region": func(c *cluster) {
 			word(c, "disks")
@@ -350,7 +375,7 @@ func TestTheWaitForADeadMachineInACutEnds(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, manualFailover)
+			c := newCluster(t, twoSites)
 			c.create("acme", east)
 			c.cut()
 			c.nodes[east][0].kill()

@@ -98,6 +98,7 @@ func TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor(t *
 			equal(c, "that the epoch rises, with no operator", c.epochOfAWrite(east, "acme") > first.Epoch, true)
 			c.eventually("a possible loss is listed", func() bool { return len(c.losses(west)) > 0 })
 			c.startNode(east, leader, leader.disk)
+			c.eventually("the node with the other history is ready", leader.core.Ready)
 			c.converge()
 			for _, key := range []string{"x", "a"} {
 				c.eventually(key+" is in force or in the ledger", func() bool {

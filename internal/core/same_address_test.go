@@ -59,6 +59,7 @@ func TestFormerMachinesDoNotWriteBesideSuccessorsAtTheSameAddresses(t *testing.T
 					link, former := without(c.nodes[east], machines)[seat:][:1], machines[:replaced]
 					var reached []*node
 					if allAlong {
+						c.useRightCalendar() // or the directory may keep to the former machines, which never fall silent
 						reached = link
 					}
 					c.replaceAtTheSameAddresses(former, &reached)

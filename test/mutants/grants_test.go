@@ -62,6 +62,16 @@ var grantMutants = []mutant{
 		[]edit{{"region/lease/share.go", "s.borrow(asked, discount", "s.extend(asked, discount"}},
 		catcher{"internal/core/region/lease", "TestABorrowedLeaseGoesIntoNoGrant"},
 	},
+	{
+		"grants: leave no trace of a restart beside a missing voter",
+		[]edit{{"raft/replica/compare.go", " || maybeFormer)", ")"}},
+		catcher{"internal/core", "TestTheWaitForADeadMachineInACutEnds"},
+	},
+	{
+		"grants: trust a shard that ran under a retired directory",
+		[]edit{{"region/lease/histories.go", "t == knownOld, ", ""}},
+		catcher{"internal/core", "TestTwoFormerMachinesThatHearTheWitnessLateListALoss"},
+	},
 }
 
 func init() { mutants = append(mutants, grantMutants...) }

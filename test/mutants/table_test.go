@@ -585,8 +585,8 @@ var mutants = []mutant{
 	},
 	{
 		"rule a loss out by the watermark of a machine that the node may have left",
-		[]edit{{"raft/replica/compare.go", " || vf.mayHaveHadSuccessor(p.voters)", ""}},
-		catcher{"internal/core", "TestAFormerMachineDoesNotPassForCurrentWithAVoterThatMissedItsSuccessor"},
+		[]edit{{"raft/replica/compare.go", " || maybeFormer && !vf.successorsAreRecorded()", ""}},
+		catcher{"internal/core", "TestTheWaitForADeadMachineInACutEnds"},
 	},
 	{
 		"let a voter on an empty disk speak for a former machine",

@@ -33,6 +33,16 @@ import (
 // They see the same if b never moved, so they go on. But their Restart is Lossy, and the shard raises its epochs. It does not help
 // that c has stayed up, and heard b a moment ago: c may have been paused, with its clock stopped. Nor does it help that a answers,
 // if it is on an empty or an old disk, since only its own could have told of the move.
+//
+// That guess is needless where somebody outside the group keeps its histories: step 1 began one, and retired b's and c's.
+// The Restart is then not Lossy. It is still made, so that a directory which may have lost that record doubts the shard.
+
+// successorsAreRecorded reports whether that is so. The directory does it for a shard, and the witness for the directory.
+func (vf *verifier) successorsAreRecorded() bool {
+	_, grantee := vf.state.(Grantee)
+	witnessAnswers := vf.host.config.WitnessAnswers
+	return grantee || witnessAnswers != nil && witnessAnswers()
+}
 
 // mayHaveHadSuccessor reports whether this replica, which has just opened, may have gone on from another machine unknown to all that answer.
 func (vf *verifier) mayHaveHadSuccessor(voters []string) bool {
@@ -48,6 +58,9 @@ const latecomersWait, lossyLatecomersWait = second, 3 * second
 // To go on without it is a Lossy Restart. In a cut the group would then wait for an operator, whereas the voter may yet return with its proof.
 // This only ever delays a comparison, and proves nothing.
 func (vf *verifier) shouldLinger() bool {
+	if vf.successorsAreRecorded() {
+		return false
+	}
 	h := vf.host
 	return !vf.compared && vf.log.last().index != 0 && !h.Vouched() && h.now >= h.hurriedUntil && h.config.Isolated != nil && h.config.Isolated()
 }

@@ -150,8 +150,9 @@ func (vf *verifier) conclude(p picture, others []string) {
 		}
 	}
 	vf.bestLog, vf.unheard = bestLog, without(without(p.voters, vf.host.name), others...)
-	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked || vf.mayHaveHadSuccessor(p.voters)
-	suspectsLoss := vf.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy)
+	maybeFormer := vf.mayHaveHadSuccessor(p.voters)
+	lossy := vf.mayHaveLost(p.voters) || vf.log.head.Forked || maybeFormer && !vf.successorsAreRecorded()
+	suspectsLoss := vf.suspectedLoss.term == 0 && (sound < len(others) || sound == 0 || lossy || maybeFormer)
 	// The best log may have gone with its disk since the last comparison, which still ruled a loss out.
 	suspectsLoss = suspectsLoss || lossy && !vf.suspectedLoss.lossy
 	if vf.compared && !suspectsLoss {

@@ -66,6 +66,8 @@ type Config struct {
 	VouchAfter time.Duration
 	// Isolated, if set, reports whether a group that suspected a loss now would take no writes until an operator spoke. See absent.go.
 	Isolated func() bool
+	// WitnessAnswers, if set, reports whether a witness is in reach, which would tell a retired directory so. See absent.go.
+	WitnessAnswers func() bool
 }
 
 // Host holds all of a node's replicas. Its methods run on the loop unless they say otherwise.
