@@ -46,7 +46,7 @@ func (r *region) dial(ctx context.Context, address string) (_ *connection, answe
 
 	header, ping := frames.Wrap([]byte(r.cluster.hello()), false), frames.Wrap(nil, false)
 	if _, err := fmt.Fprintf(c.secured, "%s%s%s", frames.Preface, header, ping); err != nil {
-		return nil, nil, err
+		return c, nil, err
 	}
 	answer, err = c.receive()
 	return c, answer, err

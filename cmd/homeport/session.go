@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"net"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -81,13 +79,17 @@ func connect(command *cobra.Command) (*session, error) {
 	if len(s.regions) == 0 {
 		return nil, fmt.Errorf("%s lists no node in %s", flag("cluster"), flag("region"))
 	}
-	if err := knock(s.ctx, slices.Concat(seeds[pb.East], seeds[pb.West])); err != nil {
-		return nil, fmt.Errorf("cannot reach any node of %s: %w\nCheck that they run, and that %s has their addresses",
-			cmp.Or(flag("region"), "either region"), err, flag("cluster"))
-	}
 	token := s.bearerToken(layout)
 	if s.client, err = client.New(client.Config{East: seeds[pb.East], West: seeds[pb.West], Token: token, TLS: tls}); err != nil {
 		return nil, err
+	}
+	knocking, cancel := context.WithTimeout(s.ctx, regionTimeout)
+	defer cancel()
+	if err := s.client.Knock(knocking); err != nil {
+		s.client.Close()
+		return nil, fmt.Errorf("cannot reach any node of %s: %w\n"+
+			`Check that they run, and that %s has their addresses and, for TLS, their "ca"`,
+			cmp.Or(flag("region"), "either region"), err, flag("cluster"))
 	}
 	if len(s.regions) == 1 {
 		s.client = s.client.In(s.regions[0])
@@ -103,27 +105,4 @@ func (s *session) bearerToken(layout *clusterfile.Layout) string {
 		s.note("Warning: HOMEPORT_TOKEN is empty, so the token in the cluster's file is used.")
 	}
 	return cmp.Or(token, layout.Token)
-}
-
-// knock succeeds once any address takes a connection. The client would wait out a cluster that is
-// down, which suits a program but not a person.
-func knock(ctx context.Context, addresses []string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, regionTimeout)
-	defer cancel()
-	answers := make(chan error, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			if err == nil {
-				connection.Close()
-			}
-			answers <- err
-		}()
-	}
-	for range addresses {
-		if err = <-answers; err == nil {
-			break
-		}
-	}
-	return err
 }

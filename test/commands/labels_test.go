@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tidewell.dev/homeport/client"
+	"tidewell.dev/homeport/internal/certs"
 	"tidewell.dev/homeport/internal/local"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 	"tidewell.dev/homeport/test/harness"
@@ -55,5 +56,26 @@ func TestNoLabelIsTrustedOverWhatANodeSaysOfItself(t *testing.T) {
 	swapped.Send(client.Call{Request: request, Done: func(r client.Result) { ended <- r }})
 	if result := <-ended; result.Err != nil || result.Region != result.Response.GetStatus().Region {
 		t.Errorf("a call that either region may answer: %+v", result)
+	}
+}
+
+func TestAWrongAddressOrAuthorityIsNamedAsTheCause(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, local.Options{TLS: true})
+	dir, node, ca := t.TempDir(), c.Node("east-0"), filepath.Join(c.Dir, "certs", certs.AuthorityFile)
+	_, err := certs.OpenAuthority(dir)
+	c.Must(err)
+	for _, wrong := range []struct{ address, ca, cause string }{
+		{strings.TrimPrefix(node.HTTP, "https://"), ca, "is not a node's gRPC port"},
+		{node.Peer, ca, "is not a node's gRPC port"},
+		{node.GRPC, "", "it needs TLS"},
+		{node.GRPC, certs.AuthorityFile, "its certificate is not trusted"},
+	} {
+		file := fmt.Appendf(nil, `{"ca": %q, "regions": {"east": [{"grpc": %q}]}}`, wrong.ca, wrong.address)
+		c.Must(os.WriteFile(dir+"/cluster.json", file, 0o600))
+		output, err := harness.Run(t, "tenant", "list", "--cluster", dir+"/cluster.json")
+		if err == nil || !strings.Contains(output, wrong.cause) {
+			t.Errorf("%+v: %v: %s", wrong, err, output)
+		}
 	}
 }
