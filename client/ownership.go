@@ -90,6 +90,13 @@ func (c *Client) Operations(ctx context.Context) ([]*pb.Operation, error) {
 	return response.GetListOperations().GetItems(), err
 }
 
+// Init founds both regions of a new cluster, once all their founders are up. It needs the bootstrap token. If the cluster
+// exists already, even by an earlier attempt of this call, it changes nothing and returns false.
+func (c *Client) Init(ctx context.Context) (founded bool, _ error) {
+	response, err := c.Do(ctx, &pb.Request{Body: &pb.Request_Init{Init: &pb.InitRequest{}}})
+	return response.GetInit().GetFounded(), err
+}
+
 // Vouch lets a waiting "region" or waiting "disks" go on, says that "replaced" machines are stopped, or gives up shards whose "damage"
 // will last. The caller accepts the risk: if the word is false, writes may be stranded or lost, or a revoked secret honoured.
 func (c *Client) Vouch(ctx context.Context, what string) error {

@@ -25,10 +25,11 @@ In an incident, start with "homeport status": it says what is wrong and what to 
 	}
 
 	group(root, "Run a cluster:",
-		localCommand(), serving(nodeCommand()), serving(witnessCommand()), serving(gatewayCommand()), certsCommand())
+		localCommand(), serving(nodeCommand()), serving(witnessCommand()), serving(gatewayCommand()), certsCommand(),
+		initCommand())
 
 	group(root, "Operate it:",
-		statusCommand(), tenantCommand(), moveCommand(), failoverCommand(), failbackCommand(),
+		statusCommand(), recoverCommand(), tenantCommand(), moveCommand(), failoverCommand(), failbackCommand(),
 		vouchCommand(), operationsCommand(), takeoversCommand(), lossesCommand(), strandedCommand(), verifyCommand(),
 		credentialCommand(), auditCommand(), backupCommand(), restoreCommand(), rehearseCommand(),
 		upgradeCommand(), versionCommand())

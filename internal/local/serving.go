@@ -18,6 +18,9 @@ import (
 // servingTimeout is how long WaitServing gives any one process.
 const servingTimeout = 2 * time.Minute
 
+// probeTimeout is how long it gives one answer.
+const probeTimeout = 5 * time.Second
+
 // statusesAsked is how many nodes of a region are asked for its status. Each answer is a survey of
 // every node, so in a large cluster asking them all would be most of the work of starting.
 const statusesAsked = 12
@@ -43,7 +46,10 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 	}
 	for _, p := range processes {
 		for deadline := time.Now().Add(servingTimeout); allMustRun || c.Running(p.Name); time.Sleep(50 * time.Millisecond) {
-			reason := probe(ctx, client, layout.Token, p, slices.Contains(asked, p))
+			reason := c.initialize(ctx, client, layout)
+			if reason == nil {
+				reason = probe(ctx, client, layout.Token, p, slices.Contains(asked, p))
+			}
 			if reason == nil {
 				break
 			}
@@ -62,12 +68,12 @@ func (c *Cluster) waitServing(ctx context.Context, allMustRun bool) error {
 
 // probe says why a process does not serve.
 func probe(ctx context.Context, client *http.Client, token string, p clusterfile.Node, askStatus bool) error {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	if _, err := get(ctx, client, token, p.HTTP+"/readyz"); err != nil || !askStatus {
+	if _, err := call(ctx, client, token, http.MethodGet, p.HTTP+"/readyz"); err != nil || !askStatus {
 		return err
 	}
-	body, err := get(ctx, client, token, p.HTTP+"/v1/status?shards=true")
+	body, err := call(ctx, client, token, http.MethodGet, p.HTTP+"/v1/status?shards=true")
 	if err != nil {
 		return err
 	}
@@ -87,16 +93,19 @@ func probe(ctx context.Context, client *http.Client, token string, p clusterfile
 		return fmt.Errorf("its region is %s; link up: %v; shards settled: %v; alarms: %q", status.State, status.Link.Up, settled, status.Alarms)
 	}
 	// The admin's token needs no directory. A node can judge the others once it calls a stranger's bad.
-	if _, err := get(ctx, client, "stranger", p.HTTP+"/v1/routes"); !errors.Is(err, errUnauthenticated) {
+	if _, err := call(ctx, client, "stranger", http.MethodGet, p.HTTP+"/v1/routes"); !errors.Is(err, errUnauthenticated) {
 		return errors.Join(errors.New("it cannot judge credentials yet"), err)
 	}
 	return nil
 }
 
-var errUnauthenticated = errors.New("the node does not accept the token")
+var (
+	errUnauthenticated = errors.New("the node does not accept the token")
+	errNoSuchRoute     = errors.New("the node has no such route")
+)
 
-func get(ctx context.Context, client *http.Client, token, url string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+func call(ctx context.Context, client *http.Client, token, method, url string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -109,6 +118,9 @@ func get(ctx context.Context, client *http.Client, token, url string) ([]byte, e
 	body, err := io.ReadAll(answer.Body)
 	if answer.StatusCode == http.StatusUnauthorized {
 		return nil, errUnauthenticated
+	}
+	if answer.StatusCode == http.StatusNotFound {
+		return nil, errNoSuchRoute
 	}
 	if err == nil && answer.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s answers %s: %s", url, answer.Status, strings.TrimSpace(string(body)))

@@ -38,6 +38,8 @@ type state struct {
 	Added  map[string]int // nodes beyond the founders, by region
 	Blocks []link.Block
 
+	// Unfounded holds from the first launch until the cluster has been founded.
+	Unfounded bool
 	// nameIsNew is never saved, so only the first launch has it.
 	nameIsNew bool
 }

@@ -128,6 +128,7 @@ func (c *Cluster) plan(o Options) (*state, error) {
 		o.Binary, err = os.Executable()
 	}
 	s.Options, s.Blocks, s.nameIsNew = o, nil, s.Name == ""
+	s.Unfounded = s.Unfounded || s.nameIsNew
 	s.Name = cmp.Or(s.Name, "local-"+strings.ToLower(rand.Text()[:8]))
 	return &s, err
 }

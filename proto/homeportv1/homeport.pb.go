@@ -189,6 +189,7 @@ type Request struct {
 	//	*Request_Vouch
 	//	*Request_GetOperation
 	//	*Request_ListOperations
+	//	*Request_Init
 	//	*Request_ListNodes
 	//	*Request_ChangeNode
 	//	*Request_PutCredential
@@ -479,6 +480,15 @@ func (x *Request) GetListOperations() *ListOperationsRequest {
 	return nil
 }
 
+func (x *Request) GetInit() *InitRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_Init); ok {
+			return x.Init
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetListNodes() *ListNodesRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_ListNodes); ok {
@@ -646,6 +656,10 @@ type Request_ListOperations struct {
 	ListOperations *ListOperationsRequest `protobuf:"bytes,37,opt,name=list_operations,json=listOperations,proto3,oneof"`
 }
 
+type Request_Init struct {
+	Init *InitRequest `protobuf:"bytes,38,opt,name=init,proto3,oneof"`
+}
+
 type Request_ListNodes struct {
 	// Of the directory.
 	ListNodes *ListNodesRequest `protobuf:"bytes,48,opt,name=list_nodes,json=listNodes,proto3,oneof"`
@@ -723,6 +737,8 @@ func (*Request_GetOperation) isRequest_Body() {}
 
 func (*Request_ListOperations) isRequest_Body() {}
 
+func (*Request_Init) isRequest_Body() {}
+
 func (*Request_ListNodes) isRequest_Body() {}
 
 func (*Request_ChangeNode) isRequest_Body() {}
@@ -767,6 +783,7 @@ type Response struct {
 	//	*Response_FailoverPlan
 	//	*Response_Done
 	//	*Response_ListOperations
+	//	*Response_Init
 	//	*Response_ListNodes
 	//	*Response_ListCredentials
 	//	*Response_ListAudit
@@ -1005,6 +1022,15 @@ func (x *Response) GetListOperations() *ListOperationsResponse {
 	return nil
 }
 
+func (x *Response) GetInit() *InitResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_Init); ok {
+			return x.Init
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetListNodes() *ListNodesResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_ListNodes); ok {
@@ -1124,6 +1150,10 @@ type Response_ListOperations struct {
 	ListOperations *ListOperationsResponse `protobuf:"bytes,37,opt,name=list_operations,json=listOperations,proto3,oneof"`
 }
 
+type Response_Init struct {
+	Init *InitResponse `protobuf:"bytes,38,opt,name=init,proto3,oneof"`
+}
+
 type Response_ListNodes struct {
 	ListNodes *ListNodesResponse `protobuf:"bytes,48,opt,name=list_nodes,json=listNodes,proto3,oneof"`
 }
@@ -1178,6 +1208,8 @@ func (*Response_FailoverPlan) isResponse_Body() {}
 func (*Response_Done) isResponse_Body() {}
 
 func (*Response_ListOperations) isResponse_Body() {}
+
+func (*Response_Init) isResponse_Body() {}
 
 func (*Response_ListNodes) isResponse_Body() {}
 
@@ -1253,7 +1285,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\vread_gap_us\x18\x02 \x01(\rR\treadGapUs\x12\x16\n" +
 	"\x06behind\x18\x03 \x03(\rR\x06behind\x12\x14\n" +
 	"\x05clock\x18\x04 \x01(\x10R\x05clock\x12+\n" +
-	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\xb1\x10\n" +
+	"\x06region\x18\x05 \x01(\x0e2\x13.homeport.v1.RegionR\x06region\"\xe1\x10\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03far\x18\x0e \x01(\bR\x03far\x12\x1d\n" +
@@ -1285,7 +1317,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\bfailback\x18\" \x01(\v2\x1c.homeport.v1.FailbackRequestH\x00R\bfailback\x121\n" +
 	"\x05vouch\x18# \x01(\v2\x19.homeport.v1.VouchRequestH\x00R\x05vouch\x12G\n" +
 	"\rget_operation\x18$ \x01(\v2 .homeport.v1.GetOperationRequestH\x00R\fgetOperation\x12M\n" +
-	"\x0flist_operations\x18% \x01(\v2\".homeport.v1.ListOperationsRequestH\x00R\x0elistOperations\x12>\n" +
+	"\x0flist_operations\x18% \x01(\v2\".homeport.v1.ListOperationsRequestH\x00R\x0elistOperations\x12.\n" +
+	"\x04init\x18& \x01(\v2\x18.homeport.v1.InitRequestH\x00R\x04init\x12>\n" +
 	"\n" +
 	"list_nodes\x180 \x01(\v2\x1d.homeport.v1.ListNodesRequestH\x00R\tlistNodes\x12A\n" +
 	"\vchange_node\x181 \x01(\v2\x1e.homeport.v1.ChangeNodeRequestH\x00R\n" +
@@ -1297,7 +1330,7 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"list_audit\x185 \x01(\v2\x1d.homeport.v1.ListAuditRequestH\x00R\tlistAudit\x126\n" +
 	"\bwho_am_i\x186 \x01(\v2\x1a.homeport.v1.WhoAmIRequestH\x00R\x06whoAmI\x12J\n" +
 	"\x0efinish_upgrade\x187 \x01(\v2!.homeport.v1.FinishUpgradeRequestH\x00R\rfinishUpgradeB\x06\n" +
-	"\x04body\"\xec\v\n" +
+	"\x04body\"\x9d\f\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12 \n" +
 	"\vunconfirmed\x18\x0e \x01(\bR\vunconfirmed\x124\n" +
@@ -1322,7 +1355,8 @@ const file_proto_homeportv1_homeport_proto_rawDesc = "" +
 	"\toperation\x18  \x01(\v2\x16.homeport.v1.OperationH\x00R\toperation\x12@\n" +
 	"\rfailover_plan\x18! \x01(\v2\x19.homeport.v1.FailoverPlanH\x00R\ffailoverPlan\x12'\n" +
 	"\x04done\x18# \x01(\v2\x11.homeport.v1.DoneH\x00R\x04done\x12N\n" +
-	"\x0flist_operations\x18% \x01(\v2#.homeport.v1.ListOperationsResponseH\x00R\x0elistOperations\x12?\n" +
+	"\x0flist_operations\x18% \x01(\v2#.homeport.v1.ListOperationsResponseH\x00R\x0elistOperations\x12/\n" +
+	"\x04init\x18& \x01(\v2\x19.homeport.v1.InitResponseH\x00R\x04init\x12?\n" +
 	"\n" +
 	"list_nodes\x180 \x01(\v2\x1e.homeport.v1.ListNodesResponseH\x00R\tlistNodes\x12Q\n" +
 	"\x10list_credentials\x184 \x01(\v2$.homeport.v1.ListCredentialsResponseH\x00R\x0flistCredentials\x12?\n" +
@@ -1386,37 +1420,39 @@ var file_proto_homeportv1_homeport_proto_goTypes = []any{
 	(*VouchRequest)(nil),            // 25: homeport.v1.VouchRequest
 	(*GetOperationRequest)(nil),     // 26: homeport.v1.GetOperationRequest
 	(*ListOperationsRequest)(nil),   // 27: homeport.v1.ListOperationsRequest
-	(*ListNodesRequest)(nil),        // 28: homeport.v1.ListNodesRequest
-	(*ChangeNodeRequest)(nil),       // 29: homeport.v1.ChangeNodeRequest
-	(*PutCredentialRequest)(nil),    // 30: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 31: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 32: homeport.v1.ListCredentialsRequest
-	(*ListAuditRequest)(nil),        // 33: homeport.v1.ListAuditRequest
-	(*WhoAmIRequest)(nil),           // 34: homeport.v1.WhoAmIRequest
-	(*FinishUpgradeRequest)(nil),    // 35: homeport.v1.FinishUpgradeRequest
-	(*Error)(nil),                   // 36: homeport.v1.Error
-	(*CommitResponse)(nil),          // 37: homeport.v1.CommitResponse
-	(*GetResponse)(nil),             // 38: homeport.v1.GetResponse
-	(*ListResponse)(nil),            // 39: homeport.v1.ListResponse
-	(*CreateTenantResponse)(nil),    // 40: homeport.v1.CreateTenantResponse
-	(*Tenant)(nil),                  // 41: homeport.v1.Tenant
-	(*StrandedWrite)(nil),           // 42: homeport.v1.StrandedWrite
-	(*RoutesResponse)(nil),          // 43: homeport.v1.RoutesResponse
-	(*ReadLogResponse)(nil),         // 44: homeport.v1.ReadLogResponse
-	(*ListTenantsResponse)(nil),     // 45: homeport.v1.ListTenantsResponse
-	(*ListStrandedResponse)(nil),    // 46: homeport.v1.ListStrandedResponse
-	(*ListTakeoversResponse)(nil),   // 47: homeport.v1.ListTakeoversResponse
-	(*StatusResponse)(nil),          // 48: homeport.v1.StatusResponse
-	(*DigestResponse)(nil),          // 49: homeport.v1.DigestResponse
-	(*ListLossesResponse)(nil),      // 50: homeport.v1.ListLossesResponse
-	(*Operation)(nil),               // 51: homeport.v1.Operation
-	(*FailoverPlan)(nil),            // 52: homeport.v1.FailoverPlan
-	(*Done)(nil),                    // 53: homeport.v1.Done
-	(*ListOperationsResponse)(nil),  // 54: homeport.v1.ListOperationsResponse
-	(*ListNodesResponse)(nil),       // 55: homeport.v1.ListNodesResponse
-	(*ListCredentialsResponse)(nil), // 56: homeport.v1.ListCredentialsResponse
-	(*ListAuditResponse)(nil),       // 57: homeport.v1.ListAuditResponse
-	(*Credential)(nil),              // 58: homeport.v1.Credential
+	(*InitRequest)(nil),             // 28: homeport.v1.InitRequest
+	(*ListNodesRequest)(nil),        // 29: homeport.v1.ListNodesRequest
+	(*ChangeNodeRequest)(nil),       // 30: homeport.v1.ChangeNodeRequest
+	(*PutCredentialRequest)(nil),    // 31: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 32: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 33: homeport.v1.ListCredentialsRequest
+	(*ListAuditRequest)(nil),        // 34: homeport.v1.ListAuditRequest
+	(*WhoAmIRequest)(nil),           // 35: homeport.v1.WhoAmIRequest
+	(*FinishUpgradeRequest)(nil),    // 36: homeport.v1.FinishUpgradeRequest
+	(*Error)(nil),                   // 37: homeport.v1.Error
+	(*CommitResponse)(nil),          // 38: homeport.v1.CommitResponse
+	(*GetResponse)(nil),             // 39: homeport.v1.GetResponse
+	(*ListResponse)(nil),            // 40: homeport.v1.ListResponse
+	(*CreateTenantResponse)(nil),    // 41: homeport.v1.CreateTenantResponse
+	(*Tenant)(nil),                  // 42: homeport.v1.Tenant
+	(*StrandedWrite)(nil),           // 43: homeport.v1.StrandedWrite
+	(*RoutesResponse)(nil),          // 44: homeport.v1.RoutesResponse
+	(*ReadLogResponse)(nil),         // 45: homeport.v1.ReadLogResponse
+	(*ListTenantsResponse)(nil),     // 46: homeport.v1.ListTenantsResponse
+	(*ListStrandedResponse)(nil),    // 47: homeport.v1.ListStrandedResponse
+	(*ListTakeoversResponse)(nil),   // 48: homeport.v1.ListTakeoversResponse
+	(*StatusResponse)(nil),          // 49: homeport.v1.StatusResponse
+	(*DigestResponse)(nil),          // 50: homeport.v1.DigestResponse
+	(*ListLossesResponse)(nil),      // 51: homeport.v1.ListLossesResponse
+	(*Operation)(nil),               // 52: homeport.v1.Operation
+	(*FailoverPlan)(nil),            // 53: homeport.v1.FailoverPlan
+	(*Done)(nil),                    // 54: homeport.v1.Done
+	(*ListOperationsResponse)(nil),  // 55: homeport.v1.ListOperationsResponse
+	(*InitResponse)(nil),            // 56: homeport.v1.InitResponse
+	(*ListNodesResponse)(nil),       // 57: homeport.v1.ListNodesResponse
+	(*ListCredentialsResponse)(nil), // 58: homeport.v1.ListCredentialsResponse
+	(*ListAuditResponse)(nil),       // 59: homeport.v1.ListAuditResponse
+	(*Credential)(nil),              // 60: homeport.v1.Credential
 }
 var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	2,  // 0: homeport.v1.RequestBatch.requests:type_name -> homeport.v1.Request
@@ -1445,60 +1481,62 @@ var file_proto_homeportv1_homeport_proto_depIdxs = []int32{
 	25, // 23: homeport.v1.Request.vouch:type_name -> homeport.v1.VouchRequest
 	26, // 24: homeport.v1.Request.get_operation:type_name -> homeport.v1.GetOperationRequest
 	27, // 25: homeport.v1.Request.list_operations:type_name -> homeport.v1.ListOperationsRequest
-	28, // 26: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
-	29, // 27: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
-	30, // 28: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
-	31, // 29: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
-	32, // 30: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
-	33, // 31: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
-	34, // 32: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
-	35, // 33: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
-	5,  // 34: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
-	36, // 35: homeport.v1.Response.error:type_name -> homeport.v1.Error
-	37, // 36: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
-	38, // 37: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
-	39, // 38: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
-	40, // 39: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
-	41, // 40: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
-	42, // 41: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
-	43, // 42: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
-	44, // 43: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
-	45, // 44: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
-	46, // 45: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
-	47, // 46: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
-	48, // 47: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
-	49, // 48: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
-	50, // 49: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
-	51, // 50: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
-	52, // 51: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
-	53, // 52: homeport.v1.Response.done:type_name -> homeport.v1.Done
-	54, // 53: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
-	55, // 54: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
-	56, // 55: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
-	57, // 56: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
-	58, // 57: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
-	5,  // 58: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
-	9,  // 59: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
-	10, // 60: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
-	6,  // 61: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
-	7,  // 62: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
-	8,  // 63: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
-	14, // 64: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
-	13, // 65: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
-	0,  // 66: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
-	40, // 67: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
-	41, // 68: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
-	37, // 69: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
-	38, // 70: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
-	39, // 71: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
-	44, // 72: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
-	43, // 73: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
-	1,  // 74: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
-	67, // [67:75] is the sub-list for method output_type
-	59, // [59:67] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	28, // 26: homeport.v1.Request.init:type_name -> homeport.v1.InitRequest
+	29, // 27: homeport.v1.Request.list_nodes:type_name -> homeport.v1.ListNodesRequest
+	30, // 28: homeport.v1.Request.change_node:type_name -> homeport.v1.ChangeNodeRequest
+	31, // 29: homeport.v1.Request.put_credential:type_name -> homeport.v1.PutCredentialRequest
+	32, // 30: homeport.v1.Request.revoke_credential:type_name -> homeport.v1.RevokeCredentialRequest
+	33, // 31: homeport.v1.Request.list_credentials:type_name -> homeport.v1.ListCredentialsRequest
+	34, // 32: homeport.v1.Request.list_audit:type_name -> homeport.v1.ListAuditRequest
+	35, // 33: homeport.v1.Request.who_am_i:type_name -> homeport.v1.WhoAmIRequest
+	36, // 34: homeport.v1.Request.finish_upgrade:type_name -> homeport.v1.FinishUpgradeRequest
+	5,  // 35: homeport.v1.Response.answered_by:type_name -> homeport.v1.Region
+	37, // 36: homeport.v1.Response.error:type_name -> homeport.v1.Error
+	38, // 37: homeport.v1.Response.commit:type_name -> homeport.v1.CommitResponse
+	39, // 38: homeport.v1.Response.get:type_name -> homeport.v1.GetResponse
+	40, // 39: homeport.v1.Response.list:type_name -> homeport.v1.ListResponse
+	41, // 40: homeport.v1.Response.create_tenant:type_name -> homeport.v1.CreateTenantResponse
+	42, // 41: homeport.v1.Response.tenant:type_name -> homeport.v1.Tenant
+	43, // 42: homeport.v1.Response.resolved:type_name -> homeport.v1.StrandedWrite
+	44, // 43: homeport.v1.Response.routes:type_name -> homeport.v1.RoutesResponse
+	45, // 44: homeport.v1.Response.read_log:type_name -> homeport.v1.ReadLogResponse
+	46, // 45: homeport.v1.Response.list_tenants:type_name -> homeport.v1.ListTenantsResponse
+	47, // 46: homeport.v1.Response.list_stranded:type_name -> homeport.v1.ListStrandedResponse
+	48, // 47: homeport.v1.Response.list_takeovers:type_name -> homeport.v1.ListTakeoversResponse
+	49, // 48: homeport.v1.Response.status:type_name -> homeport.v1.StatusResponse
+	50, // 49: homeport.v1.Response.digest:type_name -> homeport.v1.DigestResponse
+	51, // 50: homeport.v1.Response.list_losses:type_name -> homeport.v1.ListLossesResponse
+	52, // 51: homeport.v1.Response.operation:type_name -> homeport.v1.Operation
+	53, // 52: homeport.v1.Response.failover_plan:type_name -> homeport.v1.FailoverPlan
+	54, // 53: homeport.v1.Response.done:type_name -> homeport.v1.Done
+	55, // 54: homeport.v1.Response.list_operations:type_name -> homeport.v1.ListOperationsResponse
+	56, // 55: homeport.v1.Response.init:type_name -> homeport.v1.InitResponse
+	57, // 56: homeport.v1.Response.list_nodes:type_name -> homeport.v1.ListNodesResponse
+	58, // 57: homeport.v1.Response.list_credentials:type_name -> homeport.v1.ListCredentialsResponse
+	59, // 58: homeport.v1.Response.list_audit:type_name -> homeport.v1.ListAuditResponse
+	60, // 59: homeport.v1.Response.caller:type_name -> homeport.v1.Credential
+	5,  // 60: homeport.v1.TenantScope.first_home:type_name -> homeport.v1.Region
+	9,  // 61: homeport.v1.Homeport.CreateTenant:input_type -> homeport.v1.CreateTenantRequest
+	10, // 62: homeport.v1.Homeport.GetTenant:input_type -> homeport.v1.GetTenantRequest
+	6,  // 63: homeport.v1.Homeport.Commit:input_type -> homeport.v1.CommitRequest
+	7,  // 64: homeport.v1.Homeport.Get:input_type -> homeport.v1.GetRequest
+	8,  // 65: homeport.v1.Homeport.List:input_type -> homeport.v1.ListRequest
+	14, // 66: homeport.v1.Homeport.ReadLog:input_type -> homeport.v1.ReadLogRequest
+	13, // 67: homeport.v1.Homeport.Routes:input_type -> homeport.v1.RoutesRequest
+	0,  // 68: homeport.v1.Homeport.Exchange:input_type -> homeport.v1.RequestBatch
+	41, // 69: homeport.v1.Homeport.CreateTenant:output_type -> homeport.v1.CreateTenantResponse
+	42, // 70: homeport.v1.Homeport.GetTenant:output_type -> homeport.v1.Tenant
+	38, // 71: homeport.v1.Homeport.Commit:output_type -> homeport.v1.CommitResponse
+	39, // 72: homeport.v1.Homeport.Get:output_type -> homeport.v1.GetResponse
+	40, // 73: homeport.v1.Homeport.List:output_type -> homeport.v1.ListResponse
+	45, // 74: homeport.v1.Homeport.ReadLog:output_type -> homeport.v1.ReadLogResponse
+	44, // 75: homeport.v1.Homeport.Routes:output_type -> homeport.v1.RoutesResponse
+	1,  // 76: homeport.v1.Homeport.Exchange:output_type -> homeport.v1.ResponseBatch
+	69, // [69:77] is the sub-list for method output_type
+	61, // [61:69] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_proto_homeportv1_homeport_proto_init() }
@@ -1531,6 +1569,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Request_Vouch)(nil),
 		(*Request_GetOperation)(nil),
 		(*Request_ListOperations)(nil),
+		(*Request_Init)(nil),
 		(*Request_ListNodes)(nil),
 		(*Request_ChangeNode)(nil),
 		(*Request_PutCredential)(nil),
@@ -1560,6 +1599,7 @@ func file_proto_homeportv1_homeport_proto_init() {
 		(*Response_FailoverPlan)(nil),
 		(*Response_Done)(nil),
 		(*Response_ListOperations)(nil),
+		(*Response_Init)(nil),
 		(*Response_ListNodes)(nil),
 		(*Response_ListCredentials)(nil),
 		(*Response_ListAudit)(nil),

@@ -218,6 +218,12 @@ func (r *run) form() {
 		r.world.After(r.world.Between(0, 500*time.Millisecond), func() { r.start(p) })
 	}
 	r.world.Run(time.Second)
+	r.await("the founding", func() error {
+		if call := r.clients.ask(pb.East, &pb.Request{Body: &pb.Request_Init{Init: &pb.InitRequest{}}}); !call.OK() {
+			return fmt.Errorf("%v", call)
+		}
+		return nil
+	})
 	if r.awaitRest("the start") {
 		r.issueCredentials()
 		r.clients.createTenants()

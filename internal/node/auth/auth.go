@@ -17,6 +17,9 @@ import (
 // works in every state of the region, and only a change of configuration revokes it.
 const Bootstrap = "bootstrap"
 
+// CannotJudge begins the refusal of a node that may have missed a revocation.
+const CannotJudge = "this node cannot judge the token until it hears from its directory"
+
 // Hash is the SHA-256 of a bearer token.
 type Hash = [sha256.Size]byte
 
@@ -63,7 +66,7 @@ func (k *Keyring) Identify(hash Hash) (*pb.Credential, *pb.Error) {
 	switch credential, trusted := k.directory.Credential(hash); {
 	case !trusted:
 		// A token that is on the list may have been revoked since, and one that is not may be new.
-		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "this node cannot judge the token until it hears from its directory; "+
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, CannotJudge+"; "+
 			"try another node or the other region. The bootstrap admin's token works meanwhile")
 	case credential == nil:
 		return nil, pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the token is unknown or revoked; ask an admin for a new one")

@@ -31,6 +31,9 @@ func (o *orderRunner) order(j *job) {
 		switch {
 		case !late:
 			o.relay.pass(j, nil, why.Response())
+		case j.GetRequest().GetInit() != nil:
+			o.jobs.refuse(j, pb.Errorf(pb.Code_CODE_UNAVAILABLE,
+				"%s has no directory; start all its founders, and try again", o.region.Name()))
 		case j.GetRequest().GetVouch() != nil:
 			o.jobs.refuse(j, o.errCannotRecord())
 		default:
@@ -54,7 +57,8 @@ func (o *orderRunner) carryOut(j *job) {
 	j.out = true
 	request, reply := j.GetRequest(), func(response *pb.Response) { o.jobs.respond(j, response) }
 	switch request.GetBody().(type) {
-	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_GetOperation, *pb.Request_ListOperations:
+	case *pb.Request_Move, *pb.Request_Failover, *pb.Request_Failback, *pb.Request_GetOperation, *pb.Request_ListOperations,
+		*pb.Request_Init:
 		o.orders.Do(j.Actor, request, reply)
 	case *pb.Request_ClearLosses:
 		ids := request.GetClearLosses().GetIds()

@@ -73,7 +73,7 @@ func New(m machine.Machine, d *directory.Service, l *lease.Service, s Shards) *D
 	return driver
 }
 
-// Do serves a move, failover, failback, vouch for the region, get_operation or list_operations, at
+// Do serves a move, failover, failback, vouch, init, get_operation or list_operations, at
 // the directory's leader.
 func (d *Driver) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 	l := d.leadership()
@@ -90,6 +90,8 @@ func (d *Driver) Do(actor string, r *pb.Request, reply func(*pb.Response)) {
 		l.failover(actor, body.Failover, reply)
 	case *pb.Request_Vouch:
 		l.vouch(actor, body.Vouch, reply)
+	case *pb.Request_Init:
+		l.initialize(actor, reply)
 	case *pb.Request_GetOperation:
 		reply(l.Operation(body.GetOperation.GetId()))
 	case *pb.Request_ListOperations:
@@ -142,6 +144,19 @@ func (l *leadership) vouch(actor string, r *pb.VouchRequest, reply func(*pb.Resp
 			return
 		}
 		l.directory.AuditAndAnswer(actor, "vouch", describeWord(l.region, r), reply)
+	})
+}
+
+func (l *leadership) initialize(actor string, reply func(*pb.Response)) {
+	l.lease.Initialize(func(founded bool, err *pb.Error) {
+		if err != nil {
+			reply(err.Response())
+			return
+		}
+		if founded {
+			l.directory.Audit(actor, "init", "founded the cluster")
+		}
+		reply(&pb.Response{Body: &pb.Response_Init{Init: &pb.InitResponse{Founded: founded}}})
 	})
 }
 

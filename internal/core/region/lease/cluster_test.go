@@ -93,8 +93,21 @@ func startCluster(t *testing.T, seed uint64, config lease.Config) *cluster {
 	c := newCluster(t, seed, config)
 	c.start(c.nodes...)
 	c.startWitness()
+	c.initialize()
 	c.within(20*time.Second, "the new cluster is whole", c.whole)
 	return c
+}
+
+func (c *cluster) initialize() {
+	c.t.Helper()
+	for founded, end := false, c.world.Now()+20*time.Second; !founded; c.world.Run(100 * time.Millisecond) {
+		if c.world.Now() > end {
+			c.t.Fatal("the cluster could not be founded")
+		}
+		for _, n := range c.region(pb.East) {
+			n.lease.Initialize(func(_ bool, err *pb.Error) { founded = founded || err == nil })
+		}
+	}
 }
 
 func (c *cluster) region(r pb.Region) []*node {

@@ -12,18 +12,18 @@ import "tidewell.dev/homeport/internal/core/region/lease/leasepb"
 // cut off and replaced still has that. One that an operator has just vouched for remembers too (see hasWordFor).
 //
 // The operator's part is a recovery, or the standing word that no disk is ever restored. Two directories that have never
-// been confirmed have nothing to remember. predecessor.go has what else a confirmation needs.
+// been confirmed need an order (initialize.go). predecessor.go has what else a confirmation needs.
 
 // mayBeConfirmed reports whether that rule lets this directory's wait end.
 func (k *keeper) mayBeConfirmed() bool {
 	onWord := k.recoveryAt != 0 || k.confirmedDown() || k.presumedWhole
-	return k.remoteInForce || k.metAsNew || onWord
+	return (k.remoteInForce || k.metAsNew || onWord) && !k.unfounded()
 }
 
 // noteMemory runs on each answer of the founding that this directory deals with.
 func (k *keeper) noteMemory(a *leasepb.RegionAnswer) {
 	k.remoteInForce = k.remoteInForce || a.GetFounding().GetLeased() || a.GetFreshWord()
-	k.metAsNew = k.metAsNew || k.founding && !a.GetEstablished()
+	k.metAsNew = k.metAsNew || k.isNew() && !a.GetEstablished()
 	if k.remoteInForce || k.metAsNew {
 		k.namedClaim = max(k.namedClaim, claimOfService)
 	}

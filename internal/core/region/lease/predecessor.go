@@ -58,7 +58,7 @@ func (k *keeper) claimOf(f *leasepb.Founding, declared, rivalHeard machine.Insta
 	switch {
 	case declared > rivalHeard:
 		return claimOfOperator
-	case f.GetLeased() || followsNamed || f.GetEmpty() && k.founding:
+	case f.GetLeased() || followsNamed || f.GetEmpty() && k.isNew():
 		return claimOfService
 	case f.GetHasOnlyDisks():
 		return claimOfDisks

@@ -37,6 +37,8 @@ func (s *Service) TakeOver(reason string, word Word, date time.Time, done func(*
 	switch {
 	case l == nil:
 		done(notLeading())
+	case l.keeper.refusesUnfounded() != nil:
+		done(l.keeper.refusesUnfounded())
 	case l.keeper.refusesUnconfirmed(s.m.Now(), word) != nil:
 		done(l.keeper.refusesUnconfirmed(s.m.Now(), word))
 	case l.ordered != nil:

@@ -10,6 +10,8 @@ import (
 
 // waitDetails has the text of each wait of a directory. Its arguments are this region and the other.
 var waitDetails = map[string]string{
+	pb.WaitNotFounded: "%[1]s takes no writes, because its disks are empty, and %[2]s has shown it no cluster. " +
+		"Start the nodes on their own disks, or mend the link",
 	pb.WaitRegionUnconfirmed: "%[1]s takes no writes, because it cannot tell what %[2]s did while it was away. " +
 		"Mend the link, or start %[2]s",
 	pb.WaitBothForgot: "%[1]s takes no writes, because it restarted on disks that may be old, and %[2]s has no lease, " +
@@ -57,6 +59,8 @@ func (k *keeper) noteContact(asked machine.Instant, a *leasepb.RegionAnswer) {
 // waits lists nothing in the first moments of a contact or of a silence, in which most waits end by themselves.
 func (k *keeper) waits(now machine.Instant) []string {
 	switch {
+	case k.unfounded():
+		return []string{pb.WaitNotFounded}
 	case now.Sub(max(k.awake, k.lastAnswered)) >= contactTimeout:
 		return k.waitsAlone(now)
 	case k.lastAnswered.Sub(k.answeredSince) >= contactTimeout:

@@ -83,6 +83,10 @@ func (s *Service) Hear(r *pb.VouchRequest, done func(*pb.Error)) {
 		done(notLeading())
 		return
 	}
+	if refusal := l.keeper.refusesUnfounded(); refusal != nil {
+		done(refusal)
+		return
+	}
 	if !word.HoldsFor(l.keeper.incarnation) {
 		done(l.keeper.refuseWordForOthers(word))
 		return

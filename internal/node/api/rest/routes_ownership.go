@@ -31,6 +31,9 @@ func ownershipRoutes() []*route {
 		method: "POST", path: "/v1/failbacks", id: "failback", summary: "Move a region's tenants home. Send it to their owner.",
 		takes: failback{}, gives: started, request: postFailback,
 	}, {
+		method: "POST", path: "/v1/init", id: "init", summary: "Found a new cluster. Once one exists this changes nothing.",
+		gives: ok(message(&pb.InitResponse{})), request: postInit,
+	}, {
 		method: "POST", path: "/v1/vouch", id: "vouch", summary: "Let a waiting region or waiting disks go on, on the operator's word.",
 		takes: vouch{}, gives: ok(message(&pb.Done{})), request: postVouch,
 	}, {
@@ -128,6 +131,13 @@ func postFailback(in *input) *pb.Request {
 	return &pb.Request{Body: &pb.Request_Failback{Failback: &pb.FailbackRequest{To: in.region("to", body.To)}}}
 }
 
+func postInit(*input) *pb.Request {
+	return &pb.Request{Body: &pb.Request_Init{Init: &pb.InitRequest{}}}
+}
+
+// vouchBody has room for a history of every group in both regions.
+const vouchBody = 4 * smallBody
+
 type vouch struct {
 	For        string `json:"for" enum:"region,disks,replaced,damage,recovery,fork"`
 	AcceptRisk flag   `json:"accept_risk" enum:"true" doc:"A false word can strand or lose acknowledged writes."`
@@ -139,7 +149,7 @@ type vouch struct {
 
 func postVouch(in *input) *pb.Request {
 	var body vouch
-	in.decode(smallBody, &body)
+	in.decode(vouchBody, &body)
 	return &pb.Request{Body: &pb.Request_Vouch{Vouch: &pb.VouchRequest{
 		For: body.For, AcceptRisk: bool(body.AcceptRisk),
 		Histories: body.Histories, FormerMachinesOff: bool(body.FormerMachinesOff), UnixMs: body.UnixMs,
