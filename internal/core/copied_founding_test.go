@@ -70,6 +70,7 @@ func TestASecondClusterWaitsWhileTheWitnessHearsTheFirstEast(t *testing.T) {
 			}
 			c.copyBeside(founders, later, oldEast)
 			c.restartWith(west, oldWest)
+			c.initializeSoon()
 			for end := c.Now() + 30*time.Second; c.Now() < end; c.Run(50 * time.Millisecond) {
 				equal(c, "that both Easts hold a lease", later[0].core.Vitals().HoldsLease && founders[0].core.Vitals().HoldsLease, false)
 			}

@@ -180,6 +180,7 @@ func TestAShardThatLosesItsDisksJustAfterItsFirstStartListsALoss(t *testing.T) {
 	}
 	c.restartWith(east, nil)
 	c.restartWith(west, nil)
+	c.initializeSoon()
 	c.Run(20 * time.Second)
 	mayMeet = true
 	created := func() bool { return c.do(east, creation(c.name, east)).GetError() == nil }
@@ -239,6 +240,7 @@ func TestASlowFirstStartListsNoLoss(t *testing.T) {
 			c.Blocked = func(_, to machine.Peer) bool { return hello && isAt(c.machines[late], to) }
 			c.restartWith(east, nil)
 			c.restartWith(west, nil)
+			c.initializeSoon()
 			c.Run(30 * time.Second)
 			for _, n := range c.machines[late] {
 				n.kill()

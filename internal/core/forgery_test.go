@@ -72,6 +72,7 @@ func TestATokenWhoseKeyWasLostIsLostAndNotInvalid(t *testing.T) {
 	c.kill(west)
 	c.restartWith(east, nil)
 	c.restartWith(west, nil)
+	c.initialize()
 	c.converge()
 	c.create("acme", east)
 	c.expect(pb.Code_CODE_LOST, east, get("acme", "a", token))

@@ -16,6 +16,23 @@ func (c *cluster) initialize() {
 	c.eventually("the cluster is founded", func() bool { return c.doAt(c.nodes[east][0], initRequest()).GetInit() != nil })
 }
 
+// initializeSoon lets no time pass. It repeats the order at West's first node until the cluster is founded, or that dies.
+func (c *cluster) initializeSoon() {
+	process, node := c.nodes[west][0].machine, c.nodes[west][0].core
+	var try func()
+	try = func() {
+		if process.Dead() {
+			return
+		}
+		node.Submit("test", []*pb.Request{initRequest()}, func(r *pb.Response) {
+			if r.GetError() != nil {
+				c.After(100*time.Millisecond, try)
+			}
+		})
+	}
+	try()
+}
+
 func (c *cluster) wipeBothRegions() {
 	c.kill(west)
 	c.restartWith(east, nil)

@@ -33,6 +33,9 @@ func prepareSecondCluster(c *cluster, empty bool) secondCluster {
 	return secondCluster{c, founders, later, func() {
 		c.copyBeside(founders, later, oldEast)
 		c.restartWith(west, oldWest)
+		if empty {
+			c.initializeSoon()
+		}
 	}}
 }
 

@@ -70,6 +70,7 @@ func TestBothRegionsWriteThoughOnlyTheWitnessRemembersATakeover(t *testing.T) {
 			c.kill(west)
 			c.restartWith(east, ofEast)
 			c.restartWith(west, ofWest)
+			c.initializeSoon()
 			c.Run(2 * time.Minute)
 			c.do(east, creation("acme", east))
 			c.Run(time.Second)

@@ -92,7 +92,9 @@ func TestNoVoteIsRequestedAgainstARegionThatHasNeverRun(t *testing.T) {
 	c.startWitness()
 	c.throughout(time.Minute, "east waits", c.every(pb.East, fenced))
 	c.start(c.region(pb.West)...)
-	c.within(10*time.Second, "both regions write", c.undisturbed)
+	began := c.world.Now()
+	c.initialize()
+	c.within(10*time.Second-(c.world.Now()-began), "both regions write", c.undisturbed)
 }
 
 func TestARegionThatRestartsQuicklyIsNotTakenOver(t *testing.T) {

@@ -38,6 +38,7 @@ func TestRandomFaults(t *testing.T) {
 				}
 				s.calm()
 				c.wait(longestDelay)
+				c.initialize() // in case the storm has taken every disk
 				c.recoverWith(c.answerWaits)
 				c.throughout(15*time.Second, "the cluster stays whole", c.whole)
 			})
