@@ -88,7 +88,7 @@ func startCluster(t testing.TB, nodes int, configure ...func(*core.Config)) *clu
 		c.kill(west)
 		*c = cluster{} // The test keeps this function until all parallel tests have ended, and with it would keep every disk.
 	})
-	c.initialize()
+	c.initializeSoon()
 	c.converge()
 	c.eventually("the witness is up", func() bool { return c.status(east).Witness != "down" && c.status(west).Witness != "down" })
 	return c

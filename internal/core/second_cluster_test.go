@@ -285,6 +285,7 @@ func startAsEastMoves(c secondCluster, empty bool, meanwhile func()) {
 		c.startNode(east, n, old[i])
 	}
 	meanwhile()
+	c.initializeSoon()
 	for end := c.Now() + 15*time.Second; c.Now() < end; c.Run(20 * time.Millisecond) {
 		if c.witness == nil && c.founders[0].core.Vitals().Standing.Waiting { // The word is false.
 			c.founders[0].core.Submit("test", []*pb.Request{formerMachinesOff()}, func(*pb.Response) {})
