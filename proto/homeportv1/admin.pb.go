@@ -2834,6 +2834,88 @@ func (x *FailbackRequest) GetTo() Region {
 	return Region_REGION_UNSPECIFIED
 }
 
+// InitRequest founds both regions of a new cluster. It is unavailable until all their founders are up.
+type InitRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitRequest) Reset() {
+	*x = InitRequest{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitRequest) ProtoMessage() {}
+
+func (x *InitRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
+func (*InitRequest) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+type InitResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the cluster existed already. Nothing was then changed.
+	Founded       bool `protobuf:"varint,1,opt,name=founded,proto3" json:"founded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InitResponse) Reset() {
+	*x = InitResponse{}
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitResponse) ProtoMessage() {}
+
+func (x *InitResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
+func (*InitResponse) Descriptor() ([]byte, []int) {
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *InitResponse) GetFounded() bool {
+	if x != nil {
+		return x.Founded
+	}
+	return false
+}
+
 type VouchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "region", "disks", "replaced", "damage", "recovery" or "fork".
@@ -2854,7 +2936,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2948,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[30]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2961,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{30}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VouchRequest) GetFor() string {
@@ -2935,7 +3017,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3029,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[31]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3042,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{31}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Wait) GetCode() string {
@@ -3000,7 +3082,7 @@ type GetOperationRequest struct {
 
 func (x *GetOperationRequest) Reset() {
 	*x = GetOperationRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3094,7 @@ func (x *GetOperationRequest) String() string {
 func (*GetOperationRequest) ProtoMessage() {}
 
 func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[32]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3107,7 @@ func (x *GetOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationRequest.ProtoReflect.Descriptor instead.
 func (*GetOperationRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{32}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetOperationRequest) GetId() string {
@@ -3043,7 +3125,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3137,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[33]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3150,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{33}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type ListOperationsResponse struct {
@@ -3080,7 +3162,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3174,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[34]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3187,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{34}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListOperationsResponse) GetItems() []*Operation {
@@ -3133,7 +3215,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3227,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[35]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3240,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{35}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Operation) GetId() string {
@@ -3218,7 +3300,7 @@ type ListNodesRequest struct {
 
 func (x *ListNodesRequest) Reset() {
 	*x = ListNodesRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3312,7 @@ func (x *ListNodesRequest) String() string {
 func (*ListNodesRequest) ProtoMessage() {}
 
 func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[36]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3325,7 @@ func (x *ListNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesRequest.ProtoReflect.Descriptor instead.
 func (*ListNodesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{36}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type ListNodesResponse struct {
@@ -3255,7 +3337,7 @@ type ListNodesResponse struct {
 
 func (x *ListNodesResponse) Reset() {
 	*x = ListNodesResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3267,7 +3349,7 @@ func (x *ListNodesResponse) String() string {
 func (*ListNodesResponse) ProtoMessage() {}
 
 func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[37]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3280,7 +3362,7 @@ func (x *ListNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNodesResponse.ProtoReflect.Descriptor instead.
 func (*ListNodesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{37}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListNodesResponse) GetItems() []*Node {
@@ -3316,7 +3398,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3328,7 +3410,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[38]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3341,7 +3423,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{38}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Node) GetName() string {
@@ -3455,7 +3537,7 @@ type ChangeNodeRequest struct {
 
 func (x *ChangeNodeRequest) Reset() {
 	*x = ChangeNodeRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3467,7 +3549,7 @@ func (x *ChangeNodeRequest) String() string {
 func (*ChangeNodeRequest) ProtoMessage() {}
 
 func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[39]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3480,7 +3562,7 @@ func (x *ChangeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{39}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ChangeNodeRequest) GetName() string {
@@ -3525,7 +3607,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3537,7 +3619,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[40]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3550,7 +3632,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{40}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Credential) GetName() string {
@@ -3618,7 +3700,7 @@ type WhoAmIRequest struct {
 
 func (x *WhoAmIRequest) Reset() {
 	*x = WhoAmIRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3630,7 +3712,7 @@ func (x *WhoAmIRequest) String() string {
 func (*WhoAmIRequest) ProtoMessage() {}
 
 func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[41]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3643,7 +3725,7 @@ func (x *WhoAmIRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhoAmIRequest.ProtoReflect.Descriptor instead.
 func (*WhoAmIRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{41}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 type PutCredentialRequest struct {
@@ -3655,7 +3737,7 @@ type PutCredentialRequest struct {
 
 func (x *PutCredentialRequest) Reset() {
 	*x = PutCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3667,7 +3749,7 @@ func (x *PutCredentialRequest) String() string {
 func (*PutCredentialRequest) ProtoMessage() {}
 
 func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[42]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3680,7 +3762,7 @@ func (x *PutCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutCredentialRequest.ProtoReflect.Descriptor instead.
 func (*PutCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{42}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PutCredentialRequest) GetCredential() *Credential {
@@ -3699,7 +3781,7 @@ type RevokeCredentialRequest struct {
 
 func (x *RevokeCredentialRequest) Reset() {
 	*x = RevokeCredentialRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3711,7 +3793,7 @@ func (x *RevokeCredentialRequest) String() string {
 func (*RevokeCredentialRequest) ProtoMessage() {}
 
 func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[43]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3724,7 +3806,7 @@ func (x *RevokeCredentialRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeCredentialRequest.ProtoReflect.Descriptor instead.
 func (*RevokeCredentialRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{43}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevokeCredentialRequest) GetName() string {
@@ -3742,7 +3824,7 @@ type ListCredentialsRequest struct {
 
 func (x *ListCredentialsRequest) Reset() {
 	*x = ListCredentialsRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3754,7 +3836,7 @@ func (x *ListCredentialsRequest) String() string {
 func (*ListCredentialsRequest) ProtoMessage() {}
 
 func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[44]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3767,7 +3849,7 @@ func (x *ListCredentialsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsRequest.ProtoReflect.Descriptor instead.
 func (*ListCredentialsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{44}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 type ListCredentialsResponse struct {
@@ -3779,7 +3861,7 @@ type ListCredentialsResponse struct {
 
 func (x *ListCredentialsResponse) Reset() {
 	*x = ListCredentialsResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3873,7 @@ func (x *ListCredentialsResponse) String() string {
 func (*ListCredentialsResponse) ProtoMessage() {}
 
 func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[45]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3886,7 @@ func (x *ListCredentialsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCredentialsResponse.ProtoReflect.Descriptor instead.
 func (*ListCredentialsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{45}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListCredentialsResponse) GetItems() []*Credential {
@@ -3824,7 +3906,7 @@ type ListAuditRequest struct {
 
 func (x *ListAuditRequest) Reset() {
 	*x = ListAuditRequest{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +3918,7 @@ func (x *ListAuditRequest) String() string {
 func (*ListAuditRequest) ProtoMessage() {}
 
 func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[46]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +3931,7 @@ func (x *ListAuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRequest) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{46}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListAuditRequest) GetCursor() string {
@@ -3876,7 +3958,7 @@ type ListAuditResponse struct {
 
 func (x *ListAuditResponse) Reset() {
 	*x = ListAuditResponse{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3888,7 +3970,7 @@ func (x *ListAuditResponse) String() string {
 func (*ListAuditResponse) ProtoMessage() {}
 
 func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[47]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3901,7 +3983,7 @@ func (x *ListAuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditResponse.ProtoReflect.Descriptor instead.
 func (*ListAuditResponse) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{47}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListAuditResponse) GetItems() []*AuditRecord {
@@ -3931,7 +4013,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3943,7 +4025,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_homeportv1_admin_proto_msgTypes[48]
+	mi := &file_proto_homeportv1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3956,7 +4038,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{48}
+	return file_proto_homeportv1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *AuditRecord) GetUnixMs() int64 {
@@ -4235,7 +4317,10 @@ const file_proto_homeportv1_admin_proto_rawDesc = "" +
 	"\x0eevents_counted\x18\x1f \x01(\bR\reventsCounted\x12\x1b\n" +
 	"\tfrom_urls\x18  \x03(\tR\bfromUrls\"6\n" +
 	"\x0fFailbackRequest\x12#\n" +
-	"\x02to\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\"\xa8\x01\n" +
+	"\x02to\x18\x01 \x01(\x0e2\x13.homeport.v1.RegionR\x02to\"\r\n" +
+	"\vInitRequest\"(\n" +
+	"\fInitResponse\x12\x18\n" +
+	"\afounded\x18\x01 \x01(\bR\afounded\"\xa8\x01\n" +
 	"\fVouchRequest\x12\x10\n" +
 	"\x03for\x18\x01 \x01(\tR\x03for\x12\x1f\n" +
 	"\vaccept_risk\x18\x02 \x01(\bR\n" +
@@ -4345,7 +4430,7 @@ func file_proto_homeportv1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_proto_homeportv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_proto_homeportv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(StrandedState)(0),              // 0: homeport.v1.StrandedState
 	(StrandedConflict)(0),           // 1: homeport.v1.StrandedConflict
@@ -4379,65 +4464,67 @@ var file_proto_homeportv1_admin_proto_goTypes = []any{
 	(*FailoverRequest)(nil),         // 29: homeport.v1.FailoverRequest
 	(*FailoverPlan)(nil),            // 30: homeport.v1.FailoverPlan
 	(*FailbackRequest)(nil),         // 31: homeport.v1.FailbackRequest
-	(*VouchRequest)(nil),            // 32: homeport.v1.VouchRequest
-	(*Wait)(nil),                    // 33: homeport.v1.Wait
-	(*GetOperationRequest)(nil),     // 34: homeport.v1.GetOperationRequest
-	(*ListOperationsRequest)(nil),   // 35: homeport.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil),  // 36: homeport.v1.ListOperationsResponse
-	(*Operation)(nil),               // 37: homeport.v1.Operation
-	(*ListNodesRequest)(nil),        // 38: homeport.v1.ListNodesRequest
-	(*ListNodesResponse)(nil),       // 39: homeport.v1.ListNodesResponse
-	(*Node)(nil),                    // 40: homeport.v1.Node
-	(*ChangeNodeRequest)(nil),       // 41: homeport.v1.ChangeNodeRequest
-	(*Credential)(nil),              // 42: homeport.v1.Credential
-	(*WhoAmIRequest)(nil),           // 43: homeport.v1.WhoAmIRequest
-	(*PutCredentialRequest)(nil),    // 44: homeport.v1.PutCredentialRequest
-	(*RevokeCredentialRequest)(nil), // 45: homeport.v1.RevokeCredentialRequest
-	(*ListCredentialsRequest)(nil),  // 46: homeport.v1.ListCredentialsRequest
-	(*ListCredentialsResponse)(nil), // 47: homeport.v1.ListCredentialsResponse
-	(*ListAuditRequest)(nil),        // 48: homeport.v1.ListAuditRequest
-	(*ListAuditResponse)(nil),       // 49: homeport.v1.ListAuditResponse
-	(*AuditRecord)(nil),             // 50: homeport.v1.AuditRecord
-	(Region)(0),                     // 51: homeport.v1.Region
-	(*Tenant)(nil),                  // 52: homeport.v1.Tenant
-	(*CommitResponse)(nil),          // 53: homeport.v1.CommitResponse
+	(*InitRequest)(nil),             // 32: homeport.v1.InitRequest
+	(*InitResponse)(nil),            // 33: homeport.v1.InitResponse
+	(*VouchRequest)(nil),            // 34: homeport.v1.VouchRequest
+	(*Wait)(nil),                    // 35: homeport.v1.Wait
+	(*GetOperationRequest)(nil),     // 36: homeport.v1.GetOperationRequest
+	(*ListOperationsRequest)(nil),   // 37: homeport.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil),  // 38: homeport.v1.ListOperationsResponse
+	(*Operation)(nil),               // 39: homeport.v1.Operation
+	(*ListNodesRequest)(nil),        // 40: homeport.v1.ListNodesRequest
+	(*ListNodesResponse)(nil),       // 41: homeport.v1.ListNodesResponse
+	(*Node)(nil),                    // 42: homeport.v1.Node
+	(*ChangeNodeRequest)(nil),       // 43: homeport.v1.ChangeNodeRequest
+	(*Credential)(nil),              // 44: homeport.v1.Credential
+	(*WhoAmIRequest)(nil),           // 45: homeport.v1.WhoAmIRequest
+	(*PutCredentialRequest)(nil),    // 46: homeport.v1.PutCredentialRequest
+	(*RevokeCredentialRequest)(nil), // 47: homeport.v1.RevokeCredentialRequest
+	(*ListCredentialsRequest)(nil),  // 48: homeport.v1.ListCredentialsRequest
+	(*ListCredentialsResponse)(nil), // 49: homeport.v1.ListCredentialsResponse
+	(*ListAuditRequest)(nil),        // 50: homeport.v1.ListAuditRequest
+	(*ListAuditResponse)(nil),       // 51: homeport.v1.ListAuditResponse
+	(*AuditRecord)(nil),             // 52: homeport.v1.AuditRecord
+	(Region)(0),                     // 53: homeport.v1.Region
+	(*Tenant)(nil),                  // 54: homeport.v1.Tenant
+	(*CommitResponse)(nil),          // 55: homeport.v1.CommitResponse
 }
 var file_proto_homeportv1_admin_proto_depIdxs = []int32{
-	51, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
-	52, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
+	53, // 0: homeport.v1.ListTenantsRequest.owner:type_name -> homeport.v1.Region
+	54, // 1: homeport.v1.ListTenantsResponse.items:type_name -> homeport.v1.Tenant
 	0,  // 2: homeport.v1.StrandedWrite.state:type_name -> homeport.v1.StrandedState
 	6,  // 3: homeport.v1.StrandedWrite.ops:type_name -> homeport.v1.StrandedOp
 	1,  // 4: homeport.v1.StrandedWrite.conflict:type_name -> homeport.v1.StrandedConflict
-	51, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
-	53, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
+	53, // 5: homeport.v1.StrandedWrite.home:type_name -> homeport.v1.Region
+	55, // 6: homeport.v1.StrandedWrite.made:type_name -> homeport.v1.CommitResponse
 	0,  // 7: homeport.v1.ListStrandedRequest.state:type_name -> homeport.v1.StrandedState
 	5,  // 8: homeport.v1.ListStrandedResponse.items:type_name -> homeport.v1.StrandedWrite
 	12, // 9: homeport.v1.ListTakeoversResponse.items:type_name -> homeport.v1.Takeover
-	51, // 10: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
+	53, // 10: homeport.v1.Takeover.from:type_name -> homeport.v1.Region
 	13, // 11: homeport.v1.Takeover.loss_windows:type_name -> homeport.v1.LossWindow
-	51, // 12: homeport.v1.Loss.region:type_name -> homeport.v1.Region
+	53, // 12: homeport.v1.Loss.region:type_name -> homeport.v1.Region
 	13, // 13: homeport.v1.Loss.window:type_name -> homeport.v1.LossWindow
 	14, // 14: homeport.v1.ListLossesResponse.items:type_name -> homeport.v1.Loss
-	51, // 15: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
+	53, // 15: homeport.v1.StatusResponse.region:type_name -> homeport.v1.Region
 	22, // 16: homeport.v1.StatusResponse.link:type_name -> homeport.v1.Link
-	51, // 17: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
+	53, // 17: homeport.v1.StatusResponse.deposed:type_name -> homeport.v1.Region
 	23, // 18: homeport.v1.StatusResponse.shards:type_name -> homeport.v1.ShardStatus
 	24, // 19: homeport.v1.StatusResponse.traffic:type_name -> homeport.v1.NodeTraffic
 	20, // 20: homeport.v1.StatusResponse.versions:type_name -> homeport.v1.Versions
-	33, // 21: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
-	51, // 22: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
+	35, // 21: homeport.v1.StatusResponse.waits:type_name -> homeport.v1.Wait
+	53, // 22: homeport.v1.ShardStatus.ruler:type_name -> homeport.v1.Region
 	27, // 23: homeport.v1.DigestResponse.by_tenant:type_name -> homeport.v1.TenantDigest
-	52, // 24: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
-	51, // 25: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
-	51, // 26: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
-	51, // 27: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
-	51, // 28: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
-	37, // 29: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
-	40, // 30: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
-	51, // 31: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
-	42, // 32: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
-	42, // 33: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
-	50, // 34: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
+	54, // 24: homeport.v1.TenantDigest.tenant:type_name -> homeport.v1.Tenant
+	53, // 25: homeport.v1.MoveRequest.to:type_name -> homeport.v1.Region
+	53, // 26: homeport.v1.FailoverRequest.from:type_name -> homeport.v1.Region
+	53, // 27: homeport.v1.FailoverPlan.from:type_name -> homeport.v1.Region
+	53, // 28: homeport.v1.FailbackRequest.to:type_name -> homeport.v1.Region
+	39, // 29: homeport.v1.ListOperationsResponse.items:type_name -> homeport.v1.Operation
+	42, // 30: homeport.v1.ListNodesResponse.items:type_name -> homeport.v1.Node
+	53, // 31: homeport.v1.Credential.tenant_first_home:type_name -> homeport.v1.Region
+	44, // 32: homeport.v1.PutCredentialRequest.credential:type_name -> homeport.v1.Credential
+	44, // 33: homeport.v1.ListCredentialsResponse.items:type_name -> homeport.v1.Credential
+	52, // 34: homeport.v1.ListAuditResponse.items:type_name -> homeport.v1.AuditRecord
 	35, // [35:35] is the sub-list for method output_type
 	35, // [35:35] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
@@ -4452,14 +4539,14 @@ func file_proto_homeportv1_admin_proto_init() {
 	}
 	file_proto_homeportv1_data_proto_init()
 	file_proto_homeportv1_admin_proto_msgTypes[23].OneofWrappers = []any{}
-	file_proto_homeportv1_admin_proto_msgTypes[31].OneofWrappers = []any{}
+	file_proto_homeportv1_admin_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_homeportv1_admin_proto_rawDesc), len(file_proto_homeportv1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

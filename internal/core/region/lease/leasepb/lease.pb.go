@@ -266,6 +266,8 @@ func (x *FailoverTerm) GetUnchecked() bool {
 type LeaseRecord struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FailoverTerm *FailoverTerm          `protobuf:"bytes,1,opt,name=failover_term,json=failoverTerm,proto3" json:"failover_term,omitempty"`
+	// The incarnations of the two directories that an operator ordered to found the cluster, if the order came here.
+	Initialized []uint64 `protobuf:"fixed64,580,rep,packed,name=initialized,proto3" json:"initialized,omitempty"`
 	// This region is the survivor, and the witness has given it the vote.
 	Voted bool `protobuf:"varint,2,opt,name=voted,proto3" json:"voted,omitempty"`
 	// Names this region's next or current takeover to the witness. Raising it gives up any vote.
@@ -365,6 +367,13 @@ func (*LeaseRecord) Descriptor() ([]byte, []int) {
 func (x *LeaseRecord) GetFailoverTerm() *FailoverTerm {
 	if x != nil {
 		return x.FailoverTerm
+	}
+	return nil
+}
+
+func (x *LeaseRecord) GetInitialized() []uint64 {
+	if x != nil {
+		return x.Initialized
 	}
 	return nil
 }
@@ -2690,10 +2699,10 @@ const file_internal_core_region_lease_leasepb_lease_proto_rawDesc = "" +
 	"\freplacements\x184 \x01(\x04R\freplacements\x12\x15\n" +
 	"\x05dated\x18\xa0\x01 \x01(\bR\x05dated\x12\"\n" +
 	"\frecovered_in\x18\x9c\x04 \x01(\x04R\vrecoveredIn\x12\x1c\n" +
-	"\tunchecked\x18* \x01(\bR\tunchecked\"\xe2\n" +
-	"\n" +
+	"\tunchecked\x18* \x01(\bR\tunchecked\"\x85\v\n" +
 	"\vLeaseRecord\x12A\n" +
-	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12\x14\n" +
+	"\rfailover_term\x18\x01 \x01(\v2\x1c.homeport.lease.FailoverTermR\ffailoverTerm\x12!\n" +
+	"\vinitialized\x18\xc4\x04 \x03(\x06R\vinitialized\x12\x14\n" +
 	"\x05voted\x18\x02 \x01(\bR\x05voted\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\x04R\aattempt\x12\x18\n" +
 	"\awitness\x18\x04 \x01(\x04R\awitness\x12 \n" +
