@@ -178,6 +178,9 @@ func (k *keeper) hearFounding(asked machine.Instant, f *leasepb.Founding, waits 
 // amendFounding returns the next change that the lease record's account of the other region needs, or nil.
 func (k *keeper) amendFounding(now machine.Instant, c *leasepb.LeaseRecord) *amendment {
 	switch f := k.answerer; {
+	case k.unfounded() && f.GetEmpty() && !k.dealsWith(f.GetIncarnation()):
+		c.RemoteFounding = f // Its predecessor was never confirmed either, and so has had no lease.
+		return &amendment{leaseRecord: c}
 	case f != nil && k.dealsWith(f.GetIncarnation()):
 		if named := c.GetRemoteFounding(); named != nil && slices.Equal(f.GetSeats(), named.GetSeats()) {
 			break
