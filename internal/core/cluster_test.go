@@ -210,7 +210,7 @@ func (c *cluster) do(region pb.Region, request *pb.Request) *pb.Response {
 
 func (c *cluster) doAt(n *node, request *pb.Request) (response *pb.Response) {
 	c.Helper()
-	n.core.Submit("test", []*pb.Request{request}, func(r *pb.Response) { response = r.CloneVT() })
+	n.core.Submit("test", []*pb.Request{c.asGiven(request)}, func(r *pb.Response) { response = r.CloneVT() })
 	if !c.RunUntil(time.Minute, func() bool { return response != nil }) {
 		c.Fatalf("no answer to %v", request)
 	}

@@ -2,6 +2,7 @@ package core_test
 
 import (
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -21,23 +22,20 @@ func (c *cluster) takeOverOnADate(survivor pb.Region, began time.Time, than map[
 	return c.demandHigherEpochs(survivor, than)
 }
 
-// dated gives a word or an order the date of an operator whose calendar is right, unless it has one or has noDate.
-func (c *cluster) dated(request *pb.Request) *pb.Request {
-	if request.GetFailover() == nil && request.GetVouch() == nil {
+// asGiven dates the words and orders of a story that runs under TestWithDates. Other stories send what they have made,
+// which unless they say otherwise has no date, as from a caller of release 0.1.0.
+func (c *cluster) asGiven(request *pb.Request) *pb.Request {
+	isWord := request.GetFailover() != nil || request.GetVouch() != nil
+	if !isWord || *dateOf(request) != 0 || !strings.HasPrefix(c.Name(), "TestWithDates/") {
 		return request
 	}
-	request = request.CloneVT()
-	switch date := dateOf(request); *date {
-	case 0:
-		*date = c.today().UnixMilli()
-	case noDate:
-		*date = 0
-	}
-	return request
+	return c.dated(request.CloneVT())
 }
 
-// noDate has a story send a word or an order as a caller of release 0.1.0 may.
-const noDate = -1
+// dated gives a word or an order the date of an operator whose calendar is right.
+func (c *cluster) dated(request *pb.Request) *pb.Request {
+	return onDate(c.today().UnixMilli(), request)
+}
 
 func dateOf(request *pb.Request) *int64 {
 	if order := request.GetFailover(); order != nil {

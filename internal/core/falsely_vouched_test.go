@@ -13,7 +13,7 @@ func (c *cluster) takeOverWithTheDisksThatAreLeft(survivor pb.Region) {
 	c.Helper()
 	c.Run(10 * time.Second)
 	c.must(survivor, vouch("disks"))
-	c.must(survivor, confirmDown(survivor.Other()))
+	c.must(survivor, c.dated(confirmDown(survivor.Other())))
 	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(survivor, "some shards do not take over") })
 	c.must(survivor, vouch("disks"))
 }

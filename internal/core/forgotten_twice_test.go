@@ -59,7 +59,7 @@ func takeOverTwiceFromTheSameDisks(t *testing.T, date func(c *cluster) int64) (c
 	c.restartWith(west, old)
 	c.Run(10 * time.Second)
 	c.must(west, vouch("disks"))
-	c.must(west, c.dated(onDate(date(c), confirmDown(east))))
+	c.must(west, onDate(date(c), confirmDown(east)))
 	c.eventually("the shards ask for their word", func() bool { return c.hasAlarm(west, "some shards do not take over") })
 	return c, forgotten
 }
@@ -80,7 +80,7 @@ func TestARecoveryOnAWrongDateOrNoneSaysThatEpochsMayFall(t *testing.T) {
 	t.Parallel()
 	for says, date := range map[string]int64{
 		"dated 2026-01-01 00:00:00Z; if that date": newYear(2026).UnixMilli(),
-		"that had no date; if its disks were old":  noDate,
+		"that had no date; if its disks were old":  0,
 	} {
 		t.Run(says, func(t *testing.T) {
 			c, forgotten := takeOverTwiceFromTheSameDisks(t, func(c *cluster) int64 {

@@ -71,7 +71,7 @@ func TestAShardThatIsOutOfEpochsWaitsForANewGeneration(t *testing.T) {
 				equal(c, "that the epoch is still in its generation", epochs["acme"] < next, true)
 				c.stall(east)
 				c.Run(3 * time.Second)
-				c.must(east, c.dated(onDate(noDate, confirmDown(west))))
+				c.must(east, confirmDown(west))
 				c.Run(10 * time.Second)
 			}
 			c.expect(pb.Code_CODE_FENCED, east, put("acme", "a", "1", ""))
@@ -93,7 +93,7 @@ func TestARecoverySaysThatAnEarlierDateWasAhead(t *testing.T) {
 // Nothing that is left says how many epoch bumps there were.
 func TestARecoveryPassesAnyNumberOfForgottenEpochBumps(t *testing.T) {
 	t.Parallel()
-	for name, returning := range map[string][]pb.Region{"by a takeover": {east}} {
+	for name, returning := range map[string][]pb.Region{"by a takeover": {east}, "of both regions": {east, west}} {
 		t.Run(name, func(t *testing.T) {
 			c := twoSitesWithATenantEach(t)
 			old := map[pb.Region][]*memfs.FS{east: c.disks(east), west: c.disks(west)}

@@ -7,7 +7,6 @@ import (
 	"tidewell.dev/homeport/internal/core/shard"
 	"tidewell.dev/homeport/internal/vfs/memfs"
 	pb "tidewell.dev/homeport/proto/homeportv1"
-	"tidewell.dev/homeport/test/knownissue"
 )
 
 // strandQuotas has East make some changes in a cut and die, and West take over.
@@ -258,7 +257,6 @@ func TestSettingsWaitForAnEpochBumpOnlyUntilTheHealOrATakeover(t *testing.T) {
 
 // West acknowledged East's epoch bump, and takes over on disks from before it. So the bump again lies where that of West's later loss would.
 func TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump(t *testing.T) {
-	knownissue.Expect(t, 153, "the quota in east.*2147483648")
 	c := newCluster(t, withOneLog, twoSites)
 	c.attend()
 	c.create("acme", east)

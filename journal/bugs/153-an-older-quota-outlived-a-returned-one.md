@@ -18,8 +18,9 @@ So such a decision is no longer made. A shard refuses a quota, and a change of h
 That costs a round trip after a bump, or the whole of a cut that catches one. Writes go on meanwhile.
 The tests are `TestALostQuotaReplacesOneThatWasCutOffAfterAnEpochBump`, `TestSettingsWaitForAnEpochBumpOnlyUntilTheHealOrATakeover` and `TestAHomeIsNotDecidedUntilTheOtherRegionHasTheEpochBump`.
 
-**Still open.** West may acknowledge East's bump, forget it, and take over on those older disks. East had no reason to wait, and its bump again lies where the loss's would.
-If West then sets a quota and loses those disks too, East's older quota outlives it. The logs are the same as if East had decided after the loss, so neither answer is safe.
-The takeover needs `vouch disks`, and a possible loss is listed. `TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump` is marked.
+**A bump that was forgotten.** West might acknowledge East's bump, forget it, and take over on those older disks. If West then set a quota and lost those disks too, East's older quota outlived it.
+The logs were the same as if East had decided after the loss. But counts of bumps [now come from the date of a recovery](../decisions/generations-from-a-date.md), and are never used twice.
+So of two decisions the one of the higher generation stands (`compareGenerations`), and the rules above decide only within one. `TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump` shows it.
+After a recovery with a wrong date or none the order can be wrong, which is [the limit of bug 33](33-a-failover-asked-for-a-false-vouch.md), and has the same alarm.
 
 **Found by** an independent tester of the promises, on real processes.

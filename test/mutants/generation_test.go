@@ -52,6 +52,16 @@ var generationMutants = []mutant{
 		[]edit{{"shard/raise.go", "counted = generation.Epochs(creation.Write.EpochBumps)", "counted = 0"}},
 		catcher{"internal/core/shard", "TestAStrandedCreationIsMadeAgainWithoutCountingItsGenerationTwice"},
 	},
+	{
+		"generation: order a returning disk's decision without it",
+		[]edit{{"shard/lost_decisions.go", "compareGenerations(lost, now); order != 0", "0; order != 0"}},
+		catcher{"internal/core", "TestALostQuotaReplacesOneThatWasCutOffAfterAForgottenEpochBump"},
+	},
+	{
+		"generation: forget the date of a vouch",
+		[]edit{{"region/lease/recovery.go", "generation.OfDate(k.vouchUnixMs)", "0"}},
+		catcher{"internal/core", "TestWithDates"},
+	},
 }
 
 func init() { mutants = append(mutants, generationMutants...) }
