@@ -59,19 +59,22 @@ func (t *tenant) checkFencing() {
 
 // checkSlotsUsedOnce finds two writers under one epoch, such as a region and a copy of it. Lost disks do not excuse
 // that: whoever may have forgotten a write must go on under another epoch.
+//
+// Two writes that were under way at once may share a slot:
+//
+//  1. A leader is cut off with a write in its log. Its successor gives that seq to another, and acknowledges it.
+//  2. The successor's disks are lost. The first leader cannot tell whether its write was acknowledged, so it keeps it.
 func (t *tenant) checkSlotsUsedOnce() {
-	users := map[slot]*Call{}
+	users := map[slot]*write{}
 	for _, w := range t.writes {
-		ack := w.firstAck()
-		if ack == nil || t.mayBeOfUndoneCreation(w) {
-			continue
-		}
-		switch rival := users[w.slot]; {
+		ack, rival := w.firstAck(), users[w.slot]
+		switch {
+		case ack == nil || t.mayBeOfUndoneCreation(w):
 		case rival == nil:
-			users[w.slot] = ack
-		case w.intent != nil && slices.Contains(w.intent.attempts, rival): // see oldDisksMayRevive
-		case t.during(FalseWord, min(rival.Start, ack.Start), max(rival.End, ack.End)) == nil:
-			t.violate(ruleOneWriter, "two writes were acknowledged with one epoch and seq", rival, ack)
+			users[w.slot] = w
+		case w.sent <= rival.firstAck().End && rival.sent <= ack.End:
+		case t.during(FalseWord, min(rival.sent, w.sent), max(rival.firstAck().End, ack.End)) == nil:
+			t.violate(ruleOneWriter, "two writes were acknowledged with one epoch and seq", rival.firstAck(), ack)
 		}
 	}
 }

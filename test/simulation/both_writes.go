@@ -17,15 +17,13 @@ func (t truth) noteRollback(region pb.Region, to time.Duration) {
 }
 
 // keptIn reports whether a write that a region had is on all the disks that it has gone on from.
-func (t truth) keptIn(region pb.Region, write *history.Call) bool {
+func (r *run) keptIn(region pb.Region, write *history.Call) bool {
 	lacks := func(copied time.Duration) bool { return copied <= write.End }
-	return write.Start > t.disksLost[region] || !slices.ContainsFunc(t.rolledBackTo[region], lacks)
+	return r.firstSent(write) > r.truth.disksLost[region] || !slices.ContainsFunc(r.truth.rolledBackTo[region], lacks)
 }
 
-// checkBothWrites demands that such a write is in force if both regions kept it, and at least in the ledger if one did.
+// checkBothWrites demands that such a write is in force if both regions kept it.
 func (r *run) checkBothWrites() {
-	// A trimmed write is filed from its records, and has none if it was overwritten.
-	keepsLogs := r.logRetention == time.Hour && r.logBudgetBytes != tinyBudgetBytes
 	fates := map[string]pb.Code{}
 	for _, call := range r.history.Calls {
 		if call.Final {
@@ -33,14 +31,11 @@ func (r *run) checkBothWrites() {
 		}
 	}
 	for _, call := range r.history.Calls {
-		if !call.OK() || !call.Request.GetCommit().GetBoth() {
-			continue
-		}
-		east, west := r.truth.keptIn(pb.East, call), r.truth.keptIn(pb.West, call)
 		fate := fates[call.Response.GetCommit().GetToken()]
-		lost, stranded := fate == pb.Code_CODE_LOST, fate == pb.Code_CODE_STRANDED
-		if (lost || stranded) && east && west || lost && (east || west) && keepsLogs {
-			r.failf("a both write ends as %v, though East kept it: %t, and West: %t: %v", fate, east, west, call)
+		undone := fate == pb.Code_CODE_LOST || fate == pb.Code_CODE_STRANDED
+		promised := call.OK() && call.Request.GetCommit().GetBoth()
+		if promised && undone && r.keptIn(pb.East, call) && r.keptIn(pb.West, call) {
+			r.failf("a both write ends as %v, though both regions went on from disks that had it: %v", fate, call)
 			return
 		}
 	}

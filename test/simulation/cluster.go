@@ -54,7 +54,7 @@ type process struct {
 	boots     int
 	// founders, if set, replaces the usual ones, which are all the nodes of its region.
 	founders []*process
-	// startedWith is the founders that the settings of this boot have.
+	// startedWith is the addresses that the settings of this boot have.
 	startedWith []string
 	// misconfigure, if set, changes the settings that it starts with.
 	misconfigure func(*core.Config)
@@ -144,6 +144,8 @@ func (r *run) foundersOf(p *process) (setting []string) {
 	return setting
 }
 
+func addressesIn(c core.Config) []string { return slices.Concat(c.Founders, c.Remote) }
+
 // start begins a boot. Clocks are mostly as far off as is allowed.
 func (r *run) start(p *process) {
 	r.world.Vacate(p.peer) // a namesake runs on
@@ -165,9 +167,10 @@ func (r *run) start(p *process) {
 			r.startWitness()
 			return
 		}
-		p.startedWith = r.foundersOf(p)
+		config := r.config(p)
+		p.startedWith = addressesIn(config)
 		var err error
-		if p.core, err = core.Start(tapped{m, r, p, r.log.With("node", p.label)}, r.config(p)); err != nil {
+		if p.core, err = core.Start(tapped{m, r, p, r.log.With("node", p.label)}, config); err != nil {
 			r.failf("%s did not start: %w", p.label, err)
 		}
 	})

@@ -31,9 +31,27 @@ func (r *run) sufferCopies(plan *rand.Rand) {
 	r.clients.start()
 	r.watchLag(rand.New(rand.NewPCG(r.seed, 82)))
 	r.overlapFaults(eager)
+	r.tidyUp()
+}
+
+// sufferCopiesAlone opens one long rift. The operator comes only afterwards.
+func (r *run) sufferCopiesAlone() {
+	r.world.Route = r.route
+	for _, p := range r.processes {
+		p.backUp(r.world.Now())
+	}
+	r.clients.start()
+	r.world.Run(3 * time.Second)
+	f := &fault{run: r, kind: "copies", rand: r.plan, region: pick(r.plan, regions[:]...), lasts: 15 * time.Second}
+	f.startCopies()
+	r.calmDown()
+	r.tidyUp()
+}
+
+func (r *run) tidyUp() {
 	for _, region := range regions {
 		r.replaceDestroyed(region)
-		r.correctFounders(region)
+		r.correctAddresses(region)
 	}
 }
 
@@ -49,11 +67,12 @@ func (r *run) replaceDestroyed(region pb.Region) {
 	}
 }
 
-// correctFounders restarts the nodes that are not ready, and whose settings give a neighbour an address that it has left.
-func (r *run) correctFounders(region pb.Region) {
+// correctAddresses restarts the nodes that are out of touch, and whose settings give a node an address that it has left.
+func (r *run) correctAddresses(region pb.Region) {
 	for _, p := range r.running(region) {
-		if !p.core.Ready() && !slices.Equal(p.startedWith, r.foundersOf(p)) {
-			r.log.Warn("STEP", "does", "correct the founders of "+p.label)
+		inTouch := p.core.Ready() && p.standing().LinkUp
+		if !inTouch && !slices.Equal(p.startedWith, addressesIn(r.config(p))) {
+			r.log.Warn("STEP", "does", "correct the addresses of "+p.label)
 			r.kill(p, false)
 			r.revive(p)
 		}

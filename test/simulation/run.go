@@ -33,7 +33,8 @@ const firstDamagingSeed = 1_000_000_000
 const firstStorySeed, endOfStorySeeds = 2_000_000_000, 3_000_000_000
 
 // The seeds from firstCopiesSeed on have nothing but the ordeal of copies, with which half of the others end.
-const firstCopiesSeed = endOfStorySeeds
+// Those from firstLoneRiftSeed on have no other fault beside it.
+const firstCopiesSeed, firstLoneRiftSeed = endOfStorySeeds, 4_000_000_000
 
 var regions = [...]pb.Region{pb.East, pb.West}
 
@@ -109,6 +110,9 @@ func drawRun(seed uint64, logs slog.Handler) *run {
 func Run(seed uint64, logs slog.Handler) Result {
 	r := drawRun(seed, logs)
 	copies := func() { r.sufferCopies(rand.New(rand.NewPCG(seed, 81))) }
+	if seed >= firstLoneRiftSeed {
+		return r.through(r.sufferCopiesAlone)
+	}
 	if seed >= firstCopiesSeed {
 		return r.through(copies)
 	}
@@ -124,6 +128,10 @@ func Run(seed uint64, logs slog.Handler) Result {
 	}
 	if plan := rand.New(rand.NewPCG(seed, 62)); plan.IntN(2) == 0 {
 		ordeals = append(ordeals, func() { r.awaitLatecomer(plan) })
+	}
+	// Damage spares the last sound replica of a record by counting, which copies would upset.
+	if !r.damaging && rand.New(rand.NewPCG(seed, 84)).IntN(2) == 0 {
+		ordeals = append(ordeals, copies) // last, so that a seed which is kept first goes through all that it failed on
 	}
 	return r.through(ordeals...)
 }

@@ -59,6 +59,23 @@ func TestSeedsWithStories(t *testing.T) {
 	runAll(t, list)
 }
 
+func TestSeedsWithCopies(t *testing.T) {
+	var list []uint64
+	for i := range *seeds {
+		list = append(list, firstCopiesSeed+*from+i)
+	}
+	runAll(t, list)
+}
+
+// With no other fault and no operator, the originals write on undisturbed, which shows a second writer soonest.
+func TestCopiesAlone(t *testing.T) {
+	var list []uint64
+	for i := range 3 * *seeds {
+		list = append(list, firstLoneRiftSeed+*from+i)
+	}
+	runAll(t, list)
+}
+
 // A story alone takes a fraction of a run's time, so each can be told several times over.
 func TestStories(t *testing.T) {
 	for i := range *told * uint64(len(stories)) {
