@@ -40,6 +40,10 @@ type agent struct {
 // informed reports whether a controller has spoken to this process.
 func (a *agent) informed() bool { return a.session != 0 }
 
+// forgetSession has the node go by its settings again, as after a start. The last controller's addresses may be of
+// machines that are gone with it.
+func (a *agent) forgetSession() { a.session = 0 }
+
 func (a *agent) connected() bool {
 	return a.heard != 0 && a.m.Now().Sub(a.heard) < silence(len(a.known()))
 }

@@ -42,7 +42,7 @@ const forsakenAfter = 10 * time.Second
 //  3. Each empty replica keeps the placement that it was last given, if any, and only those that agree found a group.
 func (c *bootstrapper) isForsaken() bool {
 	placed := max(c.placedAt, c.agent.updated)
-	return placed == 0 || c.m.Now().Sub(placed) >= forsakenAfter
+	return placed == 0 || c.m.Now().Sub(placed) >= max(forsakenAfter, silence(len(c.known())))
 }
 
 // ownReplica describes this node's replica of the directory. An empty one knows of no voters.
@@ -65,6 +65,9 @@ func (c *bootstrapper) tick() {
 	if !c.needed() {
 		clear(c.answers)
 		return
+	}
+	if c.isForsaken() {
+		c.agent.forgetSession()
 	}
 	now, seats := c.m.Now(), c.seats()
 	remind := now.Sub(c.started) > 5*time.Second && c.reminding.due(now, 10*time.Second)
