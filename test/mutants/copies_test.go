@@ -3,6 +3,11 @@ package mutants
 // copyMutants are the bugs that show only when a node runs twice.
 var copyMutants = []mutant{
 	{
+		"copies: presume a predecessor dead, though it may be granting its own lease",
+		[]edit{{"region/lease/predecessor.go", "return c != noClaim", "return true"}},
+		catcher{"test/simulation", "TestCopiesAlone"},
+	},
+	{
 		"copies: let a copy's report of a revocation stand for its original",
 		[]edit{{"region/directory/credential_lease.go", "ends, st.grantor.replaced, ", "ends, "}},
 		catcher{"internal/core", "TestARevocationWaitsOutTheOriginalOfANodeThatWasCopied"},
