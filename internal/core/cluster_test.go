@@ -36,6 +36,8 @@ type cluster struct {
 	attended bool
 	// witnessDisk is nil while the witness has no folder.
 	witnessDisk *memfs.FS
+	// stoppedDate, unless zero, is what the operator's calendar always says.
+	stoppedDate time.Time
 }
 
 type node struct {

@@ -113,3 +113,18 @@ func TestARecoveryPassesAnyNumberOfForgottenEpochBumps(t *testing.T) {
 		})
 	}
 }
+
+// A right date passes these bumps by itself. With a wrong one, the shards' memory must.
+func TestAWrongDateDoesNoHarmWhileTheShardsRemember(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]func(*cluster, int){
+		"quick shards": forgetBumpsThatShardsRemember,
+		"slow shards":  func(c *cluster, bumps int) { forgetBumpsThatSlowShardsRemember(c, bumps, 30*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterOf(t, 6, twoSites)
+			c.stoppedDate = newYear(2025)
+			story(c, 12)
+		})
+	}
+}

@@ -68,7 +68,10 @@ func TestCreatingAboveAnImportAgainDoesNotSwallowAnEpochBump(t *testing.T) {
 
 // Both directories go back to before three epoch bumps. The shards have them, so the next must be the fourth.
 func TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain(t *testing.T) {
-	c := newClusterOf(t, 6, twoSites)
+	forgetBumpsThatShardsRemember(newClusterOf(t, 6, twoSites), 3)
+}
+
+func forgetBumpsThatShardsRemember(c *cluster, bumps int) {
 	c.attend()
 	tenant, machines := c.tenantApartFromTheDirectory(east)
 	_, peers := c.tenantApartFromTheDirectory(west)
@@ -77,7 +80,7 @@ func TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain(t *testing.T) {
 		return slices.DeleteFunc(slices.Clone(c.nodes[region]), func(n *node) bool { return slices.Contains(than, n) })
 	}
 	oldEast, oldWest := c.copyDisksOf(east, others(east, machines)), c.copyDisksOf(west, others(west, peers))
-	for range 3 {
+	for range bumps {
 		c.restartWith(west, c.disks(west))
 		c.converge()
 	}
@@ -99,6 +102,6 @@ func TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain(t *testing.T) {
 	c.heal()
 	c.converge()
 	if second := c.epochOfAWrite(east, tenant); second <= first {
-		t.Fatalf("the tenant was written under epoch %d, and without that write under %d", first, second)
+		c.Fatalf("the tenant was written under epoch %d, and without that write under %d", first, second)
 	}
 }

@@ -1,6 +1,7 @@
 package core_test
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -35,8 +36,8 @@ func (c *cluster) waitsFor(region pb.Region, code string) bool {
 	return listsWait(c.status(region), code)
 }
 
-// today is the date by the operator's calendar, which is right.
-func (c *cluster) today() time.Time { return rightCalendar.Add(c.Now()) }
+// today is the date by the operator's calendar, which is right unless it has stopped.
+func (c *cluster) today() time.Time { return cmp.Or(c.stoppedDate, rightCalendar.Add(c.Now())) }
 
 // recover does as `homeport recover`, until every tenant is writable, and returns what its words assumed. It says nothing
 // to a cluster that recovers by itself. It takes over from a region whose nodes are all dead or frozen.

@@ -160,7 +160,10 @@ func TestAShardThatLostItsTakeoverAndGetsNoEpochBumpGoesOnInANewTerm(t *testing.
 
 // Both directories go back to before five epoch bumps, and propose the first again before the slow shards can tell them better.
 func TestAnEpochBumpThatIsCountedAgainDoesNotExcuseAShard(t *testing.T) {
-	c := newClusterOf(t, 6, twoSites)
+	forgetBumpsThatSlowShardsRemember(newClusterOf(t, 6, twoSites), 5, 8*time.Second)
+}
+
+func forgetBumpsThatSlowShardsRemember(c *cluster, bumps int, slowFor time.Duration) {
 	c.attend()
 	tenant, machines := c.tenantApartFromTheDirectory(east)
 	_, peers := c.tenantApartFromTheDirectory(west)
@@ -169,7 +172,7 @@ func TestAnEpochBumpThatIsCountedAgainDoesNotExcuseAShard(t *testing.T) {
 		return slices.DeleteFunc(slices.Clone(c.nodes[region]), func(n *node) bool { return slices.Contains(than, n) })
 	}
 	oldEast, oldWest := c.copyDisksOf(east, others(east, machines)), c.copyDisksOf(west, others(west, peers))
-	for range 5 {
+	for range bumps {
 		c.restartWith(west, c.disks(west))
 		c.converge()
 	}
@@ -189,9 +192,9 @@ func TestAnEpochBumpThatIsCountedAgainDoesNotExcuseAShard(t *testing.T) {
 		for _, n := range slices.Concat(machines, peers) {
 			n.machine.Slowness = slowness
 		}
-		c.Run(8 * time.Second)
+		c.Run(slowFor)
 	}
 	if second := c.epochOfAWrite(east, tenant); second <= first {
-		t.Fatalf("the tenant was written under epoch %d, and without that write under %d", first, second)
+		c.Fatalf("the tenant was written under epoch %d, and without that write under %d", first, second)
 	}
 }

@@ -45,4 +45,5 @@ A date passes forgotten bumps only if they never ran ahead of the calendar. So a
 A bump comes 5 s after the proposer's node first saw the last. With no pace, `TestEpochBumpsDoNotOutrunTheCalendar` fails.
 
 **What safety cost.** A node that has just started knows nothing of the last bump's age. So from its second power loss on, a region waits at least 5 s, and 5 s more for each further bump that its shards need.
+In the simulator, with three nodes a region, writes came back 2.7 s after the first restart, and 5.7 s after later ones. After a power loss in both regions they came back 5.3 s after the word.
 A takeover with a date far ahead, once forgotten, is no longer passed by the next bump.

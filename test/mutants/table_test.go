@@ -636,12 +636,12 @@ var mutants = []mutant{
 	{
 		"excuse a shard by an epoch bump that it had already",
 		[]edit{{"region/lease/epoch_bump.go", "share.proposal.count >= generation.Next(used)", "share.proposal.count > 0"}},
-		catcher{"internal/core", "TestAnEpochBumpThatIsCountedAgainDoesNotExcuseAShard"},
+		catcher{"internal/core", "TestAWrongDateDoesNoHarmWhileTheShardsRemember"},
 	},
 	{
 		"count an epoch bump again that only the shards remember",
 		[]edit{{"region/lease/epoch_bump.go", "share.failoverTerm != nil && epochBumps >", "false && epochBumps >"}, {"shard/takeover.go", "EpochBumpsAtLoss = c.shardState.Outbox.EpochBumps", "EpochBumpsAtLoss = 0"}},
-		catcher{"internal/core", "TestAnEpochBumpThatOnlyTheShardsRememberIsNotCountedAgain"},
+		catcher{"internal/core", "TestAWrongDateDoesNoHarmWhileTheShardsRemember"},
 	},
 	{
 		"take over unconfirmed with no word for the disks",
