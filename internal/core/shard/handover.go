@@ -11,7 +11,12 @@ import (
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
-const epochsRemembered = 32
+// epochsShown bounds a tenant's history.
+const epochsShown = 32
+
+// epochsKept has room for handovers that a takeover then undoes. Each would otherwise have pushed an old epoch out of
+// the history in one region alone. A region hands a tenant to itself only by an epoch bump or a takeover.
+const epochsKept = epochsShown + 16
 
 // handoverWriter judges the commands that create a tenant, move it or raise its epoch, and appends their handovers to the outbox.
 type handoverWriter struct {
@@ -172,7 +177,7 @@ func (ef *effects) enactHandover(c *change, origin pb.Region, offset uint64, e *
 	if h.Epoch != h.WasEpoch {
 		c.checkRise(t)
 		change := &pb.EpochChange{Epoch: h.Epoch, Owner: h.Owner, AfterSeq: t.seq, Cause: kindName(e.Kind), UnixMs: e.UnixMs}
-		ef.setHistory(c, h.Tenant, lastOf(append(c.history(h.Tenant), change), epochsRemembered))
+		ef.setHistory(c, h.Tenant, lastOf(append(c.keptHistory(h.Tenant), change), epochsKept))
 	}
 }
 
@@ -186,7 +191,8 @@ func (ef *effects) retractHandover(c *change, h *shardpb.Handover) {
 		c.handoverBytes -= HandoverBytes(h.Tenant)
 		ef.ledger.unwatchCreated(c, h.Tenant)
 	}
-	ef.setHistory(c, h.Tenant, slices.DeleteFunc(c.history(h.Tenant), func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }))
+	undone := func(e *pb.EpochChange) bool { return e.Epoch > h.WasEpoch }
+	ef.setHistory(c, h.Tenant, slices.DeleteFunc(c.keptHistory(h.Tenant), undone))
 	c.noteUndone(h.Tenant, h.Epoch, base)
 }
 
@@ -204,6 +210,10 @@ func (s *source) undone(tenant string) (epoch, base uint64) {
 }
 
 func (s *source) history(tenant string) []*pb.EpochChange {
+	return lastOf(s.keptHistory(tenant), epochsShown)
+}
+
+func (s *source) keptHistory(tenant string) []*pb.EpochChange {
 	var t pb.Tenant
 	s.load(s.named(schema.History, tenant), &t)
 	return t.History

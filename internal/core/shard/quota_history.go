@@ -127,9 +127,22 @@ func (k keys) strandedQuotaKey(tenant string, of identity, request uint64) []byt
 // noteStrandedQuotaKey is for the case that the tenant's creation is stranded too. Only one quota awaits that, and its history has
 // no key from before a change that had none, nor from a rival creation that was stranded as well. Both regions file the entry, so either may create the tenant.
 func (c *change) noteStrandedQuotaKey(e *shardpb.Entry) {
-	if d := decisionIn(e, e.Tenant); d.GetQuotaRequest() != 0 {
-		c.set(c.strandedQuotaKey(e.Tenant, identity{d.FirstHome, d.Creation}, d.QuotaRequest), binary.AppendUvarint(binary.AppendUvarint(nil, d.Term), d.Serial))
+	d := decisionIn(e, e.Tenant)
+	if d.GetQuotaRequest() == 0 {
+		return
 	}
+	// A key may have expired and been used again, and the regions file the two uses in opposite orders.
+	key := c.strandedQuotaKey(e.Tenant, identity{d.FirstHome, d.Creation}, d.QuotaRequest)
+	if cameBefore(c.get(key), d) {
+		c.set(key, binary.AppendUvarint(binary.AppendUvarint(nil, d.Term), d.Serial))
+	}
+}
+
+// cameBefore reports whether the change that is noted under a stranded quota's key, if any, came before a decision.
+func cameBefore(noted []byte, d *shardpb.Decision) bool {
+	var term, serial uint64
+	uvarints(noted, &term, &serial)
+	return cmp.Or(cmp.Compare(term, d.Term), cmp.Compare(serial, d.Serial)) < 0
 }
 
 // keysReplacedBy returns the requests of the stranded changes of quota that came before a setting. A later one is still to be made, perhaps by its retry.
@@ -139,8 +152,7 @@ func (s *source) keysReplacedBy(setting *shardpb.Item) (requests []uint64) {
 	}
 	d, tenant, of := decisionOf(setting), setting.Write.Tenant, writtenTo(setting)
 	s.scan(s.strandedQuotaKey(tenant, of, 0), past(s.strandedQuotaKey(tenant, of, math.MaxUint64)), func(key, value []byte) bool {
-		var term, serial uint64
-		if uvarints(value, &term, &serial); cmp.Or(cmp.Compare(term, d.Term), cmp.Compare(serial, d.Serial)) < 0 {
+		if cameBefore(value, d) {
 			requests = append(requests, binary.BigEndian.Uint64(key[len(key)-8:]))
 		}
 		return true
