@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -34,7 +35,7 @@ will while the link is cut or a backlog drains.`,
 		}
 		s.result(report, "%s of %s differ:", number(len(report.Differences)), count(report.Tenants, "tenant"))
 		for _, d := range report.Differences {
-			s.say("  %s: %s", d.Tenant, d.What)
+			s.say("  %s: %s", cmp.Or(d.Tenant, "(no tenant)"), d.What)
 		}
 		if report.Apart != "" {
 			return fmt.Errorf("the regions differ, as is to be expected while %s. Verify again after `homeport status --wait 10m`", report.Apart)

@@ -8,7 +8,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/shard/schema"
+	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
 
@@ -24,15 +26,85 @@ func (s sum) String() string { return fmt.Sprintf("%016x%016x", s.hi, s.lo) }
 
 // CombineDigests returns the digest of a region from those of its shards, in order.
 func CombineDigests(shards []*pb.DigestResponse) *pb.DigestResponse {
-	var all sum
-	region := &pb.DigestResponse{}
+	region, tables := &pb.DigestResponse{}, map[string]sum{}
 	for i, s := range shards {
-		all.add(fmt.Append(nil, i), []byte(s.GetDigest()))
 		region.Tenants += s.GetTenants()
 		region.Records += s.GetRecords()
+		for _, t := range s.GetTables() {
+			total := tables[t.Table]
+			total.add(fmt.Append(nil, i), []byte(t.Digest))
+			tables[t.Table] = total
+		}
 	}
-	region.Digest = all.String()
+	setTables(region, tables)
 	return region
+}
+
+func setTables(digest *pb.DigestResponse, tables map[string]sum) {
+	var all sum
+	for _, name := range slices.Sorted(maps.Keys(tables)) {
+		part := &pb.TableDigest{Table: name, Digest: tables[name].String()}
+		digest.Tables = append(digest.Tables, part)
+		all.add([]byte(name), []byte(part.Digest))
+	}
+	digest.Digest = all.String()
+}
+
+// digest scans every shared table at one moment, and trusts nothing that is kept in memory.
+func (r *reading) digest(byTenant bool) *pb.Response {
+	r.preferLeader()
+	digest, tables, tenants := &pb.DigestResponse{}, map[string]sum{}, tenantDigests{}
+	r.atOneMoment(func() {
+		for t := range schema.Tables(schema.Shared) {
+			var total sum
+			r.scanShared(r.shard.ID, t, func(key, value []byte) bool {
+				total.add(key, value)
+				if t == schema.Records {
+					digest.Records++
+				}
+				if t == schema.Tenants && string(key) != uncreated {
+					digest.Tenants++
+				}
+				if byTenant && t.ByTenant() {
+					tenants.add(t, key, value)
+				}
+				return r.shard.ahead.Load().interruptions == r.view.interruptions
+			})
+			tables[t.String()] = total
+		}
+	})
+	setTables(digest, tables)
+	digest.ByTenant = tenants.describe(r.shard)
+	return &pb.Response{Body: &pb.Response_Digest{Digest: digest}}
+}
+
+// scanShared visits a table without the few things in which regions that have the same entries may still differ, since
+// they mean nothing. Each key is without its table.
+func (s *source) scanShared(shard uint32, t schema.Table, visit func(key, value []byte) bool) {
+	start, end := s.table(t)
+	s.scan(start, end, func(key, value []byte) bool {
+		key = s.rest(key)
+		switch t {
+		case schema.Tenants:
+			tenant := parseRow(value)
+			if string(key) == uncreated && *tenant == *firstUncreated(shard) {
+				return true // This row is stored only where a handover of it was undone.
+			}
+			tenant.largest = 0
+			value = tenant.appendTo(nil)
+		case schema.History:
+			value = codec.Encode(&pb.Tenant{History: s.history(string(key))})
+			if len(value) == 0 {
+				return true // It is stored only where the creation was undone.
+			}
+		case schema.Namesakes: // They are in the order of filing.
+			var namesakes shardpb.Namesakes
+			s.check(namesakes.UnmarshalVTUnsafe(value))
+			slices.SortFunc(namesakes.Items, bytes.Compare)
+			value = codec.Encode(&namesakes)
+		}
+		return visit(key, value)
+	})
 }
 
 type tenantDigest struct {
@@ -41,79 +113,38 @@ type tenantDigest struct {
 	records, ledger sum
 }
 
-// digestPageTenants is how many tenants a digest has in memory at a time.
-const digestPageTenants = 1000
+type tenantDigests map[string]*tenantDigest
 
-// digest scans what is stored, and trusts nothing that is kept in memory.
-func (r *reading) digest(byTenant bool) *pb.Response {
-	r.preferLeader()
-	var all sum
-	digest := &pb.DigestResponse{}
-	r.eachTenantDigest(func(name string, t *tenantDigest) {
-		all.add([]byte(name), fmt.Append(t.row.appendTo(nil), t.records, t.ledger))
-		if name == uncreated {
-			return
-		}
-		if digest.Records += t.count; t.row.exists() {
-			digest.Tenants++
-		}
-		if byTenant {
-			digest.ByTenant = append(digest.ByTenant, &pb.TenantDigest{
-				Tenant: r.shard.describeTenant(name, t.row), Records: t.count, RecordsDigest: t.records.String(), LedgerDigest: t.ledger.String(),
-			})
-		}
-	})
-	digest.Digest = all.String()
-	return &pb.Response{Body: &pb.Response_Digest{Digest: digest}}
-}
-
-// eachTenantDigest visits the tenants in order, as they are at one moment.
-func (r *reading) eachTenantDigest(visit func(name string, t *tenantDigest)) {
-	r.atOneMoment(func() {
-		// The row of the uncreated tenants is stored only once it has been handed over.
-		tenants := map[string]*tenantDigest{uncreated: {row: firstUncreated(r.shard.ID)}}
-		for from := ""; ; clear(tenants) {
-			from = r.digestPage(tenants, from)
-			for _, name := range slices.Sorted(maps.Keys(tenants)) {
-				visit(name, tenants[name])
-			}
-			if from == "" {
-				return
-			}
-		}
-	})
-}
-
-// digestPage adds up the next tenants from a name on. It returns the name that follows them, if there is one.
-func (r *reading) digestPage(tenants map[string]*tenantDigest, from string) (next string) {
-	scan := func(in schema.Table, add func(t *tenantDigest, key, value []byte)) {
-		_, end := r.table(in)
-		if next != "" {
-			end = r.named(in, next)
-		}
-		r.scan(r.named(in, from), end, func(key, value []byte) bool {
-			name, _, _ := bytes.Cut(r.rest(key), []byte{0})
-			if in == schema.Tenants && len(tenants) == digestPageTenants {
-				next = string(name)
-				return false
-			}
-			if tenants[string(name)] == nil {
-				tenants[string(name)] = &tenantDigest{row: absent}
-			}
-			add(tenants[string(name)], r.rest(key), value)
-			return r.shard.ahead.Load().interruptions == r.view.interruptions
-		})
+func (all tenantDigests) add(in schema.Table, key, value []byte) {
+	name, _, _ := bytes.Cut(key, []byte{0})
+	if string(name) == uncreated {
+		return
 	}
-	scan(schema.Tenants, func(t *tenantDigest, _, value []byte) {
+	t := all[string(name)]
+	if t == nil {
+		t = &tenantDigest{row: absent}
+		all[string(name)] = t
+	}
+	switch in {
+	case schema.Tenants:
 		t.row = parseRow(value)
-		t.row.largest = 0 // regions with the same records may differ in it
-	})
-	scan(schema.Records, func(t *tenantDigest, key, value []byte) {
+	case schema.Records:
 		t.count++
 		t.records.add(key, value)
-	})
-	for _, in := range []schema.Table{schema.Ledger, schema.ItemParts} {
-		scan(in, func(t *tenantDigest, key, value []byte) { t.ledger.add(key, value) })
+	case schema.Ledger, schema.ItemParts:
+		t.ledger.add(key, value)
 	}
-	return next
+}
+
+func (all tenantDigests) describe(s *Shard) (described []*pb.TenantDigest) {
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		t := all[name]
+		described = append(described, &pb.TenantDigest{
+			Tenant:        s.describeTenant(name, t.row),
+			Records:       t.count,
+			RecordsDigest: t.records.String(),
+			LedgerDigest:  t.ledger.String(),
+		})
+	}
+	return described
 }

@@ -1,11 +1,17 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
 	"tidewell.dev/homeport/internal/core/raft/replica"
+	"tidewell.dev/homeport/internal/core/shard/ownership"
+	"tidewell.dev/homeport/internal/core/shard/schema"
 	"tidewell.dev/homeport/internal/core/shard/shardpb"
 	pb "tidewell.dev/homeport/proto/homeportv1"
 )
@@ -55,5 +61,273 @@ func TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp(t *testing.T) {
 	a.auditLog(pb.East)
 	if !errors.Is(a.failure, errUnknownKind) {
 		t.Fatalf("the audit ended with %v", a.failure)
+	}
+}
+
+// kindStory has East append an entry that West never gets.
+type kindStory struct {
+	name string
+	kind shardpb.Kind
+	// prepare may be nil. It leaves East the owner of acme.
+	prepare func(east, west *lone)
+	append  func(east *lone)
+	// lasts says that the entry has its effect even if it is stranded.
+	lasts bool
+}
+
+var kindStories = []kindStory{
+	{name: "puts and deletes", kind: shardpb.Kind_KIND_WRITE, prepare: withOpenItems, append: func(east *lone) {
+		ops := []*pb.Op{{Key: "kept"}, {Key: "absent"}, {Key: "new", Value: []byte("1")}}
+		east.do(commitOf(&pb.CommitRequest{Tenant: "acme", IdempotencyKey: "new", Ops: ops}))
+		east.put("new", "2")
+	}},
+	{name: "a retry", kind: shardpb.Kind_KIND_WRITE, prepare: withOpenItems, append: func(east *lone) {
+		east.write("stranded")
+	}},
+	{name: "a replay", kind: shardpb.Kind_KIND_WRITE, prepare: withOpenItems, append: func(east *lone) {
+		east.resolve(&pb.ResolveRequest{Id: east.ledger()[0].Id})
+	}},
+	{name: "a new tenant", kind: shardpb.Kind_KIND_CREATION, prepare: withOpenItems, append: func(east *lone) {
+		east.createNewco(&shardpb.Create{Home: pb.East})
+	}},
+	{name: "a move away", kind: shardpb.Kind_KIND_MOVE, prepare: withOpenItems, append: func(east *lone) {
+		east.moveAcme(pb.West)
+	}},
+	{name: "a change of home", kind: shardpb.Kind_KIND_MOVE, prepare: withOpenItems, append: func(east *lone) {
+		east.moveAcme(pb.East)
+	}},
+	{name: "a rival takeover", kind: shardpb.Kind_KIND_TAKEOVER, prepare: withOpenItems, append: func(east *lone) {
+		east.takeOverIn(5)
+	}},
+	{name: "bumps", kind: shardpb.Kind_KIND_RAISE, prepare: withALongHistory, append: func(east *lone) {
+		for count := range uint64(4) {
+			east.bumpEpochs(count + 1)
+		}
+	}},
+	{name: "a discard", kind: shardpb.Kind_KIND_RESOLUTION, prepare: withOpenItems, append: func(east *lone) {
+		east.discard(east.ledger()[0])
+	}},
+	{
+		name: "an emptying", kind: shardpb.Kind_KIND_RESOLUTION, lasts: true,
+		prepare: func(east, west *lone) {
+			withOpenItems(east, west)
+			east.discard(east.ledger()[0])
+		},
+		append: func(east *lone) { east.waitAndEmpty(25, east.ShardState().Outbox.End) },
+	},
+	{name: "quotas", kind: shardpb.Kind_KIND_QUOTA, prepare: withOpenItems, append: func(east *lone) {
+		east.setQuota("first", 1000)
+		east.setQuota("second", 2000)
+	}},
+	{name: "a quota whose key is used again", kind: shardpb.Kind_KIND_QUOTA, append: func(east *lone) {
+		east.setQuota("key", 1000)
+		east.inOneBatch(func(c *change) {
+			c.deleteRange(c.table(schema.IdempotencyRecords)) // as after some hours
+			c.batch.Commit()
+		})
+		east.setQuota("key", 1000)
+	}},
+	{name: "a rescue", kind: shardpb.Kind_KIND_RESCUE, lasts: true, append: func(east *lone) {
+		_, pieces := piecesFromADisk(east.t.(*testing.T))
+		east.fileRescued(pieces...)
+	}},
+	{
+		name: "an expiry", kind: shardpb.Kind_KIND_EXPIRY,
+		prepare: func(east, _ *lone) { east.write("old") },
+		append: func(east *lone) {
+			for range liveGenerations + 1 {
+				east.waitAndEmpty(1, 0)
+			}
+		},
+	},
+	{name: "a restart", kind: shardpb.Kind_KIND_RESTART, append: func(east *lone) {
+		east.apply(replica.Entry{Branch: 7})
+	}},
+	{
+		name: "a rejoin", kind: shardpb.Kind_KIND_REJOIN,
+		append: func(east *lone) { east.appendBare(shardpb.Kind_KIND_REJOIN) },
+	},
+	{
+		name: "a salvage", kind: shardpb.Kind_KIND_SALVAGE,
+		append: func(east *lone) { east.appendBare(shardpb.Kind_KIND_SALVAGE) },
+	},
+}
+
+func (l *lone) moveAcme(to pb.Region) {
+	order := l.ShardState().Outbox.End<<2 | uint64(l.region)
+	move := &shardpb.Move{Order: order, To: to, Tenants: []string{"acme"}, DecidesHomes: true, Logged: true}
+	if e := l.do(&shardpb.Command{Body: &shardpb.Command_Move{Move: move}}).GetError(); e != nil {
+		l.t.Fatal(e)
+	}
+}
+
+// inOneBatch changes nothing unless do commits the batch.
+func (l *lone) inOneBatch(do func(c *change)) {
+	c := l.change(l.group.Store().Batch())
+	do(c)
+	if c.err != nil {
+		l.t.Fatal(c.err)
+	}
+}
+
+func (l *lone) apply(e replica.Entry) {
+	batch := l.group.Store().Batch()
+	if err := l.Apply(batch, slices.Values([]replica.Entry{e})); err != nil {
+		l.t.Fatal(err)
+	}
+	l.Applied(batch)
+}
+
+// appendBare is for the kinds whose commands change tables before they append the entry.
+func (l *lone) appendBare(kind shardpb.Kind) {
+	l.inOneBatch(func(c *change) {
+		l.applier.outbox.append(c, &shardpb.Entry{Kind: kind})
+		l.applier.finish(c)
+		c.finished = c
+		l.Applied(c.batch)
+	})
+}
+
+// exchange delivers both logs, and whatever their entries call for.
+func exchange(east, west *lone) {
+	for range 3 {
+		east.deliver(west, east.ShardState().Outbox.End)
+		west.deliver(east, west.ShardState().Outbox.End)
+	}
+}
+
+// withOpenItems has East take acme over from West, whose last write is stranded. So acme is watched.
+func withOpenItems(east, west *lone) {
+	east.put("kept", "1")
+	east.moveAcme(pb.West)
+	exchange(east, west)
+	west.write("stranded")
+	east.takeOver()
+	west.rejoin(east)
+}
+
+func withALongHistory(east, west *lone) {
+	for range epochsKept {
+		east.moveAcme(pb.West)
+		exchange(east, west)
+		west.moveAcme(pb.East)
+		exchange(east, west)
+	}
+}
+
+// contents has tables' keys and values, by name.
+type contents map[string]string
+
+func (s *source) contentsOf(tables []schema.Table) contents {
+	all := contents{}
+	for _, t := range tables {
+		s.scanShared(0, t, func(key, value []byte) bool {
+			if len(value) > 0 || t != schema.Watches { // A tick drops an empty watch.
+				all[fmt.Sprintf("%v %q", t, key)] = fmt.Sprintf("%q", value)
+			}
+			return true
+		})
+	}
+	return all
+}
+
+func (want contents) require(t testing.TB, when string, got contents) {
+	t.Helper()
+	keys := maps.Clone(want)
+	maps.Copy(keys, got)
+	for _, key := range slices.Sorted(maps.Keys(keys)) {
+		if got[key] != want[key] {
+			t.Errorf("%s, %s is %.200s, want %.200s", when, key, cmp.Or(got[key], "gone"), cmp.Or(want[key], "none"))
+		}
+	}
+}
+
+func (l *lone) contentsOf(tables []schema.Table) contents {
+	return l.source(l.group.Store()).contentsOf(tables)
+}
+
+func (l *lone) sharedTables() contents {
+	return l.contentsOf(slices.Collect(schema.Tables(schema.Shared)))
+}
+
+func forEveryKind(t *testing.T, test func(t *testing.T, story kindStory, east, west *lone)) {
+	for number, name := range shardpb.Kind_name {
+		if !slices.ContainsFunc(kindStories, func(s kindStory) bool { return s.kind == shardpb.Kind(number) }) {
+			t.Errorf("kindStories has none for %s", name)
+		}
+	}
+	for _, story := range kindStories {
+		t.Run(story.name, func(t *testing.T) {
+			east, west := peerShards(t)
+			if story.prepare != nil {
+				story.prepare(east, west)
+			}
+			exchange(east, west)
+			test(t, story, east, west)
+		})
+	}
+}
+
+func TestEveryKindIsRetractedWithoutATrace(t *testing.T) {
+	// The last three are restored too, where no time passes.
+	restored := slices.Collect(schema.Tables(schema.Shared))
+	restored = append(restored, schema.IdempotencyRecords, schema.Watches, schema.Watched)
+	forEveryKind(t, func(t *testing.T, story kindStory, east, _ *lone) {
+		before := east.contentsOf(restored)
+		stranding := &ownership.Stranding{First: east.ShardState().Outbox.End + 1}
+		story.append(east)
+		var retracted []shardpb.Kind
+		east.inOneBatch(func(c *change) {
+			east.applier.undos.storeUndos(c)
+			outbox := east.applier.undos.unwind(c)
+			for offset := c.shardState.Outbox.End; offset >= stranding.First; offset-- {
+				e, _, _ := outbox.take(stranding, offset)
+				east.applier.effects.retract(c, e)
+				retracted = append(retracted, e.Kind)
+			}
+			c.storeRows()
+			if after := c.contentsOf(restored); !story.lasts {
+				before.require(t, "after the retraction", after)
+			} else if maps.Equal(before, after) {
+				t.Error("its effect has not lasted")
+			}
+		})
+		if !slices.Contains(retracted, story.kind) {
+			t.Errorf("the story appended %v", retracted)
+		}
+	})
+}
+
+func TestEveryKindLeavesTheRegionsWithTheSameTables(t *testing.T) {
+	for name, heal := range map[string]func(east, west *lone){
+		"delivered": func(east, west *lone) {
+			if east.ShardState().ForkOpen() {
+				west.rejoin(east)
+			}
+		},
+		"undone": func(east, west *lone) {
+			west.takeOverIn(6)
+			east.rejoin(west)
+		},
+		"salvaged": func(east, west *lone) {
+			west.takeOverIn(6)
+			east.beginSalvage(west)
+			east.salvageTo(west)
+			east.stage(west.pieces())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEveryKind(t, func(t *testing.T, story kindStory, east, west *lone) {
+				story.append(east)
+				heal(east, west)
+				exchange(east, west)
+				west.sharedTables().require(t, "in East", east.sharedTables())
+				for table := schema.First; table <= schema.Last; table++ {
+					if !table.Declared() && east.source(east.group.Store()).hasKeys(east.keys.table(table)) {
+						t.Errorf("table %q has keys, and is not declared", byte(table))
+					}
+				}
+			})
+		})
 	}
 }

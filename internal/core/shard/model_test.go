@@ -239,6 +239,7 @@ func (s *ledgerStory) compare() {
 		s.require(s.owner.get(record) == want[record] && s.peer.get(record) == want[record], "%s is not %q in both regions", record, want[record])
 	}
 	s.require(fmt.Sprint(s.owner.ledger()) == fmt.Sprint(s.peer.ledger()), "the ledgers differ:\n%v\n%v", s.owner.ledger(), s.peer.ledger())
+	s.owner.sharedTables().require(s.owner.t, "in the other region", s.peer.sharedTables())
 	items := s.openItems()
 	for _, in := range s.intents {
 		isOpen := slices.ContainsFunc(items, func(item *pb.StrandedWrite) bool { return s.intentOf(item) == in })

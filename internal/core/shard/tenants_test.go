@@ -25,8 +25,8 @@ func (l *lone) populate(tenants int) {
 	}
 }
 
-func TestADigestOfSeveralPagesHasEachTenantOnce(t *testing.T) {
-	const tenants = 2*digestPageTenants + 1
+func TestADigestHasEachTenantOnce(t *testing.T) {
+	const tenants = 2001
 	east := startLone(t, pb.East, loneMemoryBytes)
 	east.populate(tenants)
 	response, _ := east.Read(&pb.Request{Body: &pb.Request_Digest{Digest: &pb.DigestRequest{Shard: new(uint32(0))}}})

@@ -10,10 +10,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"tidewell.dev/homeport/client"
 	"tidewell.dev/homeport/internal/operate/snapshot"
@@ -36,7 +38,7 @@ type Report struct {
 	Differences []Difference `json:"differences"`
 }
 
-// Difference is a tenant that the regions disagree on.
+// Difference is a tenant that the regions disagree on or, with no tenant, a shard's tables.
 type Difference struct {
 	Tenant string `json:"tenant"`
 	What   string `json:"what"`
@@ -129,9 +131,19 @@ func (c *comparison) apart() bool {
 type pair struct{ east, west *pb.TenantDigest }
 
 func (c *comparison) compareShard(ctx context.Context, shard uint32) error {
-	pairs, err := c.digests(ctx, shard)
+	pairs, tables, err := c.digests(ctx, shard)
+	for look := 1; look < looks && err == nil && len(tables) > 0 && !c.apart(); look++ {
+		time.Sleep(lookEvery)
+		pairs, tables, err = c.digests(ctx, shard)
+	}
 	if err != nil {
 		return err
+	}
+	if len(tables) > 0 {
+		what := fmt.Sprintf("these tables of shard %d differ: %s", shard, strings.Join(tables, ", "))
+		c.mu.Lock()
+		c.report.Differences = append(c.report.Differences, Difference{What: what})
+		c.mu.Unlock()
 	}
 	working, ctx := errgroup.WithContext(ctx)
 	working.SetLimit(tenantsAtOnce)
@@ -152,7 +164,8 @@ func (c *comparison) compareShard(ctx context.Context, shard uint32) error {
 }
 
 // digests has both regions scan a shard at the same time, so that few writes fall between the scans.
-func (c *comparison) digests(ctx context.Context, shard uint32) (map[string]pair, error) {
+// It also names the tables that differ, unless some tenant does, which would explain them.
+func (c *comparison) digests(ctx context.Context, shard uint32) (_ map[string]pair, tables []string, _ error) {
 	var east, west *pb.DigestResponse
 	var scanning errgroup.Group
 	scanning.Go(func() (err error) {
@@ -164,7 +177,7 @@ func (c *comparison) digests(ctx context.Context, shard uint32) (map[string]pair
 		return err
 	})
 	if err := scanning.Wait(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	pairs := map[string]pair{}
 	for _, d := range east.ByTenant {
@@ -173,7 +186,18 @@ func (c *comparison) digests(ctx context.Context, shard uint32) (map[string]pair
 	for _, d := range west.ByTenant {
 		pairs[d.Tenant.Name] = pair{pairs[d.Tenant.Name].east, d}
 	}
-	return pairs, nil
+	for _, p := range pairs {
+		if !proto.Equal(p.east, p.west) {
+			return pairs, nil, nil
+		}
+	}
+	for _, ours := range east.Tables {
+		differs := func(theirs *pb.TableDigest) bool { return theirs.Table == ours.Table && theirs.Digest != ours.Digest }
+		if slices.ContainsFunc(west.Tables, differs) {
+			tables = append(tables, ours.Table)
+		}
+	}
+	return pairs, tables, nil
 }
 
 func (r region) digest(ctx context.Context, shard uint32) (*pb.DigestResponse, error) {

@@ -26,6 +26,8 @@ type scripted struct {
 	seq        uint64
 	maxBytes   *uint64
 	answeredBy pb.Region
+	// settings is the digest of that table.
+	settings string
 	// It says that the link is down the first so many times that it is asked.
 	linkDownFor int64
 	asked       atomic.Int64
@@ -52,6 +54,7 @@ func (s *scripted) Submit(_ string, requests []*pb.Request, reply func(*pb.Respo
 			response.Body = &pb.Response_Status{Status: &pb.StatusResponse{ShardCount: 1, Link: &pb.Link{Up: s.asked.Add(1) > s.linkDownFor}}}
 		case *pb.Request_Digest:
 			response.Body = &pb.Response_Digest{Digest: &pb.DigestResponse{ByTenant: []*pb.TenantDigest{{Tenant: tenant}}}}
+			response.GetDigest().Tables = []*pb.TableDigest{{Table: "settings", Digest: s.settings}}
 		case *pb.Request_GetTenant:
 			response.Body = &pb.Response_Tenant{Tenant: tenant}
 		case *pb.Request_List:
@@ -86,6 +89,7 @@ func TestASecondLookClearsOnlyATenantThatIsAlike(t *testing.T) {
 		"west has just started":     {&scripted{seq: 1, linkDownFor: 2}, ""},
 		"the link stays down":       {&scripted{seq: 1, linkDownFor: 1000}, "west"},
 		"east answers west's reads": {&scripted{seq: 1, answeredBy: pb.East}, "west passes its reads on"},
+		"only a table differs":      {&scripted{seq: 2, settings: "other"}, "tables of shard 0 differ: settings"},
 		"the quotas differ":         {&scripted{seq: 2, maxBytes: new(uint64(0))}, "east has no quota; west has a quota of 0 bytes"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -25,7 +25,7 @@ func adminRoutes() []*route {
 		method: "GET", path: "/v1/status", id: "getStatus", summary: "The state of this region. Answered in every state.",
 		parameters: []*parameter{shardsParameter}, gives: ok(message(&pb.StatusResponse{})), request: getStatus,
 	}), {
-		method: "GET", path: "/v1/digest", id: "getDigest", summary: "Scan the records, ownership and ledger. Converged regions agree.",
+		method: "GET", path: "/v1/digest", id: "getDigest", summary: "Scan the records, ownership, settings and ledger. Converged regions agree.",
 		parameters: []*parameter{shardParameter}, gives: ok(message(&pb.DigestResponse{})), request: getDigest,
 	}, {
 		method: "GET", path: "/v1/routes", id: "getRoutes", summary: "Where this region keeps each shard.",
