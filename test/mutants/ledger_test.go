@@ -5,6 +5,12 @@ const shardTests = "internal/core/shard"
 // unmarkedPages stores reassembled keys as release 0.1.0 did, so that only the guards for those are left.
 var unmarkedPages = edit{"raft/replica/reassemble.go", "return applied.Reassembled, true", "return false, true"}
 
+var retractions = catcher{shardTests, "TestEveryKindIsRetractedWithoutATrace"}
+
+// forgottenKey is in a shared table, where nothing reads it and no client can see it.
+var forgottenKey = edit{"shard/kind_write.go", "l.keepTombstones(c, e)", `l.keepTombstones(c, e)
+c.set(c.filedDeletes(e.Tenant, fmt.Sprint(e.Epoch, e.Seq)), nil)`}
+
 // ledgerMutants are in what a damaged or returning disk gives the ledger, and in the shard's tables and kinds of entry.
 var ledgerMutants = []mutant{
 	{
@@ -31,6 +37,36 @@ var ledgerMutants = []mutant{
 		"close a whole write that an earlier one is about to undo",
 		[]edit{{"shard/pieces.go", "if c.followsOpenWrite(whole) {", "if false {"}},
 		catcher{shardTests, "TestAWholeWriteStaysOpenBehindAnEarlierWriteToItsRecord"},
+	},
+	{
+		"have a write leave a key that its undo forgets",
+		[]edit{forgottenKey},
+		simulator,
+	},
+	{
+		"have a write leave a key that no retraction removes",
+		[]edit{forgottenKey},
+		retractions,
+	},
+	{
+		"keep the decision of an undone setting",
+		[]edit{{"shard/entry.go", "c.setDecision(s, s.Was)", "_ = s"}},
+		retractions,
+	},
+	{
+		"keep no more of a tenant's history than is shown",
+		[]edit{{"shard/handover.go", "epochsKept = epochsShown + 16", "epochsKept = epochsShown"}},
+		retractions,
+	},
+	{
+		"keep whichever stranded use of a quota's key is filed last",
+		[]edit{{"shard/quota_history.go", "if cameBefore(c.get(key), d) {", "if true {"}},
+		catcher{shardTests, "TestEveryKindLeavesTheRegionsWithTheSameTables"},
+	},
+	{
+		"erase a replica that alone has an entry of an unknown kind",
+		[]edit{{"shard/owed.go", " || errors.Is(err, errUnknownKind)", ""}},
+		catcher{shardTests, "TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp"},
 	},
 }
 

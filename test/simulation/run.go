@@ -161,7 +161,8 @@ func (r *run) through(ordeals ...func()) (result Result) {
 	}
 	parts := []func(){r.form}
 	for _, ordeal := range ordeals {
-		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.reconcile, r.checkReplicas, r.checkCredentials, r.observe, judge)
+		parts = append(parts, ordeal, r.recover, r.checkRepaired, r.reconcile)
+		parts = append(parts, r.checkReplicas, r.checkTables, r.checkCredentials, r.observe, judge)
 		parts = append(parts, r.forgetUpsets)
 	}
 	for _, part := range parts {
