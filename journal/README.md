@@ -377,6 +377,8 @@ what that cost, which test shows it and who found it.
 - [209. A body was decrypted outside the gate](bugs/209-a-body-was-decrypted-outside-the-gate.md)
 - [210. One address put its handshakes before another's](bugs/210-one-address-put-its-handshakes-before-anothers.md)
 - [211. A creation of no tenant crashed a node](bugs/211-a-creation-of-no-tenant-crashed-a-node.md)
+- [220. Undone handovers shortened a tenant's history in one region](bugs/220-undone-handovers-shortened-a-history.md)
+- [221. The key of a stranded quota was noted differently in each region](bugs/221-a-stranded-quota-key-differed-between-the-regions.md)
 
 ## Old words and new
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"tidewell.dev/homeport/internal/codec"
@@ -61,6 +62,28 @@ func TestAReplicaThatAloneHasAnUnknownKindIsNotGivenUp(t *testing.T) {
 	a.auditLog(pb.East)
 	if !errors.Is(a.failure, errUnknownKind) {
 		t.Fatalf("the audit ended with %v", a.failure)
+	}
+}
+
+// A command that only a Raft log has is lost unless extraction.itemsOf knows it.
+func TestEveryCommandIsRescuedOrKnownNotToBe(t *testing.T) {
+	const (
+		rescued   = "commit create batch dictionary "
+		decisions = "move resolve set_quota clear_losses " // They may have been refused. Their entries are recovered.
+		upkeep    = "tick reconcile vouch takeover undo_step salvage seed abandoned_snapshot losses epoch_bumps " +
+			"forgotten_term match_step empty_step rescue preserve_log lost_entries restore set_aside peer_restart " +
+			"bumped_incarnation note_delivery note_successor disks_current_at keep_fork"
+	)
+	bodies := (&shardpb.Command{}).ProtoReflect().Descriptor().Oneofs().ByName("body").Fields()
+	for i := range bodies.Len() {
+		if name := string(bodies.Get(i).Name()); !slices.Contains(strings.Fields(rescued+decisions+upkeep), name) {
+			t.Errorf("have itemsOf rescue the command %s if a client may rely on it, and list it here", name)
+		}
+	}
+	east, _ := peerShards(t)
+	unknown := []replica.Proposal{{Data: codec.Encode(&shardpb.Command{Id: 1})}}
+	if err := east.Extract(unknown, nil); !errors.Is(err, errUnknownKind) {
+		t.Errorf("the rescue of an unknown command ended with %v", err)
 	}
 }
 

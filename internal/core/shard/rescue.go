@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -87,7 +88,10 @@ func (x *extraction) itemsOf(p replica.Proposal, here pb.Region) (items []*shard
 	case *shardpb.Command_Dictionary:
 		x.stored[regionsDictionary{here, compression.IDOf(body.Dictionary)}] = body.Dictionary
 		return nil
-	default:
+	case nil:
+		x.check(fmt.Errorf("a command is %w", errUnknownKind))
+		return nil
+	default: // TestEveryCommandIsRescuedOrKnownNotToBe lists these.
 		return nil
 	}
 	to := cmp.Or(command.Scope, command.ProposedFor)
